@@ -1,6 +1,6 @@
 # Bug 1601: a lone member served without an acknowledged query after one flipped bit
 
-**Partly open.** A catalog of one member serves from an old copy of its folder if every coordinator has restarted with an old or no `state_dir` too, as when their one host is rolled back. Run three members, and restore only with `leeway restore`.
+**Partly open.** A catalog of one member serves from an old copy of its folder if every coordinator has restarted with an old or emptied `state_dir` too, as when their one host is rolled back. Run three members, and restore only with `leeway restore`.
 
 Shown on real processes by an independent test of the catalog's storage.
 

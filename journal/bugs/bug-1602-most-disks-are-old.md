@@ -1,6 +1,6 @@
 # Bug 1602: old disks on most members lose acknowledged writes without a warning
 
-**Partly open.** If most catalog members come back on old disks, and every coordinator has restarted with an old or no `state_dir`, nothing is left to show the later writes, and they vanish without a warning. Never restore a member from a snapshot: start it with an empty folder.
+**Partly open.** If most catalog members come back on old disks, and every coordinator has restarted with an old or emptied `state_dir`, nothing is left to show the later writes, and they vanish without a warning. Never restore a member from a snapshot: start it with an empty folder.
 
 Shown on real processes by an independent test of the catalog.
 

@@ -1,5 +1,9 @@
 package io.leeway.cli.node;
 
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
+import java.net.URLEncoder;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.share.Answering;
 import io.leeway.network.EventLoops;
@@ -143,7 +147,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description =
           "Where to remember how far the catalog has been read, so as to notice old disks, and to"
-              + " save a backup if it loses writes. Default: the one that systemd gives, if any.")
+              + " save a backup if it loses writes. Default: the one that systemd gives, or else"
+              + " leeway/coordinator-NAME in $XDG_STATE_HOME or ~/.local/state.")
   @Nullable Path stateDir;
 
   @Mixin AlertingFlags alerting;
@@ -170,7 +175,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
             allocator,
             answerAll ? Answering.ALL : Answering.SHARE,
             alerting.toOptions(),
-            stateDir,
+            stateDir == null ? makeUsersStateDir() : stateDir,
             credentials);
     Credentials forRelay = openRelayCredentials(credentials);
     TrafficMeter meter = traffic.open();
@@ -185,6 +190,23 @@ public final class CoordinatorCommand implements Callable<Integer> {
           .info("{}: clients on {}, relays on {}", id, host.httpAddress(), host.address());
       // Neither has anything to save, so they run until the process is ended or the host fails.
       throw new IOException(host.failure().get());
+    }
+  }
+
+  /** Null if the user has no home to write in, which must not keep a coordinator from starting. */
+  private @Nullable Path makeUsersStateDir() {
+    String given = System.getenv().getOrDefault("XDG_STATE_HOME", "");
+    Path base = given.isEmpty() ? Path.of(System.getProperty("user.home"), ".local", "state") : Path.of(given);
+    Path folder = base.resolve("leeway").resolve("coordinator-" + URLEncoder.encode(id, StandardCharsets.UTF_8));
+    try {
+      if (!folder.isAbsolute() || !Files.isWritable(Files.createDirectories(folder))) {
+        throw new AccessDeniedException(folder.toString());
+      }
+      return folder;
+    } catch (IOException e) {
+      LoggerFactory.getLogger(CoordinatorCommand.class)
+          .warn("Old catalog disks may go unnoticed until you give a --state-dir: {}", e.toString());
+      return null;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.cli.node;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.cli.Exit;
@@ -68,6 +69,31 @@ class CatalogCommandTest {
     runUntil(() -> hasLastedTwoSeconds(epoch), "catalog", "--config=" + config);
 
     assertThat(epoch).hasContent("0");
+  }
+
+  @Test
+  void aCoordinatorThatIsGivenNoFolderKeepsItsPositionInItsUsersHome() throws Exception {
+    String members = "127.0.0.1:" + port;
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx256m", "-XX:TieredStopAtLevel=1", "-Duser.home=" + dir,
+            "-cp", System.getProperty("java.class.path"), Leeway.class.getName(),
+            "coordinator", "--id=c1", "--listen=127.0.0.1:0", "--http=127.0.0.1:0", "--catalog=" + members);
+    builder.environment().keySet().removeAll(Set.of("STATE_DIRECTORY", "XDG_STATE_HOME"));
+    Process coordinator = builder.redirectErrorStream(true).redirectOutput(dir.resolve("log").toFile()).start();
+    try {
+      runUntil(
+          () -> hasPosition(dir.resolve(".local/state/leeway/coordinator-c1")),
+          "catalog", "--id=1", "--members=" + members, "--bootstrap", "--data=" + dir.resolve("data"));
+    } finally {
+      coordinator.destroyForcibly().waitFor();
+    }
+  }
+
+  private static boolean hasPosition(Path folder) {
+    String[] found = folder.toFile().list((in, name) -> name.startsWith("catalog-position"));
+    return found != null && found.length > 0;
   }
 
   private static boolean hasLastedTwoSeconds(Path file) throws IOException {

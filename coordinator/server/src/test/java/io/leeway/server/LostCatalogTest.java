@@ -1,5 +1,8 @@
 package io.leeway.server;
 
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.ZooKeeper;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.zookeeper.CatalogMember;
@@ -33,6 +36,36 @@ class LostCatalogTest {
           .succeedsWithin(Duration.ofSeconds(40))
           .asString()
           .contains("erased or rolled back");
+    }
+  }
+
+  @Test
+  void aCoordinatorThatHasReadNothingSavesNoBackup() throws Exception {
+    try (Cluster a = new Cluster(dir.resolve("a"));
+        Cluster b = new Cluster(dir.resolve("b"));
+        Cluster c = new Cluster(dir.resolve("c"))) {
+      String strangers =
+          String.join(",", Stream.of(a, b, c).map(one -> one.catalogConfig.connectString()).toList());
+
+      String reason = a.coordinator("c1", strangers).failure().get(40, TimeUnit.SECONDS);
+
+      assertThat(reason).contains("not one ensemble").doesNotContain("saved as");
+      assertThat(a.stateDir("c1")).doesNotExist();
+    }
+  }
+
+  @Test
+  void theStatusSaysThatTheCatalogHasLostWrites() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost first = cluster.coordinator("c1");
+      cluster.client(first).putQuery("total", "sum(up) within 1%");
+      ZooKeeper witness = new ZooKeeper(cluster.catalogConfig.connectString(), 30_000, any -> {});
+      cluster.own(witness).create("/leeway/rolled-back", new byte[0], witness.getACL("/leeway", null), CreateMode.PERSISTENT);
+      first.failure().get(40, TimeUnit.SECONDS);
+
+      Cluster.await(
+          cluster.client(cluster.coordinator("c1"))::status,
+          status -> status.problems().toString().contains("has lost acknowledged writes"));
     }
   }
 

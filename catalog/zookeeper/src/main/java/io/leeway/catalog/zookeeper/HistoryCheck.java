@@ -17,7 +17,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
@@ -46,10 +45,10 @@ final class HistoryCheck {
   private final AtomicReference<HistoryId> history = new AtomicReference<>(HistoryId.UNKNOWN);
   private volatile Reading last = Reading.NONE;
 
-  /** What this coordinator had read before it was started. */
-  private final Reading remembered;
+  private final ReadingFile memory;
 
-  private final Consumer<Reading> remember;
+  /** The members as they name themselves, which does not depend on how they were given. */
+  private volatile Set<String> holders = Set.of();
 
   /** The members that lack something which was read, with no accepted loss to explain it. */
   private final Set<String> rolledBack = ConcurrentHashMap.newKeySet();
@@ -57,9 +56,8 @@ final class HistoryCheck {
   /** What had been delivered when each shunned member last failed the check. */
   private final Map<String, Reading> shunned = new ConcurrentHashMap<>();
 
-  HistoryCheck(List<InetSocketAddress> members, Reading remembered, Consumer<Reading> remember) {
-    this.remembered = remembered;
-    this.remember = remember;
+  HistoryCheck(List<InetSocketAddress> members, ReadingFile memory) {
+    this.memory = memory;
     this.members =
         members.stream()
             .map(one -> InetSocketAddress.createUnresolved(one.getHostString(), one.getPort() + 1))
@@ -90,8 +88,9 @@ final class HistoryCheck {
 
   private void onRead(Reading reading) {
     last = reading;
+    Reading remembered = memory.recall(reading.history(), holders);
     if (reading.index() > remembered.index() || !remembered.binds(reading.history())) {
-      remember.accept(reading);
+      memory.saveLater(reading, holders);
     }
   }
 
@@ -112,7 +111,6 @@ final class HistoryCheck {
     CompletableFuture<Stat> log = Request.stat(Nodes.LOG).sendTo(member);
     CompletableFuture<Stat> root = Request.stat(Nodes.ROOT).sendTo(member);
     CompletableFuture<Optional<Stat>> mark = Request.find(Nodes.ROLLED_BACK, onMark).sendTo(member);
-    CompletableFuture<Optional<Stat>> earlier = entryAt(remembered).sendTo(member);
     Stat now = Request.await(entryAt(delivered).sendTo(member)).orElse(null);
     long lastIndex = Request.await(written);
     long zxid = Request.await(root).getMzxid();
@@ -122,9 +120,14 @@ final class HistoryCheck {
       shunned.put(name, delivered);
       return OptionalLong.empty();
     }
-    boolean hasLost =
-        delivered.isLostFrom(shown, lastIndex, now)
-            || remembered.isLostFrom(shown, lastIndex, Request.await(earlier).orElse(null));
+    Set<String> shownHolders = servers.isEmpty() ? members : servers;
+    Reading remembered = memory.recall(shown, shownHolders);
+    boolean hasLost = delivered.isLostFrom(shown, lastIndex, now);
+    // Once as much has been delivered again, that shows as much, and a round trip is saved.
+    if (remembered.binds(shown) && remembered.index() > delivered.index()) {
+      Stat earlier = Request.await(entryAt(remembered).sendTo(member)).orElse(null);
+      hasLost |= remembered.isLostFrom(shown, lastIndex, earlier);
+    }
     boolean isMarked =
         Request.await(mark).filter(set -> RollbackMark.stands(set.getMzxid(), zxid)).isPresent();
     if (isMostlyRolledBack(name, hasLost) && !isMarked) {
@@ -153,6 +156,7 @@ final class HistoryCheck {
       return OptionalLong.empty();
     }
     shunned.remove(name);
+    holders = shownHolders;
     history.updateAndGet(known -> shown.supersedes(known) ? shown : known);
     return OptionalLong.of(lastIndex);
   }

@@ -25,6 +25,7 @@ final class MemberCheck {
   private final InetSocketAddress member;
   private final @Nullable SSLContext tls;
   private volatile List<Expiry> keys = List.of();
+  private volatile boolean hasLostWrites;
 
   // The rest belongs to the log's thread.
   private @Nullable Session session;
@@ -37,7 +38,12 @@ final class MemberCheck {
 
   void onOpened(Session opened) {
     session = opened;
+    hasLostWrites = false;
     certificateDueUs = Long.MIN_VALUE;
+  }
+
+  void onShunned(boolean forLostWrites) {
+    hasLostWrites = forLostWrites;
   }
 
   /** A session that is renewed is lost only after its successor has opened. */
@@ -67,7 +73,7 @@ final class MemberCheck {
   }
 
   private MemberHealth health(boolean serving) {
-    return new MemberHealth(Addresses.format(member), serving, keys);
+    return new MemberHealth(Addresses.format(member), serving, hasLostWrites, keys);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param serving whether a write through it was just committed, which needs it to be up to date and
  *     in the quorum
+ * @param hasLostWrites whether it was refused for that when it last answered
  * @param keys its certificate, as last seen; empty without TLS
  */
-public record MemberHealth(String address, boolean serving, List<Expiry> keys) {}
+public record MemberHealth(String address, boolean serving, boolean hasLostWrites, List<Expiry> keys) {}

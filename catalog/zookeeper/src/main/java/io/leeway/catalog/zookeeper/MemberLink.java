@@ -41,7 +41,7 @@ final class MemberLink implements AutoCloseable {
     void onOpened(Session session, long lastIndex);
 
     /** The member holds a log other than the one that has been read so far. */
-    void onHistoryChanged();
+    void onHistoryChanged(boolean hasLostWrites);
 
     void onEntry(Session session, long index);
 
@@ -140,7 +140,7 @@ final class MemberLink implements AutoCloseable {
       try {
         OptionalLong lastIndex = prepare(session, client, end);
         if (lastIndex.isEmpty()) {
-          shun("its history is not the one that has been read so far");
+          shun("its history is not the one that has been read so far", false);
           return false;
         }
         shunned = false;
@@ -155,7 +155,7 @@ final class MemberLink implements AutoCloseable {
     } catch (KeeperException.ConnectionLossException e) {
       return false;
     } catch (RollbackMark.Found e) {
-      shun(e.getMessage());
+      shun(e.getMessage(), true);
       return false;
     } catch (IOException | KeeperException e) {
       LOG.warn("Cannot use catalog member {}: {}", connectString, e.getMessage());
@@ -182,12 +182,12 @@ final class MemberLink implements AutoCloseable {
     session.close();
   }
 
-  private void shun(@Nullable String reason) {
+  private void shun(@Nullable String reason, boolean hasLostWrites) {
     if (!shunned) {
       LOG.error("Not using catalog member {}: {}", connectString, reason);
     }
     shunned = true;
-    events.onHistoryChanged();
+    events.onHistoryChanged(hasLostWrites);
   }
 
   private InheritingClient connect(CompletableFuture<Void> end) throws IOException {

@@ -1,5 +1,11 @@
 package io.leeway.catalog.zookeeper;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.protocol.seal.WholeFiles;
 import java.io.IOException;
@@ -15,42 +21,45 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a coordinator's last {@link Reading}, so that it knows a catalog on old disks even after a
- * restart of its own. A file that is missing, late or damaged only shows less, so nothing waits for
+ * restart of its own. Each catalog has its file, so that reading a new one erases nothing. A file that is missing, late or damaged only shows less, so nothing waits for
  * it. Any thread may call.
  */
 final class ReadingFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReadingFile.class);
   private static final int LAST_SAVE_S = 5;
 
-  private final Path file;
+  /**
+   * @param ensemble the members that held the catalog. What was read from wholly other members may
+   *     be of a copy, and binds nobody here
+   */
+  private record Position(Set<String> ensemble, Reading reading) {}
 
-  /** What was read from other members may be of a copy of the catalog, and binds nobody here. */
-  private final String heading;
+  private final @Nullable Path folder;
+
+  /** What each file held before this process first wrote it, by its catalog's founding. */
+  private final Map<Long, Optional<Position>> atStart = new ConcurrentHashMap<>();
 
   private final ExecutorService writer = Threads.loop("catalog-reading");
-  private final AtomicReference<@Nullable Reading> unsaved = new AtomicReference<>();
+  private final AtomicReference<@Nullable Position> unsaved = new AtomicReference<>();
   private boolean isFailing;
 
-  ReadingFile(Path folder, String connectString) {
-    this.file = folder.resolve("catalog-position");
-    this.heading = connectString + "\n";
+  /** With no folder, nothing is kept. */
+  ReadingFile(@Nullable Path folder) {
+    this.folder = folder;
   }
 
-  Reading read() {
-    try {
-      return Checksummed.read(file)
-          .filter(text -> text.startsWith(heading))
-          .map(text -> parse(text.substring(heading.length())))
-          .orElse(Reading.NONE);
-    } catch (IOException e) {
-      warn(e);
-      return Reading.NONE;
-    }
+  /** What earlier runs had read of a catalog from any of these members. */
+  Reading recall(HistoryId history, Set<String> ensemble) {
+    return atStart
+        .computeIfAbsent(history.foundedAtMs(), this::read)
+        .filter(position -> !Collections.disjoint(position.ensemble(), ensemble))
+        .map(Position::reading)
+        .orElse(Reading.NONE);
   }
 
   /** At most one reading waits, and a later one takes its place. */
-  void saveLater(Reading reading) {
-    if (unsaved.getAndSet(reading) == null) {
+  void saveLater(Reading reading, Set<String> ensemble) {
+    if (folder != null && unsaved.getAndSet(new Position(ensemble, reading)) == null) {
       writer.execute(this::save);
     }
   }
@@ -65,11 +74,26 @@ final class ReadingFile implements AutoCloseable {
     }
   }
 
+  private Path fileOf(long foundedAtMs) {
+    return Objects.requireNonNull(folder).resolve("catalog-position-" + foundedAtMs);
+  }
+
+  private Optional<Position> read(long foundedAtMs) {
+    try {
+      return folder == null ? Optional.empty() : Checksummed.read(fileOf(foundedAtMs)).map(ReadingFile::parsePosition);
+    } catch (IOException e) {
+      warn(e);
+      return Optional.empty();
+    }
+  }
+
   private void save() {
-    Reading reading = Objects.requireNonNull(unsaved.getAndSet(null));
+    Position position = Objects.requireNonNull(unsaved.getAndSet(null));
+    Path file = fileOf(position.reading().history().foundedAtMs());
+    String text = format(position.reading()) + "\n" + String.join("\n", position.ensemble());
     try {
       WholeFiles.createParents(file);
-      WholeFiles.writeDurably(file, Checksummed.text(heading + format(reading)));
+      WholeFiles.writeDurably(file, Checksummed.text(text));
       isFailing = false;
     } catch (IOException e) {
       if (!isFailing) {
@@ -80,7 +104,7 @@ final class ReadingFile implements AutoCloseable {
   }
 
   private void warn(IOException cause) {
-    LOG.warn("Cannot use {}, so old catalog disks may go unnoticed: {}", file, cause.toString());
+    LOG.warn("Cannot use {}, so old catalog disks may go unnoticed: {}", folder, cause.toString());
   }
 
   private static String format(Reading reading) {
@@ -92,6 +116,11 @@ final class ReadingFile implements AutoCloseable {
             reading.index(),
             reading.zxid(),
             reading.madeAtMs());
+  }
+
+  private static Position parsePosition(String text) {
+    List<String> lines = text.lines().toList();
+    return new Position(Set.copyOf(lines.subList(1, lines.size())), parse(lines.get(0)));
   }
 
   private static Reading parse(String line) {

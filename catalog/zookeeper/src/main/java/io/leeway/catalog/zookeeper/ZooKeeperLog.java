@@ -50,7 +50,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   private final ExecutorService snapshotThread = Threads.loop("catalog-snapshots");
   private final Ensemble ensemble = new Ensemble(loop);
   private final HistoryCheck historyCheck;
-  private final @Nullable ReadingFile readingFile;
+  private final ReadingFile readingFile;
   private final Executor listenerThread;
   private final List<MemberLink> links = new ArrayList<>();
   private final List<MemberCheck> checks = new ArrayList<>();
@@ -87,12 +87,8 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     }
     String chroot = Objects.requireNonNullElse(parsed.getChrootPath(), "");
     this.listenerThread = listenerThread;
-    this.readingFile = stateDir == null ? null : new ReadingFile(stateDir, connectString);
-    this.historyCheck =
-        readingFile == null
-            ? new HistoryCheck(parsed.getServerAddresses(), Reading.NONE, reading -> {})
-            : new HistoryCheck(
-                parsed.getServerAddresses(), readingFile.read(), readingFile::saveLater);
+    this.readingFile = new ReadingFile(stateDir);
+    this.historyCheck = new HistoryCheck(parsed.getServerAddresses(), readingFile);
     for (InetSocketAddress member : parsed.getServerAddresses()) {
       MemberCheck check = new MemberCheck(member, settings.tls());
       checks.add(check);
@@ -181,9 +177,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   @Override
   public void close() {
     links.forEach(MemberLink::close);
-    if (readingFile != null) {
-      readingFile.close();
-    }
+    readingFile.close();
     snapshotThread.shutdownNow();
     loop.shutdownNow();
   }
@@ -280,7 +274,8 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     }
 
     @Override
-    public void onHistoryChanged() {
+    public void onHistoryChanged(boolean hasLostWrites) {
+      loop.execute(() -> check.onShunned(hasLostWrites));
       loop.execute(ZooKeeperLog.this::maybeAbandon);
     }
 

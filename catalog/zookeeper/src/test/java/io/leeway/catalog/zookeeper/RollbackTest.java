@@ -114,6 +114,61 @@ class RollbackTest {
   }
 
   @Test
+  void aWitnessRemembersWhenItsListOfMembersIsSpeltOtherwise() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 1)) {
+      List<Path> old = foundAndCopy(members);
+      try (Client witness = witnessOf(members)) {
+        witness.write("acknowledged");
+      }
+      restartOn(old, members);
+
+      try (SlowLink proxy = new SlowLink(members.config(1).members().get(0), Duration.ZERO);
+          Client witness = new Client(proxy.address(), null, dir.resolve("witness"))) {
+        awaitMark(members);
+        assertThat(witness.delivered()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aWitnessRemembersAfterItHasReadAnotherCatalog() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 1)) {
+      List<Path> old = foundAndCopy(members);
+      try (Client witness = witnessOf(members)) {
+        witness.write("acknowledged");
+      }
+      members.close();
+      members.wipe(1);
+      members.start(1);
+      try (Client witness = witnessOf(members)) {
+        witness.write("in another catalog");
+      }
+      restartOn(old, members);
+
+      try (Client witness = witnessOf(members)) {
+        awaitMark(members);
+        assertThat(witness.delivered()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void whatWasReadFromACopyElsewhereDoesNotStopTheCatalog() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 1);
+        LocalMembers copy = new LocalMembers(Files.createDirectory(dir.resolve("staging")), 1)) {
+      Files.move(foundAndCopy(members).get(0), copy.folder(1));
+      copy.start(1);
+      try (Client witness = witnessOf(copy)) {
+        witness.write("only in the copy");
+      }
+
+      try (Client witness = witnessOf(members)) {
+        assertThat(witness.read()).containsOnly("first");
+      }
+    }
+  }
+
+  @Test
   void aMemberThatIsOutvotedKeepsItsWritesInAFolderFromWhichTheCatalogStarts() throws Exception {
     try (LocalMembers members = new LocalMembers(dir, 3)) {
       members.runEpoch("first");

@@ -294,7 +294,7 @@ class ZooKeeperLogTest {
       try (Client client = new Client(member);
           ZooKeeper session = new ZooKeeper(member, 30_000, event -> {})) {
         client.read();
-        HistoryCheck check = new HistoryCheck(addresses, Reading.NONE, reading -> {});
+        HistoryCheck check = new HistoryCheck(addresses, new ReadingFile(null));
         assertThat(check.lastIndexIfUnchanged(member, session, event -> {})).isPresent();
       }
     }

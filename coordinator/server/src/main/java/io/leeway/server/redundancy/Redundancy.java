@@ -25,6 +25,10 @@ public record Redundancy(
   private static final String NO_CLOCK =
       "zone %s knows the time only to %d ms, which can widen answers: run chronyd on one of its relays";
 
+  private static final String LOST_WRITES =
+      "the catalog has lost acknowledged writes, so its members are not used: keep their folders, and see"
+          + " \"If the catalog has lost writes\" in docs/operating.md";
+
   /** Of each kind of finding, so that the list stays readable with thousands of zones. */
   private static final int MAX_LISTED = 5;
 
@@ -48,6 +52,9 @@ public record Redundancy(
     List<ProcessStatus> processes = new ArrayList<>(RestartRules.ofCatalog(catalog));
     processes.addAll(RestartRules.ofCoordinators(survey.coordinators(), relays));
     List<String> problems = new ArrayList<>();
+    if (catalog.stream().anyMatch(MemberHealth::hasLostWrites) && catalog.stream().noneMatch(MemberHealth::serving)) {
+      problems.add(LOST_WRITES);
+    }
     processes.stream()
         .filter(one -> !one.state().isReady())
         .forEach(one -> problems.add(one.condition()));

@@ -152,7 +152,7 @@ class RedundancyRulesTest {
   private static List<MemberHealth> catalog(String states) {
     String[] words = states.split(" ", -1);
     return IntStream.range(0, words.length)
-        .mapToObj(i -> new MemberHealth("m" + (i + 1), words[i].equals("up"), List.of()))
+        .mapToObj(i -> new MemberHealth("m" + (i + 1), words[i].equals("up"), false, List.of()))
         .toList();
   }
 

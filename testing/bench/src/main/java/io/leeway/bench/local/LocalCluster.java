@@ -262,6 +262,7 @@ public final class LocalCluster {
             .with("--http", addresses.http().get(index))
             .with("--spread", spread)
             .with("--catalog", addresses.catalog())
+            .with("--state-dir", diskOf(name))
             .with("--credentials", secrets.folder().map(KeyFolder::coordinator))
             .with("--clock-error", shape.clockErrors().coordinators())
             .with("--allocator", shape.allocator())
