@@ -1,5 +1,6 @@
 package io.leeway.security;
 
+import java.util.function.UnaryOperator;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.seal.SecretFile;
 import java.io.IOException;
@@ -37,6 +38,9 @@ public final class Credentials {
   public static final String TOKENS_FILE = "tokens";
 
   public static final String PROTOCOL = "TLSv1.3";
+
+  /** The application protocol by which two ends agree to show the keys of their processes. */
+  public static final String PROCESS_KEYS = "leeway-process-keys";
 
   /**
    * Certificates are not checked when a TLS session is resumed, so sessions must expire during a
@@ -102,7 +106,7 @@ public final class Credentials {
   }
 
   public X509ExtendedKeyManager keyManager() {
-    return new OwnKey(own);
+    return new OwnKey(own, UnaryOperator.identity());
   }
 
   public X509ExtendedTrustManager trustIn(Role... peers) {
@@ -111,15 +115,20 @@ public final class Credentials {
 
   /** For the JDK's sockets. One that listens must still be told to demand a certificate. */
   public SSLContext contextFor(Role... peers) {
-    return contextFor((socket, certificate) -> {}, peers);
+    return contextFor(UnaryOperator.identity(), (socket, chain) -> {}, peers);
   }
 
-  /** The same, and it tells of each socket whose peer's certificate has been accepted. */
-  public SSLContext contextFor(BiConsumer<Socket, X509Certificate> onTrusted, Role... peers) {
+  /**
+   * The same, for sockets that may agree on {@link #PROCESS_KEYS}.
+   *
+   * @param processKey returns that key, as endorsed by the given one
+   * @param onTrusted is told of each socket whose peer's chain has been accepted
+   */
+  public SSLContext contextFor(UnaryOperator<CertifiedKey> processKey, BiConsumer<Socket, X509Certificate[]> onTrusted, Role... peers) {
     TrustManager trust = new RoleTrust(authority, Set.of(peers), onTrusted);
     try {
       SSLContext context = SSLContext.getInstance(PROTOCOL);
-      context.init(new KeyManager[] {keyManager()}, new TrustManager[] {trust}, null);
+      context.init(new KeyManager[] {new OwnKey(own, processKey)}, new TrustManager[] {trust}, null);
       context.getServerSessionContext().setSessionTimeout(SESSION_TIMEOUT_S);
       context.getClientSessionContext().setSessionTimeout(SESSION_TIMEOUT_S);
       return context;

@@ -1,5 +1,8 @@
 package io.leeway.security;
 
+import org.jspecify.annotations.Nullable;
+import javax.net.ssl.SSLSocket;
+import java.util.function.UnaryOperator;
 import java.net.Socket;
 import java.security.Principal;
 import java.security.PrivateKey;
@@ -8,24 +11,35 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
 
-/** Presents whichever key its file holds at the time of the handshake. */
+/** Presents whichever key its file holds at the time of the handshake, or the process's key with that one's endorsement, if both ends have agreed to that. */
 final class OwnKey extends X509ExtendedKeyManager {
   private static final String ALIAS = "own";
+  private static final String OF_PROCESS = "process";
 
   private final Supplier<CertifiedKey> current;
+  private final UnaryOperator<CertifiedKey> processKey;
 
-  OwnKey(Supplier<CertifiedKey> current) {
+  OwnKey(Supplier<CertifiedKey> current, UnaryOperator<CertifiedKey> processKey) {
     this.current = current;
+    this.processKey = processKey;
+  }
+
+  static boolean isOfProcess(@Nullable Socket socket) {
+    return socket instanceof SSLSocket tls && Credentials.PROCESS_KEYS.equals(tls.getHandshakeApplicationProtocol());
   }
 
   @Override
   public X509Certificate[] getCertificateChain(String alias) {
-    return new X509Certificate[] {current.get().certificate()};
+    CertifiedKey own = current.get();
+    return OF_PROCESS.equals(alias)
+        ? new X509Certificate[] {processKey.apply(own).certificate(), own.certificate()}
+        : new X509Certificate[] {own.certificate()};
   }
 
   @Override
   public PrivateKey getPrivateKey(String alias) {
-    return current.get().key();
+    CertifiedKey own = current.get();
+    return OF_PROCESS.equals(alias) ? processKey.apply(own).key() : own.key();
   }
 
   @Override
@@ -40,12 +54,12 @@ final class OwnKey extends X509ExtendedKeyManager {
 
   @Override
   public String chooseClientAlias(String[] keyTypes, Principal[] issuers, Socket socket) {
-    return ALIAS;
+    return isOfProcess(socket) ? OF_PROCESS : ALIAS;
   }
 
   @Override
   public String chooseServerAlias(String keyType, Principal[] issuers, Socket socket) {
-    return ALIAS;
+    return isOfProcess(socket) ? OF_PROCESS : ALIAS;
   }
 
   @Override

@@ -24,16 +24,16 @@ final class RoleTrust extends X509ExtendedTrustManager {
 
   private final Supplier<X509TrustManager> authority;
   private final Set<Role> roles;
-  private final BiConsumer<Socket, X509Certificate> onTrusted;
+  private final BiConsumer<Socket, X509Certificate[]> onTrusted;
 
   RoleTrust(Supplier<X509TrustManager> authority, Set<Role> roles) {
-    this(authority, roles, (socket, certificate) -> {});
+    this(authority, roles, (socket, chain) -> {});
   }
 
   RoleTrust(
       Supplier<X509TrustManager> authority,
       Set<Role> roles,
-      BiConsumer<Socket, X509Certificate> onTrusted) {
+      BiConsumer<Socket, X509Certificate[]> onTrusted) {
     this.onTrusted = onTrusted;
     this.authority = authority;
     this.roles = roles;
@@ -70,15 +70,15 @@ final class RoleTrust extends X509ExtendedTrustManager {
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket)
       throws CertificateException {
-    checkClientTrusted(chain, type);
-    onTrusted.accept(socket, chain[0]);
+    checkClientTrusted(withoutProcessKey(chain, socket), type);
+    onTrusted.accept(socket, chain);
   }
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
       throws CertificateException {
-    checkServerTrusted(chain, type);
-    onTrusted.accept(socket, chain[0]);
+    checkServerTrusted(withoutProcessKey(chain, socket), type);
+    onTrusted.accept(socket, chain);
   }
 
   @Override
@@ -100,6 +100,20 @@ final class RoleTrust extends X509ExtendedTrustManager {
   @Override
   public X509Certificate[] getAcceptedIssuers() {
     return new X509Certificate[0];
+  }
+
+  private static X509Certificate[] withoutProcessKey(X509Certificate[] chain, Socket socket) throws CertificateException {
+    if (!OwnKey.isOfProcess(socket)) {
+      return chain;
+    } else if (chain.length != 2) {
+      throw new CertificateException("a process's key must come with its endorser's certificate");
+    }
+    try {
+      chain[0].verify(chain[1].getPublicKey());
+    } catch (GeneralSecurityException e) {
+      throw new CertificateException("the process's key is not endorsed", e);
+    }
+    return new X509Certificate[] {chain[1]};
   }
 
   private void checkRole(X509Certificate certificate) throws CertificateException {

@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.security.authority.ProcessKey;
 import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import io.leeway.protocol.time.Clock;
 import java.io.BufferedInputStream;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * | copies (1) | is misplaced (1) | run (8) | count (1) | host (UTF) | port (2) | ...
  * | count (4) | epoch (8) | id (8) | from zxid (8) | ...
  * | count (1) | member id (1) | host (UTF) | run (8) | ...
+ * | the process's key, or nothing without TLS (UTF) |
  * </pre>
  *
  * <p>Members of earlier releases send and read only a beginning of this.
@@ -42,6 +44,10 @@ final class MemberStatusServer implements AutoCloseable {
   /** Throws if it cannot be sure that the status covers all that the member has proposed. */
   interface Source {
     MemberStatus status() throws IOException, InterruptedException;
+  }
+
+  private interface Reader<T> {
+    T read(DataInputStream in) throws IOException;
   }
 
   private final int id;
@@ -70,6 +76,18 @@ final class MemberStatusServer implements AutoCloseable {
   /** Also tells how many microseconds it took to connect, which is one round trip. */
   static Optional<MemberStatus> ask(
       int id, InetSocketAddress address, @Nullable SSLContext tls, LongConsumer onConnected) {
+    return fetch(id, address, tls, onConnected, MemberStatusServer::readStatus);
+  }
+
+  static Optional<String> askProcessKey(int id, InetSocketAddress address, SSLContext tls) {
+    Reader<String> afterStatus = in -> {
+      readStatus(in);
+      return in.readUTF();
+    };
+    return fetch(id, address, tls, tookUs -> {}, afterStatus);
+  }
+
+  private static <T> Optional<T> fetch(int id, InetSocketAddress address, @Nullable SSLContext tls, LongConsumer onConnected, Reader<T> reader) {
     try (Socket socket = tls == null ? new Socket() : tls.getSocketFactory().createSocket()) {
       socket.setTcpNoDelay(true);
       long startUs = Clock.SYSTEM.monotonicUs();
@@ -81,7 +99,7 @@ final class MemberStatusServer implements AutoCloseable {
         LOG.warn("{} is not member {}: give every member the same list", address, id);
         return Optional.empty();
       }
-      return Optional.of(readStatus(in));
+      return Optional.of(reader.read(in));
     } catch (IOException e) {
       return Optional.empty();
     }
@@ -164,6 +182,7 @@ final class MemberStatusServer implements AutoCloseable {
       status.run().write(reply);
       status.ancestry().write(reply);
       Sighting.writeAll(status.sightings(), reply);
+      reply.writeUTF(tls == null ? "" : ProcessKey.name());
       reply.flush();
     } catch (IOException | InterruptedException e) {
       LOG.debug("Left a status request unanswered", e);

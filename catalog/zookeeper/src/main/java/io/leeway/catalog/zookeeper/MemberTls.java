@@ -1,5 +1,13 @@
 package io.leeway.catalog.zookeeper;
 
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.common.QuorumX509Util;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import java.net.Socket;
+import java.lang.reflect.Field;
+import io.leeway.security.authority.ProcessKey;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import java.io.IOException;
@@ -46,8 +54,41 @@ public final class MemberTls {
     }
   }
 
+  /** A member of an earlier release ignores the offer, and both then show the keys of their files. */
+  private static final class OfferingSockets extends QuorumX509Util {
+    @Override
+    public SSLSocket createSSLSocket() throws X509Exception, IOException {
+      return offering(super.createSSLSocket());
+    }
+
+    @Override
+    public SSLSocket createSSLSocket(Socket accepted, byte[] read) throws X509Exception, IOException {
+      return offering(super.createSSLSocket(accepted, read));
+    }
+
+    private static SSLSocket offering(SSLSocket socket) {
+      SSLParameters parameters = socket.getSSLParameters();
+      parameters.setApplicationProtocols(new String[] {Credentials.PROCESS_KEYS});
+      socket.setSSLParameters(parameters);
+      return socket;
+    }
+  }
+
+  /** ZooKeeper has no setting for an application protocol. */
+  static void offerProcessKeys(QuorumPeer peer) {
+    try {
+      Field sockets = QuorumPeer.class.getDeclaredField("x509Util");
+      sockets.setAccessible(true);
+      sockets.set(peer, new OfferingSockets());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this is not the ZooKeeper that Leeway was built with", e);
+    }
+  }
+
   static void applyToProcess(Credentials credentials) {
     ofProcess = credentials;
+    // The first endorsement loads a library, for which no handshake has time.
+    ProcessKey.endorsedBy(credentials.ownKey());
     System.getProperties()
         .putAll(
             Map.of(

@@ -1,5 +1,9 @@
 package io.leeway.catalog.zookeeper;
 
+import java.util.stream.IntStream;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import io.leeway.security.authority.ProcessKey;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import java.net.Socket;
@@ -19,8 +23,11 @@ import org.slf4j.LoggerFactory;
  * Ends a member's connections with whoever has only an old key, since TLS checks a certificate only
  * at the start.
  *
- * <p>Honest peers connect again once they have their new certificates, and so are not cut off when
- * the old ones are dropped. Members take turns to do that, so that the others keep a quorum.
+ * <p>Members connect by the {@linkplain ProcessKey keys of their processes}. Such a connection
+ * outlasts its certificate if a member that has a trusted one names that key as its own.
+ *
+ * <p>Coordinators and members of earlier releases connect again once they have their new
+ * certificates. Members take turns to do that, so that the others keep a quorum.
  */
 final class OpenConnections {
   private static final Logger LOG = LoggerFactory.getLogger(OpenConnections.class);
@@ -31,7 +38,7 @@ final class OpenConnections {
   private static final int REVIEWS_PER_TURN = 12;
 
   /** The certificates that the two ends of a connection between members showed. */
-  private record Shown(X509Certificate own, X509Certificate peers, boolean isDialled) {}
+  private record Shown(X509Certificate own, X509Certificate peers, @Nullable String peersProcessKey, boolean isDialled) {}
 
   private final MemberConfig config;
   private final Credentials credentials;
@@ -46,7 +53,7 @@ final class OpenConnections {
 
   /** Returns a context for the replication and election ports, whose sockets are watched. */
   SSLContext contextForMembers() {
-    return credentials.contextFor(this::add, Role.CATALOG);
+    return credentials.contextFor(ProcessKey::endorsedBy, this::add, Role.CATALOG);
   }
 
   /** Runs until it is interrupted. */
@@ -64,9 +71,9 @@ final class OpenConnections {
           reviews = 0;
           clientPort.getConnections().forEach(this::closeIfUntrusted);
         } else if (reviews == (long) config.id() * REVIEWS_PER_TURN) {
-          hangUpIf(shown -> shown.isDialled() && isOutdated(shown));
+          hangUpIf(shown -> shown.isDialled() && shown.peersProcessKey() == null && isOutdated(shown));
         } else if (reviews == lastTurn * REVIEWS_PER_TURN) {
-          hangUpIf(shown -> !isTrusted(shown.peers()));
+          hangUpIf(shown -> !isTrusted(shown.peers()) && !isVouchedFor(shown.peersProcessKey()));
         }
       }
     } catch (InterruptedException e) {
@@ -74,12 +81,25 @@ final class OpenConnections {
     }
   }
 
-  private void add(Socket socket, X509Certificate peers) {
+  private void add(Socket socket, X509Certificate[] chain) {
     SSLSocket tls = (SSLSocket) socket;
     // A session that was resumed would show no certificate, and so would not be watched.
     tls.getHandshakeSession().invalidate();
+    String processKey = Credentials.PROCESS_KEYS.equals(tls.getHandshakeApplicationProtocol()) ? ProcessKey.nameOf(chain[0].getPublicKey()) : null;
+    X509Certificate peers = chain[processKey == null ? 0 : 1];
     amongMembers.put(
-        tls, new Shown(credentials.ownKey().certificate(), peers, tls.getUseClientMode()));
+        tls, new Shown(credentials.ownKey().certificate(), peers, processKey, tls.getUseClientMode()));
+  }
+
+  private boolean isVouchedFor(@Nullable String processKey) {
+    // A new context has no session to resume, so each answer's certificate is checked.
+    SSLContext tls = credentials.contextFor(Role.CATALOG);
+    return processKey != null
+        && IntStream.rangeClosed(1, config.members().size())
+            .filter(id -> id != config.id())
+            .mapToObj(id -> MemberStatusServer.askProcessKey(id, config.statusAddress(id), tls))
+            .flatMap(Optional::stream)
+            .anyMatch(processKey::equals);
   }
 
   private boolean isOutdated(Shown shown) {

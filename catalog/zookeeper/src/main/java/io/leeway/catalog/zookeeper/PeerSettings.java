@@ -99,6 +99,7 @@ final class PeerSettings {
     if (credentials == null) {
       peer.setCnxnFactory(ServerCnxnFactory.createFactory(address, MAX_CONNECTIONS_PER_HOST));
     } else {
+      MemberTls.offerProcessKeys(peer);
       OpenConnections connections = MemberTls.watchConnections(config, credentials);
       ServerCnxnFactory clientPort = MemberTls.clientPort(address, MAX_CONNECTIONS_PER_HOST);
       peer.setSecureCnxnFactory(clientPort);

@@ -1,5 +1,24 @@
 package io.leeway.catalog.zookeeper;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.cert.X509CertificateHolder;
+import javax.security.auth.x500.X500Principal;
+import javax.net.ssl.SSLParameters;
+import java.util.function.UnaryOperator;
+import java.time.Instant;
+import java.util.Date;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.KeyPairGenerator;
+import java.security.KeyPair;
+import io.leeway.security.authority.ProcessKey;
+import io.leeway.security.CertifiedKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -30,13 +49,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One test at a time, since the members in a process share their credentials. */
 @Execution(ExecutionMode.SAME_THREAD)
 class MemberTlsTest {
   private static final int READ_TIMEOUT_MS = 1_500;
   private static final long REREAD_MS = 2_000;
+
+  /** Three members have reviewed their connections so long after their files have changed. */
+  private static final long LAST_TURN_S = 18;
 
   @TempDir Path dir;
   private final List<CatalogMember> members = new ArrayList<>();
@@ -70,6 +91,14 @@ class MemberTlsTest {
     }
     assertThat(isKeptOn(coordinator, config.clientAddress(1))).isTrue();
     assertThat(isKeptOn(member, config.statusAddress(1))).isTrue();
+    KeyPair own = KeyPairGenerator.getInstance("EC").generateKeyPair();
+    InetSocketAddress port = config.electionAddress(1);
+    try (SSLSocket unendorsed = connect(member, seen -> endorse(own, own.getPrivate()), true, port)) {
+      assertThat(isKeptAfterGreeting(unendorsed)).isFalse();
+    }
+    try (SSLSocket ofRelay = connect(relay, ProcessKey::endorsedBy, true, port)) {
+      assertThat(isKeptAfterGreeting(ofRelay)).isFalse();
+    }
     for (int id = 1; id <= 3; id++) {
       assertThat(isKeptOn(relay, config.clientAddress(id))).isFalse();
       assertThat(isKeptOn(relay, config.replicationAddress(id))).isFalse();
@@ -145,8 +174,9 @@ class MemberTlsTest {
     }
   }
 
-  @Test
-  void aRotationEndsAThiefsConnectionToAMembersPortAndTheCatalogGoesOn() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRotationEndsAThiefsConnectionToAMembersPortAndTheCatalogGoesOn(boolean hasProcessKey) throws Exception {
     KeyFolder keys = new KeyFolder(dir.resolve("keys"));
     Authority authority = Authority.initialise(keys, List.of("127.0.0.1"));
     Credentials member = Credentials.open(keys.catalog(), Role.CATALOG);
@@ -163,13 +193,12 @@ class MemberTlsTest {
         new Client(
             config.connectString(), Credentials.open(keys.coordinator(), Role.COORDINATOR))) {
       honest.write("before");
-      try (Socket thief =
-          member
-              .contextFor(Role.CATALOG)
-              .getSocketFactory()
-              .createSocket(port.getAddress(), port.getPort())) {
+      KeyPair own = KeyPairGenerator.getInstance("EC").generateKeyPair();
+      try (SSLSocket thief = connect(member, stolen -> endorse(own, stolen.key()), hasProcessKey, port)) {
         // It greets under a number that no member has, so no real connection replaces its own.
         new DataOutputStream(thief.getOutputStream()).writeLong(99);
+        assertThat(thief.getApplicationProtocol()).isEqualTo(hasProcessKey ? Credentials.PROCESS_KEYS : "");
+        assertThat(isKept(thief)).isTrue();
         for (Rotation step : Rotation.values()) {
           authority.rotateCertificates(step);
         }
@@ -211,7 +240,6 @@ class MemberTlsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 853: each follower leaves its quorum for a moment to show its new key")
   void aRotationBreaksNoConnectionToAMember() throws Exception {
     KeyFolder keys = new KeyFolder(dir.resolve("keys"));
     Authority authority = Authority.initialise(keys, List.of("127.0.0.1"));
@@ -224,28 +252,28 @@ class MemberTlsTest {
               new MemberConfig(id, addresses, dir.resolve("member" + id), true, member)));
     }
     CountDownLatch broken = new CountDownLatch(1);
-    Watcher watcher =
-        event -> {
-          if (event.getState() == Watcher.Event.KeeperState.Disconnected) {
-            broken.countDown();
-          }
-        };
     List<ZooKeeper> sessions = new ArrayList<>();
     try {
       for (InetSocketAddress address : addresses) {
         try (Client client = new Client(Addresses.format(address), coordinator)) {
           client.write("before");
         }
-        ZKClientConfig settings = new ClientSettings(coordinator).forSession();
-        ZooKeeper session = new ZooKeeper(Addresses.format(address), 10_000, watcher, settings);
-        sessions.add(session);
-        session.exists("/", false);
+        sessions.add(openSession(address, coordinator, broken));
       }
 
       authority.rotateCertificates(Rotation.ADD);
       authority.rotateCertificates(Rotation.SWITCH);
 
       assertThat(broken.await(Client.PATIENCE.toSeconds(), TimeUnit.SECONDS)).isFalse();
+
+      // A coordinator has renewed its sessions by now. They last only if the members' connections do.
+      CountDownLatch brokenByDrop = new CountDownLatch(1);
+      for (InetSocketAddress address : addresses) {
+        sessions.add(openSession(address, coordinator, brokenByDrop));
+      }
+      authority.rotateCertificates(Rotation.DROP);
+
+      assertThat(brokenByDrop.await(LAST_TURN_S, TimeUnit.SECONDS)).isFalse();
     } finally {
       for (ZooKeeper session : sessions) {
         session.close();
@@ -253,11 +281,61 @@ class MemberTlsTest {
     }
   }
 
-  /** In TLS 1.3 a caller learns that it was refused only when it reads. */
+  private static ZooKeeper openSession(InetSocketAddress address, Credentials coordinator, CountDownLatch broken) throws Exception {
+    Watcher watcher =
+        event -> {
+          if (event.getState() == Watcher.Event.KeeperState.Disconnected) {
+            broken.countDown();
+          }
+        };
+    ZKClientConfig settings = new ClientSettings(coordinator).forSession();
+    ZooKeeper session = new ZooKeeper(Addresses.format(address), 10_000, watcher, settings);
+    session.exists("/", false);
+    return session;
+  }
+
+  private static CertifiedKey endorse(KeyPair pair, PrivateKey endorser) {
+    X500Principal name = new X500Principal("CN=thief");
+    Date now = Date.from(Instant.now());
+    try {
+      X509CertificateHolder signed =
+          new JcaX509v3CertificateBuilder(name, BigInteger.ONE, now, now, name, pair.getPublic())
+              .build(new JcaContentSignerBuilder("SHA256withECDSA").build(endorser));
+      return new CertifiedKey(pair.getPrivate(), new JcaX509CertificateConverter().getCertificate(signed));
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static SSLSocket connect(Credentials caller, UnaryOperator<CertifiedKey> processKey, boolean offersIt, InetSocketAddress port) throws IOException {
+    SSLContext tls = caller.contextFor(processKey, (socket, chain) -> {}, Role.CATALOG);
+    SSLSocket socket = (SSLSocket) tls.getSocketFactory().createSocket(port.getAddress(), port.getPort());
+    SSLParameters parameters = socket.getSSLParameters();
+    parameters.setApplicationProtocols(offersIt ? new String[] {Credentials.PROCESS_KEYS} : new String[0]);
+    socket.setSSLParameters(parameters);
+    return socket;
+  }
+
   private static boolean isKeptOn(Credentials caller, InetSocketAddress port) {
-    SSLContext tls = caller.contextFor(Role.CATALOG);
-    try (SSLSocket socket =
-        (SSLSocket) tls.getSocketFactory().createSocket(port.getAddress(), port.getPort())) {
+    try (SSLSocket socket = connect(caller, UnaryOperator.identity(), false, port)) {
+      return isKept(socket);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static boolean isKeptAfterGreeting(SSLSocket socket) {
+    try {
+      new DataOutputStream(socket.getOutputStream()).writeLong(99);
+      return isKept(socket);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** In TLS 1.3 a caller learns that it was refused only when it reads. */
+  private static boolean isKept(SSLSocket socket) {
+    try {
       socket.startHandshake();
       socket.setSoTimeout(READ_TIMEOUT_MS);
       return socket.getInputStream().read() >= 0;

@@ -89,6 +89,17 @@ final class Certificates {
     }
   }
 
+  /** Such a certificate has no role, and counts only together with its endorser's. */
+  static CertifiedKey endorse(KeyPair pair, CertifiedKey endorser) {
+    try {
+      X500Principal issuer = endorser.certificate().getSubjectX500Principal();
+      X509v3CertificateBuilder draft = draft(issuer, BigInteger.ONE, new X500Principal("CN=Leeway process"), pair);
+      return new CertifiedKey(pair.getPrivate(), sign(draft, endorser.key()));
+    } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
+      throw new IllegalStateException("this JDK cannot make a P-256 certificate", e);
+    }
+  }
+
   /**
    * A relay's certificate is for client authentication only, so that an ordinary TLS client never
    * accepts it from a server.
@@ -132,9 +143,13 @@ final class Certificates {
         .getCertificate(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
   }
 
-  private static KeyPair newKeyPair() throws GeneralSecurityException {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp256r1"));
-    return generator.generateKeyPair();
+  static KeyPair newKeyPair() {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(new ECGenParameterSpec("secp256r1"));
+      return generator.generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK cannot make a P-256 key", e);
+    }
   }
 }
