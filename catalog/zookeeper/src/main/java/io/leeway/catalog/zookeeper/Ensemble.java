@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.time.CatalogTimes;
@@ -45,12 +46,24 @@ final class Ensemble {
   /** Keeps a request from being sent long after its caller has given up on it. */
   private static final long GIVE_UP_US = CatalogTimes.giveUpUs(Timetable.LONGEST_ROUND_TRIP_US);
 
+  /** So many parts of a snapshot may be on their way through one member. Confirms wait for them. */
+  static final int PARTS_AT_ONCE = 4;
+
+  private enum Kind {
+    PLAIN,
+    TRANSFER,
+    PART
+  }
+
   private final ScheduledExecutorService loop;
 
   private final List<Session> sessions = new ArrayList<>();
 
   /** Each caller limits its own share of these. */
   private final Set<Call<?>> calls = new LinkedHashSet<>();
+
+  /** Has each session once for every part that it owes. */
+  private final List<Session> carrying = new ArrayList<>();
 
   Ensemble(ScheduledExecutorService loop) {
     this.loop = loop;
@@ -83,17 +96,30 @@ final class Ensemble {
 
   /** Like {@link #call}, but passes over members that have not reached the given entry yet. */
   <T> CompletableFuture<T> callMemberWith(long index, Request<T> request) {
-    return start(new Call<>(index, request, false));
+    return start(new Call<>(index, request, Kind.PLAIN));
   }
 
   /** Like {@link #callMemberWith}, for a part of a backlog or of a snapshot. */
   <T> CompletableFuture<T> transfer(long index, Request<T> request) {
-    return start(new Call<>(index, request, true));
+    return start(new Call<>(index, request, Kind.TRANSFER));
+  }
+
+  /**
+   * Like {@link #transfer}, for one of many parts. Each waits for a member that has room, so all
+   * members share the work: loss limits each connection, and not the link.
+   */
+  <T> CompletableFuture<T> transferPart(long index, Request<T> request) {
+    return start(new Call<>(index, request, Kind.PART));
   }
 
   private <T> CompletableFuture<T> start(Call<T> call) {
     loop.execute(call::start);
     return call.result;
+  }
+
+  private void onRoomAt(Session session) {
+    carrying.remove(session);
+    calls.stream().filter(call -> call.isPart && call.owing.isEmpty() && call.mayAsk(session)).findFirst().ifPresent(call -> call.ask(session));
   }
 
   private static boolean isSending(Session session, long nowUs) {
@@ -110,6 +136,7 @@ final class Ensemble {
     private final long neededIndex;
     private final Request<T> request;
     private final boolean isTransfer;
+    private final boolean isPart;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final Set<Session> asked = new HashSet<>();
     private Future<?> hedge = CompletableFuture.completedFuture(null);
@@ -119,8 +146,9 @@ final class Ensemble {
     /** Those that were asked, and have neither replied nor been lost. */
     private final Set<Session> owing = new HashSet<>();
 
-    Call(long neededIndex, Request<T> request, boolean isTransfer) {
-      this.isTransfer = isTransfer;
+    Call(long neededIndex, Request<T> request, Kind kind) {
+      this.isTransfer = kind != Kind.PLAIN;
+      this.isPart = kind == Kind.PART;
       this.neededIndex = neededIndex;
       this.request = request;
     }
@@ -157,19 +185,28 @@ final class Ensemble {
     private boolean mayAsk(Session session) {
       return sessions.contains(session)
           && session.lastIndex() >= neededIndex
-          && !asked.contains(session);
+          && !asked.contains(session)
+          && (!isPart || Collections.frequency(carrying, session) < PARTS_AT_ONCE);
     }
 
     private void ask(Session session) {
       asked.add(session);
       owing.add(session);
+      if (isPart) {
+        carrying.add(session);
+      }
       isUrgent |=
           !isTransfer
               && neededIndex > 0
               && neededIndex > lastIndex() - NEWEST_ENTRIES
               && session.isFarFromQuorum();
       hedgeAfter(session.hedgeUs());
-      session.send(request).whenComplete((value, failure) -> onReply(session, value, failure));
+      session.send(request).whenComplete((value, failure) -> {
+        onReply(session, value, failure);
+        if (isPart) {
+          onRoomAt(session);
+        }
+      });
     }
 
     private void hedgeAfter(long waitUs) {
@@ -196,7 +233,7 @@ final class Ensemble {
     }
 
     private void giveUp() {
-      if ((isTransfer || neededIndex > 0) && !owing.isEmpty()) {
+      if ((isTransfer || neededIndex > 0) && (!owing.isEmpty() || (isPart && !carrying.isEmpty()))) {
         deadline = loop.schedule(this::giveUp, GIVE_UP_US, MICROSECONDS);
         return;
       }

@@ -1,5 +1,8 @@
 package io.leeway.catalog.zookeeper;
 
+import java.util.stream.IntStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static io.leeway.catalog.zookeeper.Request.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -31,8 +34,8 @@ import org.apache.zookeeper.data.Stat;
  * snapshot.
  */
 final class Snapshots {
-  /** A quarter of ZooKeeper's limit, and sent one at a time, so that no confirm waits for long. */
-  private static final int CHUNK_BYTES = 256 * 1024;
+  /** A session breaks if one reply takes 4 s, and a lossy link carries about this much in one. */
+  private static final int CHUNK_BYTES = 64 * 1024;
 
   /** Kept behind a snapshot, so that a reader that is a moment late need not fetch it. */
   static final int SPARE_ENTRIES = 128;
@@ -64,9 +67,13 @@ final class Snapshots {
     if (manifest.index() < index) {
       throw new IOException("this member has no snapshot that covers entry " + index);
     }
+    List<CompletableFuture<Request.Content>> chunks =
+        IntStream.range(0, manifest.chunks())
+            .mapToObj(chunk -> ensemble.transferPart(index, Request.read(manifest.chunkPath(chunk))))
+            .toList();
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
-    for (int chunk = 0; chunk < manifest.chunks(); chunk++) {
-      packed.write(await(ensemble.transfer(index, Request.read(manifest.chunkPath(chunk)))).data());
+    for (CompletableFuture<Request.Content> chunk : chunks) {
+      packed.write(await(chunk).data());
     }
     try (InputStream in =
         new GZIPInputStream(new ByteArrayInputStream(packed.toByteArray()), CHUNK_BYTES)) {
@@ -96,17 +103,26 @@ final class Snapshots {
     byte[] packed = pack(snapshot.state());
     int chunks = (packed.length + CHUNK_BYTES - 1) / CHUNK_BYTES;
     Manifest manifest = new Manifest(snapshot.index(), UUID.randomUUID().toString(), chunks);
+    Deque<CompletableFuture<String>> writes = new ArrayDeque<>();
     for (int chunk = 0; chunk < chunks; chunk++) {
       int from = chunk * CHUNK_BYTES;
       byte[] data = Arrays.copyOfRange(packed, from, Math.min(packed.length, from + CHUNK_BYTES));
       String path = manifest.chunkPath(chunk);
+      writes.add(ensemble.transfer(0, Request.create(path, data, CreateMode.PERSISTENT)));
+      awaitAllBut(Ensemble.PARTS_AT_ONCE - 1, writes);
+    }
+    awaitAllBut(0, writes);
+    return manifest;
+  }
+
+  private static void awaitAllBut(int left, Deque<CompletableFuture<String>> writes) throws KeeperException, InterruptedException {
+    while (writes.size() > left) {
       try {
-        await(ensemble.transfer(0, Request.create(path, data, CreateMode.PERSISTENT)));
+        await(writes.remove());
       } catch (KeeperException.NodeExistsException e) {
         // Nobody else uses this name, so it was the same request, through another member.
       }
     }
-    return manifest;
   }
 
   /** Gzip also brings a checksum, which covers the cutting and joining of chunks. */

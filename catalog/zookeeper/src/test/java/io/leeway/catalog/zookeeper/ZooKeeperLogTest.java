@@ -160,6 +160,35 @@ class ZooKeeperLogTest {
   }
 
   @Test
+  void aSnapshotCrossesLossyLinksThroughSeveralMembersAtOnce() throws Exception {
+    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    startMembers(addresses, "data");
+    Client writer = newClient();
+    Random random = new Random(1);
+    for (int i = 0; i < 100; i++) {
+      byte[] noise = new byte[12_000];
+      random.nextBytes(noise);
+      writer.write(Base64.getEncoder().encodeToString(noise));
+    }
+    write(writer, "w", 2 * Snapshots.SPARE_ENTRIES);
+    writer.compact();
+    awaitOneSnapshotAndAShortLog();
+    Duration roundTrip = Duration.ofMillis(300);
+
+    try (SlowLink a = new SlowLink(addresses.get(0), roundTrip);
+        SlowLink b = new SlowLink(addresses.get(1), roundTrip);
+        SlowLink c = new SlowLink(addresses.get(2), roundTrip)) {
+      List<SlowLink> links = List.of(a, b, c);
+      links.forEach(link -> link.limitTo(60_000));
+      try (Client distant = new Client(String.join(",", a.address(), b.address(), c.address()))) {
+        assertThat(distant.read()).containsAll(writer.delivered());
+      }
+
+      assertThat(links).map(SlowLink::bytesCarried).allMatch(bytes -> bytes < 1_000_000);
+    }
+  }
+
+  @Test
   void aLargeSnapshotStandsInForDroppedEntries() throws Exception {
     startMembers(Ports.forMembers(1), "data");
     Client writer = newClient();
