@@ -27,4 +27,4 @@ about 3 s apart their turns can meet, which costs an election.
 **A second attack** found that the renewal of a session made a coordinator [report every member as down](bug-820-members-down-after-a-rotation.md). With that mended, three real members and two coordinators went through
 all three steps: 203 writes succeeded, 203 reads were bounded, and the status was healthy after each step.
 
-That followers reconnect breaks a promise, which is [bug 853](bug-853-members-reconnect-in-a-rotation.md).
+That followers reconnect broke a promise, which was [bug 853](bug-853-members-reconnect-in-a-rotation.md).

@@ -42,6 +42,16 @@ in a small catalog (`LogGrowthTest.aSmallCatalogKeepsAShortLog`). In the audit's
 
 That costs up to ten times as many snapshots, which had 23 to 42 KB there. A far coordinator that writes one may hold up its own confirmations for a beat.
 
+## A large snapshot
+
+At 60 KB a second, a snapshot's part of 256 KiB took longer than the 4 s for which ZooKeeper's client waits for a whole reply. The session broke, and the part was asked for again.
+Behind proxies of that speed, a real coordinator was not serving after 100 s, having received 14 MB and lost 54 sessions.
+
+Parts now have 64 KiB, and each member carries four at a time, since loss limits a connection and not the link. The same coordinator served after 24 s, on 1.8 MB, and lost no session.
+Each was one run on busy cores. The test is `ZooKeeperLogTest.aSnapshotCrossesLossyLinksThroughSeveralMembersAtOnce`.
+
+While a coordinator fetches a snapshot, its confirmations now wait behind parts at every member. A snapshot of an earlier release keeps its large parts until the next is taken.
+
 ## What is left
 
 **This part is open.** `everything_recovers` still failed in that run, and so did `library_withdraws_in_time`, `bystanders_stay_bounded` and `doubt_recovers`. It had three cores of a crowded machine, where the audit asks for four idle ones,
@@ -52,4 +62,4 @@ A review of that run's logs found that a far coordinator was first ready 5 s soo
 In the audit's seed 9204, on four cores, the near coordinators were ready 8 s after the restart, and the far ones after 17 and 19 s. The slower took 8.5 s to connect, 5.8 s to read the catalog, and 4.6 s to join again.
 The near ones had evicted both at 10.7 s. To wait for it would have kept its zones from every coordinator's answers until it had loaded, at 14.3 s, so the join and the read are what is left to shorten.
 
-A large catalog also cannot be read in time. At 1% loss TCP carries about 60 KB a second over such a link, and a coordinator keeps no copy of its own. `ZooKeeperLogTest.aReaderCatchesUpInTimeOverALossyLink` shows it, and is expected to fail.
+A large catalog still cannot be read in time. At 1% loss each connection carries about 60 KB a second, and a coordinator keeps no copy of its own. A log entry cannot be read in parts, so one of over 240 KB still takes longer than those 4 s. `ZooKeeperLogTest.aReaderCatchesUpInTimeOverALossyLink` shows it, and is expected to fail.

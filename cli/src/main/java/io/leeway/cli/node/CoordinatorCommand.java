@@ -1,9 +1,5 @@
 package io.leeway.cli.node;
 
-import java.nio.file.AccessDeniedException;
-import java.nio.file.Files;
-import java.nio.charset.StandardCharsets;
-import java.net.URLEncoder;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.share.Answering;
 import io.leeway.network.EventLoops;
@@ -17,6 +13,10 @@ import io.leeway.server.CoordinatorHost;
 import io.leeway.server.CoordinatorOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -196,8 +196,13 @@ public final class CoordinatorCommand implements Callable<Integer> {
   /** Null if the user has no home to write in, which must not keep a coordinator from starting. */
   private @Nullable Path makeUsersStateDir() {
     String given = System.getenv().getOrDefault("XDG_STATE_HOME", "");
-    Path base = given.isEmpty() ? Path.of(System.getProperty("user.home"), ".local", "state") : Path.of(given);
-    Path folder = base.resolve("leeway").resolve("coordinator-" + URLEncoder.encode(id, StandardCharsets.UTF_8));
+    Path base =
+        given.isEmpty()
+            ? Path.of(System.getProperty("user.home"), ".local", "state")
+            : Path.of(given);
+    Path folder =
+        base.resolve("leeway")
+            .resolve("coordinator-" + URLEncoder.encode(id, StandardCharsets.UTF_8));
     try {
       if (!folder.isAbsolute() || !Files.isWritable(Files.createDirectories(folder))) {
         throw new AccessDeniedException(folder.toString());
@@ -205,7 +210,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
       return folder;
     } catch (IOException e) {
       LoggerFactory.getLogger(CoordinatorCommand.class)
-          .warn("Old catalog disks may go unnoticed until you give a --state-dir: {}", e.toString());
+          .warn(
+              "Old catalog disks may go unnoticed until you give a --state-dir: {}", e.toString());
       return null;
     }
   }

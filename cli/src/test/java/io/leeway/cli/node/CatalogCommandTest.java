@@ -1,6 +1,5 @@
 package io.leeway.cli.node;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.cli.Exit;
@@ -13,6 +12,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -77,15 +77,28 @@ class CatalogCommandTest {
     ProcessBuilder builder =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xmx256m", "-XX:TieredStopAtLevel=1", "-Duser.home=" + dir,
-            "-cp", System.getProperty("java.class.path"), Leeway.class.getName(),
-            "coordinator", "--id=c1", "--listen=127.0.0.1:0", "--http=127.0.0.1:0", "--catalog=" + members);
+            "-Xmx256m",
+            "-XX:TieredStopAtLevel=1",
+            "-Duser.home=" + dir,
+            "-cp",
+            System.getProperty("java.class.path"),
+            Leeway.class.getName(),
+            "coordinator",
+            "--id=c1",
+            "--listen=127.0.0.1:0",
+            "--http=127.0.0.1:0",
+            "--catalog=" + members);
     builder.environment().keySet().removeAll(Set.of("STATE_DIRECTORY", "XDG_STATE_HOME"));
-    Process coordinator = builder.redirectErrorStream(true).redirectOutput(dir.resolve("log").toFile()).start();
+    Process coordinator =
+        builder.redirectErrorStream(true).redirectOutput(dir.resolve("log").toFile()).start();
     try {
       runUntil(
           () -> hasPosition(dir.resolve(".local/state/leeway/coordinator-c1")),
-          "catalog", "--id=1", "--members=" + members, "--bootstrap", "--data=" + dir.resolve("data"));
+          "catalog",
+          "--id=1",
+          "--members=" + members,
+          "--bootstrap",
+          "--data=" + dir.resolve("data"));
     } finally {
       coordinator.destroyForcibly().waitFor();
     }

@@ -1,6 +1,5 @@
 package io.leeway.security;
 
-import java.util.function.UnaryOperator;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.seal.SecretFile;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -124,11 +124,15 @@ public final class Credentials {
    * @param processKey returns that key, as endorsed by the given one
    * @param onTrusted is told of each socket whose peer's chain has been accepted
    */
-  public SSLContext contextFor(UnaryOperator<CertifiedKey> processKey, BiConsumer<Socket, X509Certificate[]> onTrusted, Role... peers) {
+  public SSLContext contextFor(
+      UnaryOperator<CertifiedKey> processKey,
+      BiConsumer<Socket, X509Certificate[]> onTrusted,
+      Role... peers) {
     TrustManager trust = new RoleTrust(authority, Set.of(peers), onTrusted);
     try {
       SSLContext context = SSLContext.getInstance(PROTOCOL);
-      context.init(new KeyManager[] {new OwnKey(own, processKey)}, new TrustManager[] {trust}, null);
+      context.init(
+          new KeyManager[] {new OwnKey(own, processKey)}, new TrustManager[] {trust}, null);
       context.getServerSessionContext().setSessionTimeout(SESSION_TIMEOUT_S);
       context.getClientSessionContext().setSessionTimeout(SESSION_TIMEOUT_S);
       return context;

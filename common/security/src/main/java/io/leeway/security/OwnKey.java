@@ -1,17 +1,20 @@
 package io.leeway.security;
 
-import org.jspecify.annotations.Nullable;
-import javax.net.ssl.SSLSocket;
-import java.util.function.UnaryOperator;
 import java.net.Socket;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.X509ExtendedKeyManager;
+import org.jspecify.annotations.Nullable;
 
-/** Presents whichever key its file holds at the time of the handshake, or the process's key with that one's endorsement, if both ends have agreed to that. */
+/**
+ * Presents whichever key its file holds at the time of the handshake, or the process's key with
+ * that one's endorsement, if both ends have agreed to that.
+ */
 final class OwnKey extends X509ExtendedKeyManager {
   private static final String ALIAS = "own";
   private static final String OF_PROCESS = "process";
@@ -25,7 +28,8 @@ final class OwnKey extends X509ExtendedKeyManager {
   }
 
   static boolean isOfProcess(@Nullable Socket socket) {
-    return socket instanceof SSLSocket tls && Credentials.PROCESS_KEYS.equals(tls.getHandshakeApplicationProtocol());
+    return socket instanceof SSLSocket tls
+        && Credentials.PROCESS_KEYS.equals(tls.getHandshakeApplicationProtocol());
   }
 
   @Override

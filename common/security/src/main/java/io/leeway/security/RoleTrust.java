@@ -102,7 +102,8 @@ final class RoleTrust extends X509ExtendedTrustManager {
     return new X509Certificate[0];
   }
 
-  private static X509Certificate[] withoutProcessKey(X509Certificate[] chain, Socket socket) throws CertificateException {
+  private static X509Certificate[] withoutProcessKey(X509Certificate[] chain, Socket socket)
+      throws CertificateException {
     if (!OwnKey.isOfProcess(socket)) {
       return chain;
     } else if (chain.length != 2) {

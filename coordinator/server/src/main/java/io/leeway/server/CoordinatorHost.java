@@ -83,8 +83,8 @@ public final class CoordinatorHost implements AutoCloseable {
   }
 
   /**
-   * Completes, with the reason, if this coordinator's state can no longer be trusted. If it had read
-   * anything, it has then stopped, and saved its copy of the catalog.
+   * Completes, with the reason, if this coordinator's state can no longer be trusted. If it had
+   * read anything, it has then stopped, and saved its copy of the catalog.
    */
   public CompletableFuture<String> failure() {
     return failure;

@@ -1,8 +1,5 @@
 package io.leeway.server;
 
-import org.apache.zookeeper.CreateMode;
-import org.apache.zookeeper.ZooKeeper;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.zookeeper.CatalogMember;
@@ -13,6 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,7 +45,8 @@ class LostCatalogTest {
         Cluster b = new Cluster(dir.resolve("b"));
         Cluster c = new Cluster(dir.resolve("c"))) {
       String strangers =
-          String.join(",", Stream.of(a, b, c).map(one -> one.catalogConfig.connectString()).toList());
+          String.join(
+              ",", Stream.of(a, b, c).map(one -> one.catalogConfig.connectString()).toList());
 
       String reason = a.coordinator("c1", strangers).failure().get(40, TimeUnit.SECONDS);
 
@@ -60,7 +61,13 @@ class LostCatalogTest {
       CoordinatorHost first = cluster.coordinator("c1");
       cluster.client(first).putQuery("total", "sum(up) within 1%");
       ZooKeeper witness = new ZooKeeper(cluster.catalogConfig.connectString(), 30_000, any -> {});
-      cluster.own(witness).create("/leeway/rolled-back", new byte[0], witness.getACL("/leeway", null), CreateMode.PERSISTENT);
+      cluster
+          .own(witness)
+          .create(
+              "/leeway/rolled-back",
+              new byte[0],
+              witness.getACL("/leeway", null),
+              CreateMode.PERSISTENT);
       first.failure().get(40, TimeUnit.SECONDS);
 
       Cluster.await(

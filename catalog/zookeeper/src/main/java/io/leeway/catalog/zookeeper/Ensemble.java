@@ -1,12 +1,12 @@
 package io.leeway.catalog.zookeeper;
 
-import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -119,7 +119,10 @@ final class Ensemble {
 
   private void onRoomAt(Session session) {
     carrying.remove(session);
-    calls.stream().filter(call -> call.isPart && call.owing.isEmpty() && call.mayAsk(session)).findFirst().ifPresent(call -> call.ask(session));
+    calls.stream()
+        .filter(call -> call.isPart && call.owing.isEmpty() && call.mayAsk(session))
+        .findFirst()
+        .ifPresent(call -> call.ask(session));
   }
 
   private static boolean isSending(Session session, long nowUs) {
@@ -201,12 +204,15 @@ final class Ensemble {
               && neededIndex > lastIndex() - NEWEST_ENTRIES
               && session.isFarFromQuorum();
       hedgeAfter(session.hedgeUs());
-      session.send(request).whenComplete((value, failure) -> {
-        onReply(session, value, failure);
-        if (isPart) {
-          onRoomAt(session);
-        }
-      });
+      session
+          .send(request)
+          .whenComplete(
+              (value, failure) -> {
+                onReply(session, value, failure);
+                if (isPart) {
+                  onRoomAt(session);
+                }
+              });
     }
 
     private void hedgeAfter(long waitUs) {
@@ -233,7 +239,8 @@ final class Ensemble {
     }
 
     private void giveUp() {
-      if ((isTransfer || neededIndex > 0) && (!owing.isEmpty() || (isPart && !carrying.isEmpty()))) {
+      if ((isTransfer || neededIndex > 0)
+          && (!owing.isEmpty() || (isPart && !carrying.isEmpty()))) {
         deadline = loop.schedule(this::giveUp, GIVE_UP_US, MICROSECONDS);
         return;
       }

@@ -11,4 +11,5 @@ import java.util.List;
  * @param hasLostWrites whether it was refused for that when it last answered
  * @param keys its certificate, as last seen; empty without TLS
  */
-public record MemberHealth(String address, boolean serving, boolean hasLostWrites, List<Expiry> keys) {}
+public record MemberHealth(
+    String address, boolean serving, boolean hasLostWrites, List<Expiry> keys) {}

@@ -1,8 +1,8 @@
 package io.leeway.catalog.zookeeper;
 
-import io.leeway.security.authority.ProcessKey;
 import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import io.leeway.protocol.time.Clock;
+import io.leeway.security.authority.ProcessKey;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -80,14 +80,20 @@ final class MemberStatusServer implements AutoCloseable {
   }
 
   static Optional<String> askProcessKey(int id, InetSocketAddress address, SSLContext tls) {
-    Reader<String> afterStatus = in -> {
-      readStatus(in);
-      return in.readUTF();
-    };
+    Reader<String> afterStatus =
+        in -> {
+          readStatus(in);
+          return in.readUTF();
+        };
     return fetch(id, address, tls, tookUs -> {}, afterStatus);
   }
 
-  private static <T> Optional<T> fetch(int id, InetSocketAddress address, @Nullable SSLContext tls, LongConsumer onConnected, Reader<T> reader) {
+  private static <T> Optional<T> fetch(
+      int id,
+      InetSocketAddress address,
+      @Nullable SSLContext tls,
+      LongConsumer onConnected,
+      Reader<T> reader) {
     try (Socket socket = tls == null ? new Socket() : tls.getSocketFactory().createSocket()) {
       socket.setTcpNoDelay(true);
       long startUs = Clock.SYSTEM.monotonicUs();

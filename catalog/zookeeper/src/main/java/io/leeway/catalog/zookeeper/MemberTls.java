@@ -1,24 +1,24 @@
 package io.leeway.catalog.zookeeper;
 
-import org.apache.zookeeper.server.quorum.QuorumPeer;
-import org.apache.zookeeper.common.X509Exception;
-import org.apache.zookeeper.common.QuorumX509Util;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSocket;
-import java.net.Socket;
-import java.lang.reflect.Field;
-import io.leeway.security.authority.ProcessKey;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
+import io.leeway.security.authority.ProcessKey;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import org.apache.zookeeper.common.QuorumX509Util;
+import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.auth.ProviderRegistry;
 import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,9 @@ public final class MemberTls {
     }
   }
 
-  /** A member of an earlier release ignores the offer, and both then show the keys of their files. */
+  /**
+   * A member of an earlier release ignores the offer, and both then show the keys of their files.
+   */
   private static final class OfferingSockets extends QuorumX509Util {
     @Override
     public SSLSocket createSSLSocket() throws X509Exception, IOException {
@@ -62,7 +64,8 @@ public final class MemberTls {
     }
 
     @Override
-    public SSLSocket createSSLSocket(Socket accepted, byte[] read) throws X509Exception, IOException {
+    public SSLSocket createSSLSocket(Socket accepted, byte[] read)
+        throws X509Exception, IOException {
       return offering(super.createSSLSocket(accepted, read));
     }
 

@@ -1,21 +1,21 @@
 package io.leeway.catalog.zookeeper;
 
-import java.util.stream.IntStream;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import io.leeway.security.authority.ProcessKey;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
+import io.leeway.security.authority.ProcessKey;
 import java.net.Socket;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +38,11 @@ final class OpenConnections {
   private static final int REVIEWS_PER_TURN = 12;
 
   /** The certificates that the two ends of a connection between members showed. */
-  private record Shown(X509Certificate own, X509Certificate peers, @Nullable String peersProcessKey, boolean isDialled) {}
+  private record Shown(
+      X509Certificate own,
+      X509Certificate peers,
+      @Nullable String peersProcessKey,
+      boolean isDialled) {}
 
   private final MemberConfig config;
   private final Credentials credentials;
@@ -71,7 +75,8 @@ final class OpenConnections {
           reviews = 0;
           clientPort.getConnections().forEach(this::closeIfUntrusted);
         } else if (reviews == (long) config.id() * REVIEWS_PER_TURN) {
-          hangUpIf(shown -> shown.isDialled() && shown.peersProcessKey() == null && isOutdated(shown));
+          hangUpIf(
+              shown -> shown.isDialled() && shown.peersProcessKey() == null && isOutdated(shown));
         } else if (reviews == lastTurn * REVIEWS_PER_TURN) {
           hangUpIf(shown -> !isTrusted(shown.peers()) && !isVouchedFor(shown.peersProcessKey()));
         }
@@ -85,10 +90,14 @@ final class OpenConnections {
     SSLSocket tls = (SSLSocket) socket;
     // A session that was resumed would show no certificate, and so would not be watched.
     tls.getHandshakeSession().invalidate();
-    String processKey = Credentials.PROCESS_KEYS.equals(tls.getHandshakeApplicationProtocol()) ? ProcessKey.nameOf(chain[0].getPublicKey()) : null;
+    String processKey =
+        Credentials.PROCESS_KEYS.equals(tls.getHandshakeApplicationProtocol())
+            ? ProcessKey.nameOf(chain[0].getPublicKey())
+            : null;
     X509Certificate peers = chain[processKey == null ? 0 : 1];
     amongMembers.put(
-        tls, new Shown(credentials.ownKey().certificate(), peers, processKey, tls.getUseClientMode()));
+        tls,
+        new Shown(credentials.ownKey().certificate(), peers, processKey, tls.getUseClientMode()));
   }
 
   private boolean isVouchedFor(@Nullable String processKey) {

@@ -1,16 +1,16 @@
 package io.leeway.catalog.zookeeper;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Collections;
-import java.util.Optional;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.protocol.seal.WholeFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a coordinator's last {@link Reading}, so that it knows a catalog on old disks even after a
- * restart of its own. Each catalog has its file, so that reading a new one erases nothing. A file that is missing, late or damaged only shows less, so nothing waits for
- * it. Any thread may call.
+ * restart of its own. Each catalog has its file, so that reading a new one erases nothing. A file
+ * that is missing, late or damaged only shows less, so nothing waits for it. Any thread may call.
  */
 final class ReadingFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReadingFile.class);
@@ -80,7 +80,9 @@ final class ReadingFile implements AutoCloseable {
 
   private Optional<Position> read(long foundedAtMs) {
     try {
-      return folder == null ? Optional.empty() : Checksummed.read(fileOf(foundedAtMs)).map(ReadingFile::parsePosition);
+      return folder == null
+          ? Optional.empty()
+          : Checksummed.read(fileOf(foundedAtMs)).map(ReadingFile::parsePosition);
     } catch (IOException e) {
       warn(e);
       return Optional.empty();

@@ -1,8 +1,5 @@
 package io.leeway.catalog.zookeeper;
 
-import java.util.stream.IntStream;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static io.leeway.catalog.zookeeper.Request.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -12,10 +9,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
@@ -69,7 +69,8 @@ final class Snapshots {
     }
     List<CompletableFuture<Request.Content>> chunks =
         IntStream.range(0, manifest.chunks())
-            .mapToObj(chunk -> ensemble.transferPart(index, Request.read(manifest.chunkPath(chunk))))
+            .mapToObj(
+                chunk -> ensemble.transferPart(index, Request.read(manifest.chunkPath(chunk))))
             .toList();
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     for (CompletableFuture<Request.Content> chunk : chunks) {
@@ -115,7 +116,8 @@ final class Snapshots {
     return manifest;
   }
 
-  private static void awaitAllBut(int left, Deque<CompletableFuture<String>> writes) throws KeeperException, InterruptedException {
+  private static void awaitAllBut(int left, Deque<CompletableFuture<String>> writes)
+      throws KeeperException, InterruptedException {
     while (writes.size() > left) {
       try {
         await(writes.remove());

@@ -1,54 +1,53 @@
 package io.leeway.catalog.zookeeper;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.cert.X509CertificateHolder;
-import javax.security.auth.x500.X500Principal;
-import javax.net.ssl.SSLParameters;
-import java.util.function.UnaryOperator;
-import java.time.Instant;
-import java.util.Date;
-import java.math.BigInteger;
-import java.security.GeneralSecurityException;
-import java.security.PrivateKey;
-import java.security.KeyPairGenerator;
-import java.security.KeyPair;
-import io.leeway.security.authority.ProcessKey;
-import io.leeway.security.CertifiedKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.leeway.security.CertifiedKey;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.security.authority.Authority;
 import io.leeway.security.authority.KeyFolder;
+import io.leeway.security.authority.ProcessKey;
 import io.leeway.security.authority.Rotation;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Date;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
+import javax.security.auth.x500.X500Principal;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One test at a time, since the members in a process share their credentials. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -93,7 +92,8 @@ class MemberTlsTest {
     assertThat(isKeptOn(member, config.statusAddress(1))).isTrue();
     KeyPair own = KeyPairGenerator.getInstance("EC").generateKeyPair();
     InetSocketAddress port = config.electionAddress(1);
-    try (SSLSocket unendorsed = connect(member, seen -> endorse(own, own.getPrivate()), true, port)) {
+    try (SSLSocket unendorsed =
+        connect(member, seen -> endorse(own, own.getPrivate()), true, port)) {
       assertThat(isKeptAfterGreeting(unendorsed)).isFalse();
     }
     try (SSLSocket ofRelay = connect(relay, ProcessKey::endorsedBy, true, port)) {
@@ -176,7 +176,8 @@ class MemberTlsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRotationEndsAThiefsConnectionToAMembersPortAndTheCatalogGoesOn(boolean hasProcessKey) throws Exception {
+  void aRotationEndsAThiefsConnectionToAMembersPortAndTheCatalogGoesOn(boolean hasProcessKey)
+      throws Exception {
     KeyFolder keys = new KeyFolder(dir.resolve("keys"));
     Authority authority = Authority.initialise(keys, List.of("127.0.0.1"));
     Credentials member = Credentials.open(keys.catalog(), Role.CATALOG);
@@ -194,10 +195,12 @@ class MemberTlsTest {
             config.connectString(), Credentials.open(keys.coordinator(), Role.COORDINATOR))) {
       honest.write("before");
       KeyPair own = KeyPairGenerator.getInstance("EC").generateKeyPair();
-      try (SSLSocket thief = connect(member, stolen -> endorse(own, stolen.key()), hasProcessKey, port)) {
+      try (SSLSocket thief =
+          connect(member, stolen -> endorse(own, stolen.key()), hasProcessKey, port)) {
         // It greets under a number that no member has, so no real connection replaces its own.
         new DataOutputStream(thief.getOutputStream()).writeLong(99);
-        assertThat(thief.getApplicationProtocol()).isEqualTo(hasProcessKey ? Credentials.PROCESS_KEYS : "");
+        assertThat(thief.getApplicationProtocol())
+            .isEqualTo(hasProcessKey ? Credentials.PROCESS_KEYS : "");
         assertThat(isKept(thief)).isTrue();
         for (Rotation step : Rotation.values()) {
           authority.rotateCertificates(step);
@@ -266,7 +269,8 @@ class MemberTlsTest {
 
       assertThat(broken.await(Client.PATIENCE.toSeconds(), TimeUnit.SECONDS)).isFalse();
 
-      // A coordinator has renewed its sessions by now. They last only if the members' connections do.
+      // A coordinator has renewed its sessions by now. They last only if the members' connections
+      // do.
       CountDownLatch brokenByDrop = new CountDownLatch(1);
       for (InetSocketAddress address : addresses) {
         sessions.add(openSession(address, coordinator, brokenByDrop));
@@ -281,7 +285,8 @@ class MemberTlsTest {
     }
   }
 
-  private static ZooKeeper openSession(InetSocketAddress address, Credentials coordinator, CountDownLatch broken) throws Exception {
+  private static ZooKeeper openSession(
+      InetSocketAddress address, Credentials coordinator, CountDownLatch broken) throws Exception {
     Watcher watcher =
         event -> {
           if (event.getState() == Watcher.Event.KeeperState.Disconnected) {
@@ -301,17 +306,25 @@ class MemberTlsTest {
       X509CertificateHolder signed =
           new JcaX509v3CertificateBuilder(name, BigInteger.ONE, now, now, name, pair.getPublic())
               .build(new JcaContentSignerBuilder("SHA256withECDSA").build(endorser));
-      return new CertifiedKey(pair.getPrivate(), new JcaX509CertificateConverter().getCertificate(signed));
+      return new CertifiedKey(
+          pair.getPrivate(), new JcaX509CertificateConverter().getCertificate(signed));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException(e);
     }
   }
 
-  private static SSLSocket connect(Credentials caller, UnaryOperator<CertifiedKey> processKey, boolean offersIt, InetSocketAddress port) throws IOException {
+  private static SSLSocket connect(
+      Credentials caller,
+      UnaryOperator<CertifiedKey> processKey,
+      boolean offersIt,
+      InetSocketAddress port)
+      throws IOException {
     SSLContext tls = caller.contextFor(processKey, (socket, chain) -> {}, Role.CATALOG);
-    SSLSocket socket = (SSLSocket) tls.getSocketFactory().createSocket(port.getAddress(), port.getPort());
+    SSLSocket socket =
+        (SSLSocket) tls.getSocketFactory().createSocket(port.getAddress(), port.getPort());
     SSLParameters parameters = socket.getSSLParameters();
-    parameters.setApplicationProtocols(offersIt ? new String[] {Credentials.PROCESS_KEYS} : new String[0]);
+    parameters.setApplicationProtocols(
+        offersIt ? new String[] {Credentials.PROCESS_KEYS} : new String[0]);
     socket.setSSLParameters(parameters);
     return socket;
   }

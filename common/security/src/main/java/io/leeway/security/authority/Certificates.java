@@ -93,7 +93,8 @@ final class Certificates {
   static CertifiedKey endorse(KeyPair pair, CertifiedKey endorser) {
     try {
       X500Principal issuer = endorser.certificate().getSubjectX500Principal();
-      X509v3CertificateBuilder draft = draft(issuer, BigInteger.ONE, new X500Principal("CN=Leeway process"), pair);
+      X509v3CertificateBuilder draft =
+          draft(issuer, BigInteger.ONE, new X500Principal("CN=Leeway process"), pair);
       return new CertifiedKey(pair.getPrivate(), sign(draft, endorser.key()));
     } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
       throw new IllegalStateException("this JDK cannot make a P-256 certificate", e);

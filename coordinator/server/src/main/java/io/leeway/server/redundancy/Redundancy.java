@@ -52,7 +52,8 @@ public record Redundancy(
     List<ProcessStatus> processes = new ArrayList<>(RestartRules.ofCatalog(catalog));
     processes.addAll(RestartRules.ofCoordinators(survey.coordinators(), relays));
     List<String> problems = new ArrayList<>();
-    if (catalog.stream().anyMatch(MemberHealth::hasLostWrites) && catalog.stream().noneMatch(MemberHealth::serving)) {
+    if (catalog.stream().anyMatch(MemberHealth::hasLostWrites)
+        && catalog.stream().noneMatch(MemberHealth::serving)) {
       problems.add(LOST_WRITES);
     }
     processes.stream()
