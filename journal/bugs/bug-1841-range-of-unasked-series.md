@@ -1,7 +1,5 @@
 # Bug 1841: a range is assumed of series that were never compared with it
 
-**Partly open.** If standing queries read only some of a server's series of a metric, as `max(temp{disk="a"})` does, a query that is put after the server went missing assumes the declared range of the others too. Keep one standing `max` of the metric that selects by no label of a series.
-
 Found by an independent test with real processes: `max(raw) > 2000` was [100, 1000] and clear, for a true 5,000.
 
 **Cause.** `OutlierRegistry.heard` took a server to be checked even if nothing was asked of it, and a new server started without marks.
@@ -12,10 +10,9 @@ Marks of breaches are now written ahead of these.
 
 **Choice.** Marking each server at its enrolment would make alerts on series unknown at every join. It would also miss the servers of an existing catalog, and those whose query is deleted.
 
-**Tests.** `UncheckedRangeTest.seriesThatNoQueryAskedForMayBeOutside` and the three after it. `seriesThatEveryQueryFilteredOutMayBeOutside` is expected to fail.
+**Tests.** `UncheckedRangeTest.seriesThatNoQueryAskedForMayBeOutside` and the four after it.
 
 **Cost.** A server that went missing while nothing compared its series is open on that side until it is heard or retired. The first query that compares a metric, and the deletion of the last,
 each cost one write for every 300 of its servers. A silent zone with such marks has its members listed one by one.
 
-**What is left.** A mark is of a metric, and not of an expression. To count only unfiltered selectors as a check would leave a lone `max(temp{disk="a"})` without a range for ever.
-The agent would have to be told the ranges, and compare all its series itself.
+**That was not enough.** A mark is of a metric, so `max(temp{disk="a"})` vouched for the other disks too. The fix of [bug 2440](bug-2440-blind-query-vouches-for-a-range.md) mends that.

@@ -1,5 +1,8 @@
 package io.leeway.relay.evidence;
 
+import java.util.List;
+import io.leeway.model.keyed.RangeBasis;
+import io.leeway.model.keyed.RangeBasis.End;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment.Enrolled;
@@ -28,9 +31,10 @@ final class Column {
   private final @Nullable KeyValidator validator;
   private final @Nullable String gauge;
   private final @Nullable EncodedExpression screen;
+  private final List<End> reliesOn;
 
   /** Takes the validators of other columns, so that equal ones are one object. */
-  Column(EncodedExpression encoded, Map<KeyValidator, KeyValidator> validators) {
+  Column(EncodedExpression encoded, Map<KeyValidator, KeyValidator> validators, Map<String, Range> declared) {
     this.encoded = encoded;
     this.expression = decode(encoded);
     this.validator =
@@ -40,6 +44,12 @@ final class Column {
     this.gauge = GaugeExpressions.gaugeIn(expression);
     this.screen =
         expression == null ? null : Screens.of(expression).map(EncodedExpression::of).orElse(null);
+    this.reliesOn = expression == null || gauge != null ? List.of() : RangeBasis.of(expression, declared).ends();
+  }
+
+  /** Returns the ends of declared ranges on which the range of its series rests. */
+  List<End> reliesOn() {
+    return reliesOn;
   }
 
   /** Returns its {@linkplain Screens screen}, if it has one. */

@@ -1,5 +1,9 @@
 package io.leeway.relay.evidence;
 
+import java.util.LinkedHashMap;
+import io.leeway.link.Assignment;
+import io.leeway.protocol.number.Range;
+import io.leeway.model.keyed.RangeBasis.End;
 import static io.leeway.protocol.datagram.ExpressionOrder.TOKEN_OF_QUESTIONS;
 import static java.util.Objects.requireNonNull;
 
@@ -133,6 +137,9 @@ public final class Columns {
   /** By column, its shards, once any source has needed them. */
   private final Map<Integer, List<Shard>> shards = new HashMap<>();
 
+  private final Map<String, Range> declared = new HashMap<>();
+  private final List<Extreme> extremes = new ArrayList<>();
+
   private @Nullable ReadingSlots slots;
   private boolean hasNewOverflow;
   private long memberBytes;
@@ -141,7 +148,9 @@ public final class Columns {
    * Takes over the columns that an earlier version of the layout had too, since each is costly to
    * decode.
    */
-  Columns(Layout layout, int sources, ZoneBudget budget, @Nullable Columns earlier) {
+  Columns(Layout layout, Assignment assignment, ZoneBudget budget, @Nullable Columns earlier) {
+    int sources = assignment.sources().size();
+    assignment.metrics().forEach(metric -> declared.put(metric.name(), metric.range()));
     this.choicesBySubject = new Choice[layout.size()][];
     this.mostPerSource = budget.expressionsOfEach(sources);
     this.orderedSums = new long[sources];
@@ -154,6 +163,7 @@ public final class Columns {
     }
     this.subjectsByColumn = layout.numbers();
     Wishes wishes = wishesOf(layout, earlier);
+    int asked = columns.size();
     int[] columnsBySubject = new int[layout.size()];
     for (int number : subjectsByColumn) {
       columnsBySubject[number] = columnOf(number);
@@ -172,6 +182,25 @@ public final class Columns {
               some.get(0, sources).stream().forEach(source -> noteOverflow(source, id, true)));
       orderShards(earlier);
     }
+    orderExtremes(asked, earlier);
+  }
+
+  /** Orders the extremes on which the first so many columns rely, in the room that is left. */
+  private void orderExtremes(int asked, @Nullable Columns earlier) {
+    Map<End, Extreme> byEnd = new LinkedHashMap<>();
+    for (int index = 0; index < asked; index++) {
+      Column column = columns.get(index);
+      for (End end : column.reliesOn()) {
+        int extreme = indexOf(Extreme.expressionFor(end), tokenOf(column.encoded().id()), earlier);
+        byEnd.computeIfAbsent(end, first -> new Extreme(end, extreme, new BitSet())).relying().set(index);
+        orderedByColumn.get(index).stream().forEach(source -> order(source, extreme));
+      }
+    }
+    extremes.addAll(byEnd.values());
+  }
+
+  List<Extreme> extremes() {
+    return extremes;
   }
 
   /**
@@ -432,7 +461,7 @@ public final class Columns {
     int column = indexById.computeIfAbsent(expression.id(), (long first) -> columns.size());
     if (column == columns.size()) {
       Column known = earlier == null ? null : earlier.find(expression);
-      columns.add(known == null ? new Column(expression, validators) : known);
+      columns.add(known == null ? new Column(expression, validators, declared) : known);
       orderedByColumn.add(new BitSet());
     }
     return column;

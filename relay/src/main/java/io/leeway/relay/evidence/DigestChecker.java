@@ -71,7 +71,7 @@ public final class DigestChecker {
     this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources(), breaches);
     this.columns =
         new Columns(
-            layout, assignment.sources().size(), budget, earlier == null ? null : earlier.columns);
+            layout, assignment, budget, earlier == null ? null : earlier.columns);
     this.lastValues = earlier == null ? new LastValues(assignment, budget) : earlier.lastValues;
     List<Key> servers = assignment.sources().stream().map(source -> Key.of(source.id())).toList();
     this.kept =
@@ -119,7 +119,7 @@ public final class DigestChecker {
     layout.apply(plan);
     if (changesColumns(plan)) {
       lastValues.follow(layout);
-      columns = new Columns(layout, assignment.sources().size(), budget, columns);
+      columns = new Columns(layout, assignment, budget, columns);
       outliers.watch(columns.all());
     }
   }
@@ -239,8 +239,9 @@ public final class DigestChecker {
       Outliers inMoves = moved.remaining(metric, ofGauges.measured(), reports.instantUs());
       BitSet measured = (BitSet) ofGauges.measured().clone();
       BitSet remembered = moved.comparedBesides(metric, measured);
-      if (!measured.isEmpty() || !all.isEmpty() || !remembered.isEmpty() || !inMoves.isEmpty()) {
-        checks.add(new RangeCheck(measured, all, inSeries, inMoves, remembered));
+      Outliers uncompared = outliers.uncompared(metric);
+      if (!measured.isEmpty() || !uncompared.isEmpty() || !all.isEmpty() || !remembered.isEmpty() || !inMoves.isEmpty()) {
+        checks.add(new RangeCheck(measured, all, inSeries, inMoves, remembered, uncompared));
       }
     }
     return checks;

@@ -1,5 +1,6 @@
 package io.leeway.relay.evidence;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment.Enrolled;
@@ -38,6 +39,7 @@ final class OutlierFinder {
   private final SeriesBreaches breaches;
   private final Map<String, Integer> indexByName = new HashMap<>();
   private final Map<Integer, Outliers> found = new TreeMap<>();
+  private final Map<Integer, Outliers> uncompared = new HashMap<>();
   private final Map<Case, RangeBasis> checks = new HashMap<>();
 
   /** The declared metrics that each watched expression names. */
@@ -77,13 +79,23 @@ final class OutlierFinder {
     return watchedColumns;
   }
 
+  /** Notes whether a report that is about to be inspected has the {@link Extreme} of an end that it relies on. */
+  void onReliedOn(int source, End end, boolean hasExtreme) {
+    sideOf(uncompared, end).set(source, !hasExtreme);
+    if (hasExtreme) {
+      breaches.remove(sources.get(source).id(), end);
+    }
+  }
+
+  /** Returns those that lacked an end's {@link Extreme} when a query last relied on that end. */
+  Outliers uncompared(int metric) {
+    return Outliers.none(metric).and(uncompared.getOrDefault(metric, Outliers.none(metric)));
+  }
+
   /** A value counts as outside if it may be so by more than rounding, as an infinite one is. */
   void inspect(int source, Column column, Rows values, int row) {
     List<String> names = requireNonNull(watched.get(column));
     RangeBasis check = checkFor(column, names, sources.get(source).limits());
-    if (breaches.hasAnyOf(sources.get(source).id())) {
-      breaches.remove(sources.get(source).id(), check.ends());
-    }
     double lo = check.range().lo();
     double hi = check.range().hi();
     for (int cell = values.start(row); cell < values.end(row); cell++) {
@@ -106,8 +118,12 @@ final class OutlierFinder {
 
   private void note(int source, End end) {
     breaches.add(sources.get(source).id(), end);
-    Outliers outliers = found.computeIfAbsent(indexOf(end.metric()), Outliers::none);
-    (end.isUpper() ? outliers.above() : outliers.below()).set(source);
+    sideOf(found, end).set(source);
+  }
+
+  private BitSet sideOf(Map<Integer, Outliers> byMetric, End end) {
+    Outliers outliers = byMetric.computeIfAbsent(indexOf(end.metric()), Outliers::none);
+    return end.isUpper() ? outliers.above() : outliers.below();
   }
 
   private static double magnitudeOf(Range range) {

@@ -22,19 +22,15 @@ final class SeriesBreaches {
     byId.putAll(earlier.byId);
   }
 
-  boolean hasAnyOf(String id) {
-    return byId.containsKey(id);
-  }
-
   void add(String id, End end) {
     byId.computeIfAbsent(id, first -> new HashSet<>()).add(end);
   }
 
-  void remove(String id, List<End> ends) {
+  void remove(String id, End end) {
     byId.computeIfPresent(
         id,
         (same, own) -> {
-          ends.forEach(own::remove);
+          own.remove(end);
           return own.isEmpty() ? null : own;
         });
   }

@@ -72,6 +72,9 @@ final class ZoneReadings {
    */
   private final BitSet demanded = new BitSet();
 
+  /** The watched columns that have values in the report that is being decoded. */
+  private final BitSet inspected = new BitSet();
+
   private ReadingSlots slots = new ReadingSlots(List.of(), 0);
   private int[] fields = {};
   private boolean[] isDemandedOf = {};
@@ -96,6 +99,7 @@ final class ZoneReadings {
     fields[FIELDS * NO_SERIES + OFFSET] = Readings.NOWHERE;
     isDemandedOf = BooleanArrays.grow(isDemandedOf, next.reports.slots());
     Arrays.fill(isDemandedOf, false);
+    next.columns.extremes().forEach(extreme -> open(extreme.column()));
   }
 
   /** Notes that one more tally wants the readings of a column that some sources have. */
@@ -112,9 +116,13 @@ final class ZoneReadings {
     int screen = columns.screenOf(columns.get(column));
     for (int member = 0; screen != Columns.NONE && member < sources.size(); member++) {
       open(screen);
-      int uses = FIELDS * slots.of(sources.get(member), screen) + USES;
-      fields[uses] = Math.max(1, fields[uses]);
+      demandOnce(sources.get(member), screen);
     }
+  }
+
+  private void demandOnce(int source, int column) {
+    int uses = FIELDS * slots.of(source, column) + USES;
+    fields[uses] = Math.max(1, fields[uses]);
   }
 
   /**
@@ -207,6 +215,9 @@ final class ZoneReadings {
     ofReport.clear();
     demands.clear();
     Columns columns = inputs().columns;
+    for (Extreme extreme : columns.extremes()) {
+      demandOnce(source, extreme.column());
+    }
     Rows into = kept.cells() < inputs().budget.cells() && hasRoomForKeys() ? kept : emptyPassing();
     if (!inputs().reports.readingsOf(source).read(into, new Filer(source, into))) {
       ofReport.clear();
@@ -214,13 +225,25 @@ final class ZoneReadings {
         fields[FIELDS * slots.of(source, column) + STATE] = LACKING;
       }
     }
+    inspect(source);
+  }
+
+  private void inspect(int source) {
+    Columns columns = inputs().columns;
+    inspected.clear();
     for (int column : inputs().outliers.watchedColumns()) {
+      inspected.set(column, demanded.get(column) && fields[FIELDS * slots.of(source, column) + STATE] > LACKING);
+    }
+    for (Extreme extreme : columns.extremes()) {
+      if (inspected.intersects(extreme.relying())) {
+        inputs().outliers.onReliedOn(source, extreme.end(), inspected.get(extreme.column()));
+      }
+    }
+    for (int column = inspected.nextSetBit(0); column >= 0; column = inspected.nextSetBit(column + 1)) {
       int reading = slots.of(source, column);
-      if (demanded.get(column) && fields[FIELDS * reading + STATE] > LACKING) {
         inputs()
             .outliers
             .inspect(source, columns.get(column), rowsOf(source, reading), rowOf(reading));
-      }
     }
   }
 

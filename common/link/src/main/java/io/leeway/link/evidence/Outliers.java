@@ -38,6 +38,14 @@ public record Outliers(int metric, BitSet above, BitSet below) {
     return rest;
   }
 
+  /** Returns those of these that are among some sources. */
+  public Outliers within(BitSet sources) {
+    Outliers some = and(none(metric));
+    some.above.and(sources);
+    some.below.and(sources);
+    return some;
+  }
+
   /** Whether there are some, and a zone with so many metrics and sources has them all. */
   public boolean areAmong(int metrics, int sources) {
     return metric < metrics && !isEmpty() && all().length() <= sources;

@@ -16,16 +16,17 @@ import java.util.BitSet;
  *     since
  * @param remembered the sources whose gauge is not known at the instant, but whose last value has
  *     been compared. Any that was outside is in {@code inMoves}
+ * @param uncompared the sources that answered a query which relies on an end of the range, but could not give their highest or lowest series
  */
 public record RangeCheck(
-    BitSet measured, Outliers outliers, Outliers inSeries, Outliers inMoves, BitSet remembered) {
+    BitSet measured, Outliers outliers, Outliers inSeries, Outliers inMoves, BitSet remembered, Outliers uncompared) {
   public RangeCheck(BitSet measured, Outliers outliers) {
     this(
         measured,
         outliers,
         Outliers.none(outliers.metric()),
         Outliers.none(outliers.metric()),
-        new BitSet());
+        new BitSet(), Outliers.none(outliers.metric()));
   }
 
   void write(WireWriter out) {
@@ -34,6 +35,7 @@ public record RangeCheck(
     writeIfAny(inSeries, out);
     writeIfAny(inMoves, out);
     Runs.write(remembered, out);
+    writeIfAny(uncompared, out);
   }
 
   static RangeCheck read(WireReader in) {
@@ -44,7 +46,7 @@ public record RangeCheck(
         outliers,
         readIfAny(outliers.metric(), in),
         readIfAny(outliers.metric(), in),
-        Runs.read(in, Zone.MAX_SLOTS));
+        Runs.read(in, Zone.MAX_SLOTS), readIfAny(outliers.metric(), in));
   }
 
   private static void writeIfAny(Outliers outliers, WireWriter out) {

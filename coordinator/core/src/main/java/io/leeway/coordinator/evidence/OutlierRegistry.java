@@ -138,14 +138,15 @@ public final class OutlierRegistry {
     Supplier<BitSet> heard = isBeat ? () -> heard(evidence, declared, check) : BitSet::new;
     BitSet ofSeries = isBeat ? reportingSeries(evidence, declared) : new BitSet();
     ComparedSeries series = evidence.relaySession().comparedSeries();
+    Outliers uncompared = check.uncompared().within(ofSeries);
     recorded.onChecked(
         evidence.zone(),
         declared,
         new RecordedOutliers.Checks(
             heard,
             ofGaugesAlone,
-            series.unasked(ofSeries, index, declared.name()),
-            () -> series.untallied(ofSeries, index, declared.name(), evidence)));
+            series.unasked(ofSeries, index, declared.name()).and(uncompared),
+            () -> series.untallied(ofSeries, index, declared.name(), evidence).and(uncompared)));
   }
 
   /** Returns the sources that count, have reported, and may have a metric only as series. */

@@ -93,7 +93,6 @@ class UncheckedRangeTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1841: a query of some of a metric's series vouches for all of them")
   void seriesThatEveryQueryFilteredOutMayBeOutside() {
     scene.put("b", "max(load{site='b', disk='sda'}) within 1");
 
