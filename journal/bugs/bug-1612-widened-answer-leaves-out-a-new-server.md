@@ -10,6 +10,6 @@ against the promise that a missing member costs its own range and no more.
 The promise cannot be kept for late zones alone either: every zone of a coordinator that dies is late for up to three beats, so each failover would open every sum.
 
 **The bench's judge** had been eased for this bug, and excused a new server wherever an answer's unnamed missing might have covered its site. It now excuses only the zones that a widened answer names
-(`ZoneSites`, `LivingJudgeTest.aNewServerMayBeLeftOutOnlyIfItsZoneIsNamedAsUnheard`). The run of seed 44012 cannot be judged again, since its answers named no zones.
+(`ZoneSites`, `LivingJudgeTest.aNewServerMayBeLeftOutOnlyIfItsZoneIsNamedAsUnheard`). A second reader saw that this had dropped the demand that the rest of the site be missing, and restored it with its `UnnamedZonesTest`. The run of seed 44012 cannot be judged again, since its answers named no zones.
 
 **Test.** `LateListTest.aWidenedAnswerThatLacksItNamesItsZone`. `noIntervalLeavesItOut` is expected to fail.

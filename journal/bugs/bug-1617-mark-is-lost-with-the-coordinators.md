@@ -15,7 +15,7 @@ A relay hands the outliers of series on to its next session, and tells of them w
 `anOutlierOutlastsItsRelaysToo` is expected to fail.
 
 **Cost.** A zone that is silent through a restart of all coordinators at once, or through their upgrade, has open ranges until it is heard. Version 11 has one more frame.
-`OwnRanges` allows those open ends, in a silent zone that the answering coordinator has never counted. The audit's `the_missing_cost_their_own_range` allows them in a zone that no answer has counted since all coordinators were killed.
+`OwnRanges` allows those open ends, in a silent zone that the answering coordinator has never counted. The audit's `the_missing_cost_their_own_range` allows them for a member of a zone that no answer has counted since all coordinators were killed.
 
 **Why the rest stays.** Once every process that heard the value has lost it, the cluster has just what it would have if the server had died inside its range.
 To allow for that, every dead server would be open after any restart of everything, which `OutlierTest` forbids. To withhold a value until its mark is committed would delay the very pages that matter.

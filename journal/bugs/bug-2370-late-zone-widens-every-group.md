@@ -10,4 +10,4 @@ Found by the audit, in a storm on crowded cores (seed 22103).
 
 **Test.** `LateListTest.aGroupOfAnotherPlaceStaysBoundedThoughTheQueryMayGainAGroup`.
 
-**Cost.** An answer can be widened although all its groups are bounded. The audit's `groups_are_complete` allows that only if it blames an unheard zone at a site that it selects.
+**Cost.** An answer can be widened although all its groups are bounded. The audit's `groups_are_complete` allows that only if it blames an unheard zone at a site that it selects, and that is not one of its groups.

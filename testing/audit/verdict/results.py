@@ -97,12 +97,15 @@ class Result:
         return ([id for id in members if id not in self.named] for members in self.rosters)
 
     @property
-    def lacks_a_list(self) -> bool:
-        """Whether it blames an unheard zone at a site that it selects."""
+    def selected_unheard_zones(self) -> list[str]:
         of_site = [matcher for matcher in self.where if matcher[0] == "site"]
         zones = self.answer["data"].get("unheard_zones", ())
-        is_selected = any(all(passes({"site": zone}, *each) for each in of_site) for zone in zones)
-        return is_selected and self.said.get("reason") == "zone_silent"
+        return [zone for zone in zones if all(passes({"site": zone}, *each) for each in of_site)]
+
+    @property
+    def lacks_a_list(self) -> bool:
+        """Whether it blames an unheard zone at a site that it selects."""
+        return bool(self.selected_unheard_zones) and self.said.get("reason") == "zone_silent"
 
     @property
     def is_tolerated(self):

@@ -60,9 +60,11 @@ def groups_are_complete(record):
 
 
 def _may_lack_a_group(record: Record, answer: dict, query: dict) -> bool:
-    """Whether it is widened for an unheard zone at a site that it selects."""
+    """Whether it is widened for an unheard zone at a site that it selects, and that is no group yet."""
     whole = Result(record.truth, answer, query, answer["data"], query["where"])
-    return answer["data"]["status"] == "widened" and whole.lacks_a_list
+    sites = {group["labels"].get("site") for group in whole.said.get("groups", ())}
+    has_all = sites.issuperset(whole.selected_unheard_zones)
+    return whole.said["status"] == "widened" and whole.lacks_a_list and not has_all
 
 
 def no_evidence_is_missing(record):

@@ -1,5 +1,6 @@
 package io.leeway.workload.judge;
 
+import java.util.function.Predicate;
 import io.leeway.workload.Fleet;
 import io.leeway.workload.Selector;
 import io.leeway.workload.Server;
@@ -83,6 +84,24 @@ final class Membership {
         || (tenure.heard().holds(instantUs)
             && (claim == Attendance.Claim.BOUNDED || tenure.run() == 0)
             && !sitesInDoubt.contains(new SiteAt(tenure.server().site(), instantUs)));
+  }
+
+  /**
+   * Returns a test for the runs that only a silent zone may know of. Such a run is not ready, and
+   * the answer has enough unnamed missing for all of the query's members at its site.
+   */
+  Predicate<Tenure> mayBeInUnnamedZone(Cohort cohort, long instantUs, Attendance said) {
+    Set<String> named = Set.copyOf(said.named());
+    Map<String, Long> unnamedBySite =
+        cohort
+            .sources(run -> run.listed().holds(instantUs))
+            .mapToObj(fleet::server)
+            .filter(server -> !named.contains(server.id()))
+            .collect(Collectors.groupingBy(Server::site, Collectors.counting()));
+    int room = said.missing() - said.named().size();
+    return run ->
+        !run.listed().holds(instantUs)
+            && unnamedBySite.getOrDefault(run.server().site(), 0L) <= room;
   }
 
   private Cohort newCohort(Selector selector) {

@@ -46,13 +46,13 @@ final class RollCalls {
         this::call);
   }
 
-  /** A widened answer is excused only the unready servers of the zones that it names as unheard. */
+  /** A widened answer is excused the unready servers of a zone that it names as unheard, if it misses all the rest there. */
   private RollCall call(Key key) {
+    Predicate<Tenure> mayBeUnheard = key.unheardSites().isEmpty() ? run -> false : history.membership.mayBeInUnnamedZone(key.cohort(), key.instantUs(), key.said());
     Predicate<Tenure> isRequired =
         run ->
             history.membership.requires(run, key.instantUs(), key.said().claim())
-                && (run.listed().holds(key.instantUs())
-                    || !key.unheardSites().contains(run.server().site()));
+                && !(mayBeUnheard.test(run) && key.unheardSites().contains(run.server().site()));
     return new RollCall(
         history.membership,
         key.cohort(),

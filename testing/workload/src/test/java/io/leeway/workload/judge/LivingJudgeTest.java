@@ -60,18 +60,18 @@ class LivingJudgeTest {
   @ParameterizedTest
   @EnumSource
   void aNewServerMayBeLeftOutOnlyIfItsZoneIsNamedAsUnheard(Input input) throws IOException {
-    passes(ofPool("a", input).answer(5.5, ofFour(List.of("steady"))));
-    commits(Offence.MEMBERS, ofPool("a", input).answer(5.5, ofFour(List.of())));
-    commits(Offence.MEMBERS, ofPool("a", input).answer(5.5, ofFour(List.of("elsewhere"))));
-    commits(Offence.MEMBERS, ofPool("a", input).answer(6.5, ofFour(List.of("steady"))));
+    passes(ofPool("a", input).answer(5.5, ofFour(List.of("steady"), 2)));
+    commits(Offence.MEMBERS, ofPool("a", input).answer(5.5, ofFour(List.of(), 2)));
+    commits(Offence.MEMBERS, ofPool("a", input).answer(5.5, ofFour(List.of("elsewhere"), 2)));
+    commits(Offence.MEMBERS, ofPool("a", input).answer(5.5, ofFour(List.of("steady"), 1)));
+    commits(Offence.MEMBERS, ofPool("a", input).answer(6.5, ofFour(List.of("steady"), 2)));
   }
 
-  /** Returns an open answer with four members, of whose two missing it names only the crasher. */
-  private static AnswerDetails ofFour(List<String> unheardSites) {
+  /** Returns an open answer with four members, of whose missing it names only the crasher. */
+  private static AnswerDetails ofFour(List<String> unheardSites, int missing) {
     Headcount count =
         new Headcount(
-            4,
-            2,
+4, missing,
             List.of("crasher"),
             null,
             /* actOn= */ false,
