@@ -1,5 +1,7 @@
 package io.leeway.server.http.catalog;
 
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Member;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
@@ -29,6 +31,8 @@ public final class MaintenanceEndpoints {
   record Started(@JsonUnwrapped MaintenanceWindow window, long effectiveUs) {}
 
   record Ended(String name, long effectiveUs) {}
+
+  private static final String JOB = "job";
 
   private final CoordinatorGateway gateway;
 
@@ -73,27 +77,44 @@ public final class MaintenanceEndpoints {
     }
     // A label that the local copy lacks may be that of a server which has just enrolled.
     return gateway
-        .ask(api -> unknownLabel(selector, api.catalog()))
+        .ask(api -> problemWith(selector, api.catalog()))
         .compose(
             local ->
                 local.isEmpty()
                     ? Future.succeededFuture(local)
-                    : gateway.read(catalog -> unknownLabel(selector, catalog)))
+                    : gateway.read(catalog -> problemWith(selector, catalog)))
         .map(
-            unknown -> {
-              if (unknown.isPresent()) {
-                throw ApiException.badRequest(
-                    "no server has the label %s; select by the servers' own labels, not by those of their series"
-                        .formatted(unknown.get()));
+            problem -> {
+              if (problem.isPresent()) {
+                throw ApiException.badRequest(problem.get() + "; select by the servers' own labels, not by those of their series");
               }
               return start;
             });
   }
 
-  private static Optional<String> unknownLabel(Selector selector, Catalog catalog) {
+  private static Optional<String> problemWith(Selector selector, Catalog catalog) {
+    Roster roster = catalog.rosters().latest();
     return selector.matchers().stream()
         .map(Matcher::label)
-        .filter(catalog.rosters().latest()::lacksLabel)
+        .filter(roster::lacksLabel)
+        .findFirst()
+        .map(label -> "no server has the label " + label)
+        .or(() -> takenWithoutJob(selector, roster).map(id -> id + " has no label job of its own"));
+  }
+
+  /** Finds a server that passes the tests of job only since it leaves that label to its inputs. */
+  private static Optional<String> takenWithoutJob(Selector selector, Roster roster) {
+    List<Matcher> ofJob = selector.matchers().stream().filter(test -> test.label().equals(JOB)).toList();
+    if (ofJob.isEmpty() || !ofJob.stream().allMatch(test -> test.accepts(""))) {
+      return Optional.empty();
+    }
+    // No budget has yet been charged for regular expressions, so they are taken to pass.
+    Selector plain = new Selector(selector.matchers().stream().filter(test -> test.instructions() == 0).toList());
+    return roster.zones().stream()
+        .filter(zone -> !zone.isOfUnenrolled())
+        .flatMap(zone -> zone.members().stream())
+        .filter(member -> member.metrics().inputs() && member.label(JOB).isEmpty() && member.isSelectedBy(plain))
+        .map(Member::id)
         .findFirst();
   }
 
