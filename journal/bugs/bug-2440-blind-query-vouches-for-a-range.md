@@ -14,7 +14,7 @@ Only an extreme now lets a relay forget a breach.
 **Other ways.** To count only an unfiltered `max` as a check would leave a lone filtered query without a range for ever. To remember which query had heard which server
 would need a record for each pair. To have agents compare would do nothing for older agents.
 
-**Tests.** `hidden-breaches.test` and `UncheckedRangeTest.seriesThatEveryQueryFilteredOutMayBeOutside`.
+**Tests.** `hidden-breaches.test`, `UncheckedRangeTest.seriesThatEveryQueryFilteredOutMayBeOutside` and the one after it.
 
 **Cost.** A report has up to two more values for each declared metric that is read as series, and version 11's digest has one more field. There are no more reports.
 A series outside the range now opens that side for a missing server even in a query that filters it out. Processor time was not measured.

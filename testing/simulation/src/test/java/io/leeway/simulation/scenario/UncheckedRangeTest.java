@@ -1,5 +1,8 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.agent.series.Labels;
+import java.time.Duration;
+import io.leeway.agent.series.FeedConfig;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -97,6 +100,18 @@ class UncheckedRangeTest {
     scene.put("b", "max(load{site='b', disk='sda'}) within 1");
 
     assertThat(highestAfterDeathOf(scene.startWithSeries("b3", "b", BEYOND_RANGE))).isInfinite();
+  }
+
+  @Test
+  void aQueryOfOneJobDoesNotVouchForAnotherThatCannotBeRead() {
+    scene.put("all", "max(load{site='a'}) within 1");
+    scene.put("b", "max(load{job!='down'}) within 1");
+    SourceHost server = scene.startWithSeries("b3", "b", 100);
+    server.source().series().addFeed(FeedConfig.of(Duration.ofSeconds(2)).withLabels(Labels.of("job", "down")));
+    scene.run(5 * BEAT_US);
+    assertThat(highestOf("b")).isLessThan(1_000);
+
+    assertThat(highestAfterDeathOf(server)).isInfinite();
   }
 
   private double highestAfterDeathOf(SourceHost server) {
