@@ -10,4 +10,7 @@ Found by an independent test of alerts, with real processes.
 
 **Why it stays.** To keep the earlier servers would break the promised replacement: a script that repeats `{state="draining"}` would hide every server that had ever drained, and lose their pages.
 
+**Failed attempt.** Keeping them passed this bug's test, but left a server that had finished draining out of the sum (`FleetTest.aRepeatedWindowReleasesAServerThatIsNoLongerDraining`).
+The two cases are the same commands with other label values, so no rule can tell them apart. Only a new request, which extends a window without selecting, could.
+
 **Test.** `FleetTest.aRepeatedWindowKeepsAServerThatWasRelabelledInIt` is expected to fail.

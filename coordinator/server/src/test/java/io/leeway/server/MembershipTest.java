@@ -1,6 +1,5 @@
 package io.leeway.server;
 
-import io.leeway.agent.series.FeedConfig;
 import static io.leeway.server.Cluster.await;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.agent.Agent;
 import io.leeway.agent.SourceConfig;
+import io.leeway.agent.series.FeedConfig;
 import io.leeway.client.Answer;
 import io.leeway.client.FleetClient;
 import io.leeway.client.Inventory;
@@ -297,16 +297,49 @@ class MembershipTest {
       LeewayClient client = cluster.client(host);
       client.putMetric(Cluster.LOAD);
       var relay = cluster.builtInRelay("ams", host).address();
-      cluster.own(Agent.start(SourceConfig.builder("own").label("job", "batch").label("rack", "r1").gauges("load").relay(relay).maxAge(Duration.ofHours(1)).build())).gauge("load").set(1);
-      SourceConfig other = SourceConfig.builder("db").label("rack", "r2").gauges("load").relay(relay).maxAge(Duration.ofHours(1)).build();
-      cluster.own(Agent.start(other, series -> series.addFeed(FeedConfig.of(Duration.ofHours(1))))).gauge("load").set(1);
+      cluster
+          .own(
+              Agent.start(
+                  SourceConfig.builder("own")
+                      .label("job", "batch")
+                      .label("rack", "r1")
+                      .gauges("load")
+                      .relay(relay)
+                      .maxAge(Duration.ofHours(1))
+                      .build()))
+          .gauge("load")
+          .set(1);
+      SourceConfig other =
+          SourceConfig.builder("db")
+              .label("rack", "r2")
+              .gauges("load")
+              .relay(relay)
+              .maxAge(Duration.ofHours(1))
+              .build();
+      cluster
+          .own(Agent.start(other, series -> series.addFeed(FeedConfig.of(Duration.ofHours(1)))))
+          .gauge("load")
+          .set(1);
       client.putQuery("all", "sum(load) within 5");
       await(() -> client.answer("all"), answer -> answer.members() == 2 && answer.missing() == 0);
       Duration minute = Duration.ofMinutes(1);
 
-      assertThatThrownBy(() -> client.fleet().startMaintenance("w", MaintenanceWindow.Scope.ofSelector("{rack='r2', job!='db'}"), minute))
+      assertThatThrownBy(
+              () ->
+                  client
+                      .fleet()
+                      .startMaintenance(
+                          "w",
+                          MaintenanceWindow.Scope.ofSelector("{rack='r2', job!='db'}"),
+                          minute))
           .hasMessageContaining("db has no label job of its own");
-      assertThat(client.fleet().startMaintenance("w", MaintenanceWindow.Scope.ofSelector("{rack='r1', job!='db'}"), minute).sources()).containsExactly("own");
+      assertThat(
+              client
+                  .fleet()
+                  .startMaintenance(
+                      "w", MaintenanceWindow.Scope.ofSelector("{rack='r1', job!='db'}"), minute)
+                  .sources())
+          .containsExactly("own");
     }
   }
 

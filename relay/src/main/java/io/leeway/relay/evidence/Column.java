@@ -1,18 +1,18 @@
 package io.leeway.relay.evidence;
 
-import java.util.List;
-import io.leeway.model.keyed.RangeBasis;
-import io.leeway.model.keyed.RangeBasis.End;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.model.formula.GaugeExpressions;
+import io.leeway.model.keyed.RangeBasis;
+import io.leeway.model.keyed.RangeBasis.End;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,10 @@ final class Column {
   private final List<End> reliesOn;
 
   /** Takes the validators of other columns, so that equal ones are one object. */
-  Column(EncodedExpression encoded, Map<KeyValidator, KeyValidator> validators, Map<String, Range> declared) {
+  Column(
+      EncodedExpression encoded,
+      Map<KeyValidator, KeyValidator> validators,
+      Map<String, Range> declared) {
     this.encoded = encoded;
     this.expression = decode(encoded);
     this.validator =
@@ -44,7 +47,10 @@ final class Column {
     this.gauge = GaugeExpressions.gaugeIn(expression);
     this.screen =
         expression == null ? null : Screens.of(expression).map(EncodedExpression::of).orElse(null);
-    this.reliesOn = expression == null || gauge != null ? List.of() : RangeBasis.of(expression, declared).ends();
+    this.reliesOn =
+        expression == null || gauge != null
+            ? List.of()
+            : RangeBasis.of(expression, declared).ends();
   }
 
   /** Returns the ends of declared ranges on which the range of its series rests. */

@@ -1,22 +1,21 @@
 package io.leeway.relay.evidence;
 
-import java.util.LinkedHashMap;
-import io.leeway.link.Assignment;
-import io.leeway.protocol.number.Range;
-import io.leeway.model.keyed.RangeBasis.End;
 import static io.leeway.protocol.datagram.ExpressionOrder.TOKEN_OF_QUESTIONS;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Variant;
 import io.leeway.model.keyed.Listing;
+import io.leeway.model.keyed.RangeBasis.End;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.number.Range;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -31,6 +30,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -192,7 +192,10 @@ public final class Columns {
       Column column = columns.get(index);
       for (End end : column.reliesOn()) {
         int extreme = indexOf(Extreme.expressionFor(end), tokenOf(column.encoded().id()), earlier);
-        byEnd.computeIfAbsent(end, first -> new Extreme(end, extreme, new BitSet())).relying().set(index);
+        byEnd
+            .computeIfAbsent(end, first -> new Extreme(end, extreme, new BitSet()))
+            .relying()
+            .set(index);
         orderedByColumn.get(index).stream().forEach(source -> order(source, extreme));
       }
     }

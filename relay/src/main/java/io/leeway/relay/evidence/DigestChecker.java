@@ -70,8 +70,7 @@ public final class DigestChecker {
     this.breaches = earlier == null ? new SeriesBreaches() : earlier.breaches;
     this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources(), breaches);
     this.columns =
-        new Columns(
-            layout, assignment, budget, earlier == null ? null : earlier.columns);
+        new Columns(layout, assignment, budget, earlier == null ? null : earlier.columns);
     this.lastValues = earlier == null ? new LastValues(assignment, budget) : earlier.lastValues;
     List<Key> servers = assignment.sources().stream().map(source -> Key.of(source.id())).toList();
     this.kept =
@@ -240,7 +239,11 @@ public final class DigestChecker {
       BitSet measured = (BitSet) ofGauges.measured().clone();
       BitSet remembered = moved.comparedBesides(metric, measured);
       Outliers uncompared = outliers.uncompared(metric);
-      if (!measured.isEmpty() || !uncompared.isEmpty() || !all.isEmpty() || !remembered.isEmpty() || !inMoves.isEmpty()) {
+      if (!measured.isEmpty()
+          || !uncompared.isEmpty()
+          || !all.isEmpty()
+          || !remembered.isEmpty()
+          || !inMoves.isEmpty()) {
         checks.add(new RangeCheck(measured, all, inSeries, inMoves, remembered, uncompared));
       }
     }

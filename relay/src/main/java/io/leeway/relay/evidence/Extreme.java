@@ -14,7 +14,8 @@ import java.util.BitSet;
  */
 record Extreme(End end, int column, BitSet relying) {
   static EncodedExpression expressionFor(End end) {
-    Aggregation.Function function = end.isUpper() ? Aggregation.Function.MAX : Aggregation.Function.MIN;
+    Aggregation.Function function =
+        end.isUpper() ? Aggregation.Function.MAX : Aggregation.Function.MIN;
     return EncodedExpression.of(Aggregation.of(function, SeriesSelector.of(end.metric())));
   }
 }

@@ -1,6 +1,5 @@
 package io.leeway.relay.evidence;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment.Enrolled;
@@ -13,6 +12,7 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -79,7 +79,10 @@ final class OutlierFinder {
     return watchedColumns;
   }
 
-  /** Notes whether a report that is about to be inspected has the {@link Extreme} of an end that it relies on. */
+  /**
+   * Notes whether a report that is about to be inspected has the {@link Extreme} of an end that it
+   * relies on.
+   */
   void onReliedOn(int source, End end, boolean hasExtreme) {
     sideOf(uncompared, end).set(source, !hasExtreme);
     if (hasExtreme) {

@@ -232,18 +232,22 @@ final class ZoneReadings {
     Columns columns = inputs().columns;
     inspected.clear();
     for (int column : inputs().outliers.watchedColumns()) {
-      inspected.set(column, demanded.get(column) && fields[FIELDS * slots.of(source, column) + STATE] > LACKING);
+      inspected.set(
+          column,
+          demanded.get(column) && fields[FIELDS * slots.of(source, column) + STATE] > LACKING);
     }
     for (Extreme extreme : columns.extremes()) {
       if (inspected.intersects(extreme.relying())) {
         inputs().outliers.onReliedOn(source, extreme.end(), inspected.get(extreme.column()));
       }
     }
-    for (int column = inspected.nextSetBit(0); column >= 0; column = inspected.nextSetBit(column + 1)) {
+    for (int column = inspected.nextSetBit(0);
+        column >= 0;
+        column = inspected.nextSetBit(column + 1)) {
       int reading = slots.of(source, column);
-        inputs()
-            .outliers
-            .inspect(source, columns.get(column), rowsOf(source, reading), rowOf(reading));
+      inputs()
+          .outliers
+          .inspect(source, columns.get(column), rowsOf(source, reading), rowOf(reading));
     }
   }
 

@@ -194,6 +194,21 @@ class FleetTest {
   }
 
   @Test
+  void aRepeatedWindowReleasesAServerThatIsNoLongerDraining() {
+    apply(
+        new Enrol(
+            "z0", List.of(agent("z0-0", "draining", "load"), agent("z0-1", "draining", "load"))));
+    var window =
+        new StartMaintenance("w", List.of(), Selector.parse("{site='draining'}"), MINUTE_US, ADMIN);
+    apply(window);
+    apply(new Enrol("z0", List.of(agent("z0-0", "z0", "load"))));
+
+    apply(window);
+
+    assertThat(members("sum(load)")).isEqualTo(999);
+  }
+
+  @Test
   void aLateExpiryDoesNotEndAnExtendedWindow() {
     apply(start("w", ADMIN, "z0-0"));
     long firstEndUs = catalog.fleet().maintenance().firstEndUs();

@@ -16,17 +16,24 @@ import java.util.BitSet;
  *     since
  * @param remembered the sources whose gauge is not known at the instant, but whose last value has
  *     been compared. Any that was outside is in {@code inMoves}
- * @param uncompared the sources that answered a query which relies on an end of the range, but could not give their highest or lowest series
+ * @param uncompared the sources that answered a query which relies on an end of the range, but
+ *     could not give their highest or lowest series
  */
 public record RangeCheck(
-    BitSet measured, Outliers outliers, Outliers inSeries, Outliers inMoves, BitSet remembered, Outliers uncompared) {
+    BitSet measured,
+    Outliers outliers,
+    Outliers inSeries,
+    Outliers inMoves,
+    BitSet remembered,
+    Outliers uncompared) {
   public RangeCheck(BitSet measured, Outliers outliers) {
     this(
         measured,
         outliers,
         Outliers.none(outliers.metric()),
         Outliers.none(outliers.metric()),
-        new BitSet(), Outliers.none(outliers.metric()));
+        new BitSet(),
+        Outliers.none(outliers.metric()));
   }
 
   void write(WireWriter out) {
@@ -46,7 +53,8 @@ public record RangeCheck(
         outliers,
         readIfAny(outliers.metric(), in),
         readIfAny(outliers.metric(), in),
-        Runs.read(in, Zone.MAX_SLOTS), readIfAny(outliers.metric(), in));
+        Runs.read(in, Zone.MAX_SLOTS),
+        readIfAny(outliers.metric(), in));
   }
 
   private static void writeIfAny(Outliers outliers, WireWriter out) {

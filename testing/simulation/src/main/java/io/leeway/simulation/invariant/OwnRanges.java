@@ -64,7 +64,10 @@ final class OwnRanges implements Invariant {
     if (claim.moments().size() == 1 && (claim.isBounded() || claim.rosters().size() == 1)) {
       Set<String> ids = new HashSet<>(claim.moments().get(0).values().keySet());
       for (Part part : claim.answer().result().coverage().missing().parts()) {
-        IntStream.range(0, part.sources().size()).mapToObj(part::id).map(ClaimedMembers::idOf).forEach(ids::remove);
+        IntStream.range(0, part.sources().size())
+            .mapToObj(part::id)
+            .map(ClaimedMembers::idOf)
+            .forEach(ids::remove);
       }
       claim.rosters().get(0).zones().stream()
           .filter(zone -> !counted.contains(zone.name()))

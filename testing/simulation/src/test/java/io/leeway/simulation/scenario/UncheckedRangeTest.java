@@ -1,12 +1,11 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.agent.series.Labels;
-import java.time.Duration;
-import io.leeway.agent.series.FeedConfig;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
 import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.simulation.world.Conditions;
@@ -14,6 +13,7 @@ import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SimulatedLog;
 import io.leeway.simulation.world.SourceHost;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -107,7 +107,10 @@ class UncheckedRangeTest {
     scene.put("all", "max(load{site='a'}) within 1");
     scene.put("b", "max(load{job!='down'}) within 1");
     SourceHost server = scene.startWithSeries("b3", "b", 100);
-    server.source().series().addFeed(FeedConfig.of(Duration.ofSeconds(2)).withLabels(Labels.of("job", "down")));
+    server
+        .source()
+        .series()
+        .addFeed(FeedConfig.of(Duration.ofSeconds(2)).withLabels(Labels.of("job", "down")));
     scene.run(5 * BEAT_US);
     assertThat(highestOf("b")).isLessThan(1_000);
 

@@ -1,6 +1,5 @@
 package io.leeway.workload.judge;
 
-import java.util.function.Predicate;
 import io.leeway.workload.Fleet;
 import io.leeway.workload.Selector;
 import io.leeway.workload.Server;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

@@ -46,9 +46,15 @@ final class RollCalls {
         this::call);
   }
 
-  /** A widened answer is excused the unready servers of a zone that it names as unheard, if it misses all the rest there. */
+  /**
+   * A widened answer is excused the unready servers of a zone that it names as unheard, if it
+   * misses all the rest there.
+   */
   private RollCall call(Key key) {
-    Predicate<Tenure> mayBeUnheard = key.unheardSites().isEmpty() ? run -> false : history.membership.mayBeInUnnamedZone(key.cohort(), key.instantUs(), key.said());
+    Predicate<Tenure> mayBeUnheard =
+        key.unheardSites().isEmpty()
+            ? run -> false
+            : history.membership.mayBeInUnnamedZone(key.cohort(), key.instantUs(), key.said());
     Predicate<Tenure> isRequired =
         run ->
             history.membership.requires(run, key.instantUs(), key.said().claim())

@@ -71,7 +71,8 @@ class LivingJudgeTest {
   private static AnswerDetails ofFour(List<String> unheardSites, int missing) {
     Headcount count =
         new Headcount(
-4, missing,
+            4,
+            missing,
             List.of("crasher"),
             null,
             /* actOn= */ false,

@@ -27,12 +27,7 @@ class UnnamedZonesTest {
     Membership membership = new Membership(fleet, List.of(newcomer));
     Attendance said =
         new Attendance(
-            6,
-            1 + unnamed,
-            List.of("b1"),
-            null,
-            Attendance.Claim.CURRENT,
-            /* actOn= */ false);
+            6, 1 + unnamed, List.of("b1"), null, Attendance.Claim.CURRENT, /* actOn= */ false);
 
     assertThat(
             membership

@@ -1,7 +1,5 @@
 package io.leeway.server.http.catalog;
 
-import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.Member;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
@@ -14,6 +12,8 @@ import io.leeway.catalog.state.MaintenanceWindow;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
@@ -86,7 +86,9 @@ public final class MaintenanceEndpoints {
         .map(
             problem -> {
               if (problem.isPresent()) {
-                throw ApiException.badRequest(problem.get() + "; select by the servers' own labels, not by those of their series");
+                throw ApiException.badRequest(
+                    problem.get()
+                        + "; select by the servers' own labels, not by those of their series");
               }
               return start;
             });
@@ -104,16 +106,23 @@ public final class MaintenanceEndpoints {
 
   /** Finds a server that passes the tests of job only since it leaves that label to its inputs. */
   private static Optional<String> takenWithoutJob(Selector selector, Roster roster) {
-    List<Matcher> ofJob = selector.matchers().stream().filter(test -> test.label().equals(JOB)).toList();
+    List<Matcher> ofJob =
+        selector.matchers().stream().filter(test -> test.label().equals(JOB)).toList();
     if (ofJob.isEmpty() || !ofJob.stream().allMatch(test -> test.accepts(""))) {
       return Optional.empty();
     }
     // No budget has yet been charged for regular expressions, so they are taken to pass.
-    Selector plain = new Selector(selector.matchers().stream().filter(test -> test.instructions() == 0).toList());
+    Selector plain =
+        new Selector(
+            selector.matchers().stream().filter(test -> test.instructions() == 0).toList());
     return roster.zones().stream()
         .filter(zone -> !zone.isOfUnenrolled())
         .flatMap(zone -> zone.members().stream())
-        .filter(member -> member.metrics().inputs() && member.label(JOB).isEmpty() && member.isSelectedBy(plain))
+        .filter(
+            member ->
+                member.metrics().inputs()
+                    && member.label(JOB).isEmpty()
+                    && member.isSelectedBy(plain))
         .map(Member::id)
         .findFirst();
   }
