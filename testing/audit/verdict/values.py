@@ -60,7 +60,7 @@ def groups_are_complete(record):
 
 
 def _may_lack_a_group(record: Record, answer: dict, query: dict) -> bool:
-    """Whether it is widened for an unheard zone at a site that it selects, and that is no group yet."""
+    """Whether it is widened for an unheard zone at a selected site that is no group yet."""
     whole = Result(record.truth, answer, query, answer["data"], query["where"])
     sites = {group["labels"].get("site") for group in whole.said.get("groups", ())}
     has_all = sites.issuperset(whole.selected_unheard_zones)
