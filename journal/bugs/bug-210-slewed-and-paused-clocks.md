@@ -111,7 +111,7 @@ With only the first change, two of four pauses, of 7 to 40 ms, still gave wrong 
 
 **Test.** `SmallLagTest.aShortPauseOfAFarDeclaredClockGivesNoLaterValue`.
 
-**Cost.** A relay's path that becomes over 5 ms faster is such a sign too. Its site is then as unsure of the time as one without a clock, for 17 minutes.
+**Cost.** A relay's path that becomes over 5 ms [faster than ever](bug-2471-slow-link-ends-belief-in-a-clock.md) is such a sign too. Its site is then as unsure of the time as one without a clock, for 17 minutes.
 
 **What is left.** A clock that has always lagged by 40 ms sends the same messages as a right one whose path is 40 ms slower outwards and as much faster back. To believe a clock only as far as it is proved is therefore to ignore it, which is the default.
 `SmallLagTest.aFarDeclaredClockThatLagsFromItsStartGivesNoLaterValue` is expected to fail.

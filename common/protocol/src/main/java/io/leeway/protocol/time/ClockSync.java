@@ -72,7 +72,7 @@ public final class ClockSync {
   /** How far the latest round trip put the time after the wall clock's earliest. */
   private long echoLeadUs;
 
-  /** How far all of a relay's round trips together put the time after the wall clock's earliest. */
+  /** How far all the round trips together put the time after the wall clock's earliest. */
   private @Nullable TimeInterval bestLead;
 
   private long latestAskedAtUs;
@@ -212,16 +212,40 @@ public final class ClockSync {
    */
   private void compareWithWall(TimeInterval fresh, long nowUs) {
     TimeInterval own = wall.wallClockOnly().at(nowUs);
-    TimeInterval lead =
-        new TimeInterval(
-            fresh.earliestUs() - own.earliestUs(), fresh.latestUs() - own.earliestUs());
+    TimeInterval lead = leadOf(fresh, own);
     TimeInterval best = bestLead == null ? lead : bestLead;
     long lagUs = Math.min(lead.earliestUs() - best.earliestUs(), lead.latestUs() - best.latestUs());
-    boolean mayLag = lagUs > Math.max(ClockTimes.PROOF_MARGIN_US, own.widthUs());
+    boolean mayLag = mayBeAPause(lagUs, own);
     if (mayLag && refutation == null) {
       suspectWall(nowUs);
     }
     bestLead = mayLag || !lead.overlaps(best) ? lead : lead.intersect(best);
+  }
+
+  /**
+   * A path that recovers from a slow spell looks like a lag in its messages one way. But a lag would
+   * also move both ends of every later round trip, so one that has moved neither ends the suspicion.
+   */
+  private void reviewSuspicion(TimeInterval fresh, long askedAtUs, long nowUs) {
+    TimeInterval own = wall.wallClockOnly().at(nowUs);
+    TimeInterval lead = leadOf(fresh, own);
+    TimeInterval best = bestLead;
+    if (nowUs >= wallSuspectUntilUs) {
+      bestLead = best == null || !lead.overlaps(best) ? lead : lead.intersect(best);
+    } else if (best != null && askedAtUs + ClockTimes.TIME_SERVICE_POLL_US >= wallSuspectUntilUs) {
+      long lagUs = Math.max(lead.earliestUs() - best.earliestUs(), lead.latestUs() - best.latestUs());
+      if (!mayBeAPause(lagUs, own)) {
+        wallSuspectUntilUs = Long.MIN_VALUE;
+      }
+    }
+  }
+
+  private static TimeInterval leadOf(TimeInterval told, TimeInterval own) {
+    return new TimeInterval(told.earliestUs() - own.earliestUs(), told.latestUs() - own.earliestUs());
+  }
+
+  private static boolean mayBeAPause(long lagUs, TimeInterval own) {
+    return lagUs > Math.max(ClockTimes.PROOF_MARGIN_US, own.widthUs());
   }
 
   /** The first round trips are slow, so at a start a faster one shows no lag. */
@@ -256,6 +280,8 @@ public final class ClockSync {
     earliestOfTeller = echo.time().earliestUs() + fresh.latestUs() - echo.time().latestUs();
     if (isOfRelay && wall.isErrorKnown()) {
       compareWithWall(fresh, nowUs);
+    } else if (wall.isErrorKnown()) {
+      reviewSuspicion(fresh, echo.askedAtUs(), nowUs);
     }
     boolean knowsTooMuch =
         isOfRelay

@@ -50,6 +50,30 @@ class ClockSyncTest {
   }
 
   @Example
+  void aDeclaredClockIsBelievedAfterItsPathWasSlowForAWhile() {
+    assertThat(isBelievedAfterASlowMinute(0)).isTrue();
+  }
+
+  @Property(tries = 50)
+  void aPauseWhileThePathWasSlowEndsTheBelief(
+      @ForAll @LongRange(min = 6_000, max = 200_000) long pauseUs) {
+    assertThat(new ClockSyncTest().isBelievedAfterASlowMinute(pauseUs)).isFalse();
+  }
+
+  private boolean isBelievedAfterASlowMinute(long pauseUs) {
+    ClockSync sync = new ClockSync(clock, new ClockError.Declared(DECLARED_ERROR_US));
+    for (int second = 0; second < 90; second++) {
+      if (second == 70) {
+        clock.sleep(pauseUs);
+        clock.wallErrorUs -= pauseUs;
+      }
+      roundTrip(sync, second >= 20 && second < 80 ? 190_000 : 160_000);
+      keepReading(sync, 1);
+    }
+    return sync.believesWall();
+  }
+
+  @Example
   void aTimeThatWouldOverflowIsIgnored() {
     ClockSync misled = new ClockSync(clock, ClockError.UNKNOWN);
 
