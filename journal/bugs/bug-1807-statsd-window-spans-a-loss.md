@@ -12,4 +12,4 @@ Found by an independent test of the agent's inputs.
 
 **Test.** `LostSamplesTest.aMetricThatWasNeverHeardMayHaveBeenInDroppedDatagrams`, `aMetricThatWasNeverHeardMayHaveBeenPushedDuringARestart`, `aMetricThatIsPushedToOneInputMayHaveBeenInAnothersDroppedDatagrams` and `aPagesMetricMayAlsoHaveBeenInDroppedDatagrams`. The first once demanded that a page's rate outlast a drop, and now demands that of one which names the page's `job`.
 
-**Cost.** After one drop, a server is missing for a whole window from every query that cannot rule out the pushed input by its labels. After any restart, it is missing from windows of metrics that it lacks.
+**Cost.** After one drop, a server is missing for a whole window from every query that cannot rule out the pushed input by its labels or [its `metrics`](bug-2470-a-drop-empties-pages-windows.md). After any restart, it is missing from windows of metrics that it lacks.

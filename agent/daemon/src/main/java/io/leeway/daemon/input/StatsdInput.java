@@ -6,6 +6,7 @@ import io.leeway.agent.Rate;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.time.Clock;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class StatsdInput implements Input {
   private final List<?> settings;
   private final InetSocketAddress listen;
+  private final MetricNames expected;
   private final Map<String, String> gauges;
   private final Map<String, String> counters;
   private final Map<String, Rate> rates = new HashMap<>();
@@ -38,17 +40,20 @@ public final class StatsdInput implements Input {
    * Both maps are from a gauge's name to its name in StatsD.
    *
    * @param labels added to every series
+   * @param expected what a dropped datagram may have had
    */
   public StatsdInput(
       InetSocketAddress listen,
       Labels labels,
+      MetricNames expected,
       Map<String, String> gauges,
       Map<String, String> counters,
       Staleness staleness,
       Sampling sampling,
       Clock clock) {
     this.listen = listen;
-    this.settings = List.of(listen, labels, gauges, counters, staleness, sampling);
+    this.expected = expected;
+    this.settings = List.of(listen, labels, expected, gauges, counters, staleness, sampling);
     this.gauges = gauges;
     this.counters = counters;
     this.sampling = sampling;
@@ -137,7 +142,7 @@ public final class StatsdInput implements Input {
     series.onLoss();
     totals.clear();
     rates.clear();
-    requireNonNull(feed).forgetHistory();
+    requireNonNull(feed).forgetHistory(expected);
   }
 
   private void readGauges(InputSample sample, long atUs) throws IOException {

@@ -48,9 +48,9 @@ final class OtlpReceiver {
   private long maxBytes = SeriesLimits.INPUT_BYTES;
   private long publishedAtUs = Long.MIN_VALUE;
 
-  /** When a request was last lost, so that any metric may have been in it, and why. */
   private boolean isLossNews;
 
+  /** When a request was last lost, so that any metric may have been in it, and why. */
   private long lostAtUs = Long.MIN_VALUE;
 
   private Refusal whyLost = Refusal.UNREADABLE;

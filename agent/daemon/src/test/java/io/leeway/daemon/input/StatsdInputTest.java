@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.condition.OS.LINUX;
 
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -34,6 +35,7 @@ class StatsdInputTest {
       new StatsdInput(
           address,
           Labels.NONE,
+          MetricNames.ANY,
           Map.of("depth", "depth"),
           Map.of("hit_rate", "hits"),
           Staleness.DEFAULT,

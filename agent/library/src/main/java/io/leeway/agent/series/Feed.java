@@ -175,6 +175,12 @@ public final class Feed implements AutoCloseable {
     publishUnknown();
   }
 
+  /** As {@link #forgetHistory()}, but spares what only pages or gauges have, unless it is named. */
+  public void forgetHistory(MetricNames mayBePushed) {
+    evaluator.onLoss(Loss.of(config.withOnly(mayBePushed), Loss.Kind.DROPPED));
+    publishUnknown();
+  }
+
   /** Says that something which was pushed has been lost. It may have been of any input's metric. */
   public void noteDrop() {
     evaluator.onLoss(Loss.of(config, Loss.Kind.DROPPED));

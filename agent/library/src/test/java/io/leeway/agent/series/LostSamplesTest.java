@@ -183,6 +183,28 @@ class LostSamplesTest {
     assertThat(run.read(over(INCREASE, 100))).isEqualTo("WINDOW_FILLING");
   }
 
+  @ParameterizedTest
+  @CsvSource({"app_*, x 1, '[job, page]=0.0'", "x*, x 1, WINDOW_FILLING", "app_*, y 1, WINDOW_FILLING"})
+  void aDropSparesAPagesMetricThatIsSaidNotToBePushed(String pushed, String page, String expected) {
+    run.want(over(INCREASE, 100));
+    run.pass(200, page);
+    run.pushed.forgetHistory(new MetricNames(List.of(pushed)));
+    run.pass(20, page);
+
+    assertThat(run.read(over(INCREASE, 100))).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2470: by default, a dropped datagram may have had any name")
+  void aPagesRateOutlastsADrop() {
+    run.want(over(INCREASE, 100));
+    run.pass(200, "x 1");
+    run.pushed.forgetHistory();
+    run.pass(20, "x 1");
+
+    assertThat(run.read(over(INCREASE, 100))).isEqualTo("[job, page]=0.0");
+  }
+
   @Test
   void aPagesRateOutlastsACleanRestartBesideAPushedInput() {
     run.pass(200, "x 1");
