@@ -12,6 +12,6 @@ In the other seed, an agent looked at 21 ms around the instant, and reported a v
 
 **What failed.** Having each probe keep its plan's bins. The seed passed, but `LateQuantileTest` was still too wide at most beats.
 
-**Tests.** `LateQuantileTest`, and two seeds in `UnmendedSeedsTest`. `HistoryTest.aShortHistoryLeavesOutAValueThatWasSetLater` is expected to fail.
+**Tests.** `LateQuantileTest`, and two seeds in `UnmendedSeedsTest`. The one between beats is expected to fail, and passes with 1,024 slots. `HistoryTest.aShortHistoryLeavesOutAValueThatWasSetLater` is expected to fail.
 
 **Cost.** The `reported` interval of such a quantile may be wider, if the query does not tolerate its missing members.

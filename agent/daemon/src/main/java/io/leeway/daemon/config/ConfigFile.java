@@ -233,7 +233,8 @@ public final class ConfigFile {
   }
 
   private Input statsd(Section section, Sampling sampling) {
-    section.allowOnly("listen", "job", "labels", "metrics", "max_silence", "forget_after", "gauges", "rates");
+    section.allowOnly(
+        "listen", "job", "labels", "metrics", "max_silence", "forget_after", "gauges", "rates");
     return new StatsdInput(
         section.optional("listen", this::address).orElseGet(() -> address(STATSD_ADDRESS)),
         labels(section),

@@ -184,7 +184,11 @@ class LostSamplesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"app_*, x 1, '[job, page]=0.0'", "x*, x 1, WINDOW_FILLING", "app_*, y 1, WINDOW_FILLING"})
+  @CsvSource({
+    "app_*, x 1, '[job, page]=0.0'",
+    "x*, x 1, WINDOW_FILLING",
+    "app_*, y 1, WINDOW_FILLING"
+  })
   void aDropSparesAPagesMetricThatIsSaidNotToBePushed(String pushed, String page, String expected) {
     run.want(over(INCREASE, 100));
     run.pass(200, page);

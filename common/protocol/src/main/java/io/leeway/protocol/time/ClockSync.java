@@ -223,8 +223,9 @@ public final class ClockSync {
   }
 
   /**
-   * A path that recovers from a slow spell looks like a lag in its messages one way. But a lag would
-   * also move both ends of every later round trip, so one that has moved neither ends the suspicion.
+   * A path that recovers from a slow spell looks like a lag in its messages one way. But a lag
+   * would also move both ends of every later round trip, so one that has moved neither ends the
+   * suspicion.
    */
   private void reviewSuspicion(TimeInterval fresh, long askedAtUs, long nowUs) {
     TimeInterval own = wall.wallClockOnly().at(nowUs);
@@ -233,7 +234,8 @@ public final class ClockSync {
     if (nowUs >= wallSuspectUntilUs) {
       bestLead = best == null || !lead.overlaps(best) ? lead : lead.intersect(best);
     } else if (best != null && askedAtUs + ClockTimes.TIME_SERVICE_POLL_US >= wallSuspectUntilUs) {
-      long lagUs = Math.max(lead.earliestUs() - best.earliestUs(), lead.latestUs() - best.latestUs());
+      long lagUs =
+          Math.max(lead.earliestUs() - best.earliestUs(), lead.latestUs() - best.latestUs());
       if (!mayBeAPause(lagUs, own)) {
         wallSuspectUntilUs = Long.MIN_VALUE;
       }
@@ -241,7 +243,8 @@ public final class ClockSync {
   }
 
   private static TimeInterval leadOf(TimeInterval told, TimeInterval own) {
-    return new TimeInterval(told.earliestUs() - own.earliestUs(), told.latestUs() - own.earliestUs());
+    return new TimeInterval(
+        told.earliestUs() - own.earliestUs(), told.latestUs() - own.earliestUs());
   }
 
   private static boolean mayBeAPause(long lagUs, TimeInterval own) {
