@@ -14,6 +14,6 @@ Found by an independent test of the fixes of the agent. The fix of 1804 brought 
 
 **Not chosen.** The relay's monotonic clock would have been a witness with no change of a frame. But an agent on the relay's own machine is paused with it.
 
-**Test.** `ClusterTimeTest.aSmallStepOfTheClustersTimeOrOneBackEmptiesNoWindow` and `ReportedSeriesTest.aStepBackOfTheClustersTimeLeavesARate`. `aLargeStepForwardsEmptiesNoWindow` and `aRateIsKnownSoonAfterAStepOfTheClustersTime` are expected to fail.
+**Test.** `ClusterTimeTest.aSmallStepOfTheClustersTimeOrOneBackEmptiesNoWindow` and `ReportedSeriesTest.aStepBackOfTheClustersTimeLeavesARate`. `aLargeStepForwardsEmptiesNoWindow`, `halfASecondForwardsEmptiesNoShortWindow` and `aRateIsKnownSoonAfterAStepOfTheClustersTime` are expected to fail.
 
 **Cost.** About 12 bytes for each step, in heartbeats and orders. It needs agents of version 11. A fast slew of the coordinators' clocks moves both of their clocks, so it is still taken for the agents' own.

@@ -24,6 +24,13 @@ class ClusterTimeTest {
     assertBoundedAfterAStep(1, 20_000, 20);
   }
 
+  @Test
+  @ExpectedToFail("Bug 2046: a step forwards of over 1% of a window empties it")
+  void halfASecondForwardsEmptiesNoShortWindow() {
+    assertBoundedAfterAStep(1, 500, 20);
+    assertBoundedAfterAStep(3, 500, 20);
+  }
+
   private static void assertBoundedAfterAStep(int coordinators, long stepMs, int windowS) {
     ExporterFleet fleet = new ExporterFleet(coordinators);
     fleet.show(fleet.addServer("first", "a"), "bytes", "customer", Map.of("x", 1.0));
