@@ -4,7 +4,7 @@ from collections import Counter
 from typing import Any
 
 from .record import Record
-from .results import allowed_width, results
+from .results import allowed_width, results, selects_site
 from .timing import RECOVERY_US
 from .truth import BEAT_US
 
@@ -32,8 +32,11 @@ def _says_it_heard_nobody(answer: dict[str, Any]) -> bool:
 
 
 def _may_have_heard_nobody(record: Record, answer: dict[str, Any]) -> bool:
-    """It must name every zone, and be from a coordinator that has only just been started again."""
-    zones = {record.truth.labels[id]["site"] for id in record.begin["founders"]}
+    """It must name every zone that it selects, and its coordinator must just have restarted."""
+    put = record.put_of(answer)
+    where = put["query"].get("where", []) if put else []
+    sites = {labels["site"] for labels in map(record.truth.labels.get, record.begin["founders"])}
+    zones = {site for site in sites if selects_site(where, site)}
     asked = {answer["to"]} if "to" in answer else set(record.end["coordinators"])
     return zones <= set(answer["data"].get("unheard_zones", ())) and any(
         fault["from_us"] < answer["at_us"] < fault["at_us"] + RECOVERY_US

@@ -21,6 +21,10 @@ def rosters_of(truth, where, data):
     return truth.possible_members(where, data["timestamp_us"])
 
 
+def selects_site(where: list, site: str) -> bool:
+    return all(passes({"site": site}, *matcher) for matcher in where if matcher[0] == "site")
+
+
 def allowed_width(query, interval):
     if not query["relative"]:
         return 2 * query["within"]
@@ -98,9 +102,8 @@ class Result:
 
     @property
     def selected_unheard_zones(self) -> list[str]:
-        of_site = [matcher for matcher in self.where if matcher[0] == "site"]
         zones = self.answer["data"].get("unheard_zones", ())
-        return [zone for zone in zones if all(passes({"site": zone}, *each) for each in of_site)]
+        return [zone for zone in zones if selects_site(self.where, zone)]
 
     @property
     def lacks_a_list(self) -> bool:
