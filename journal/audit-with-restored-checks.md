@@ -48,3 +48,42 @@ In that last case the far member had not yet caught up with the leader, which wa
 The manual gives an election up to 9 s. That has not been repeated.
 
 **That drill proves less on lossy links.** It pauses the leader up to six times, so that the member with the gap leads. In both runs the far member was elected every time, and the drill went on without a word.
+
+## A whole audit
+
+Three parts ran at a time, each on four cores, beside a few builds at a lower priority. `moves` upgraded from 524638c42.
+Each part was judged alone, so a check that had nothing to look at, or missed its forgery, failed none. No run lost a write, and no interval missed the true value.
+"Then" is the result once [the audit's own mistakes](changed-checks.md#since-149041e4) were corrected, and the checks concerned were run again on the same record.
+
+| commit | seed, links | part | checks passed | then | causes |
+| --- | --- | --- | --- | --- | --- |
+| 5a7351c9 | 24201, near | drills | 67 of 74 | 72 | late adoption; masked lapse; retirement; one expiry; a group's reason |
+| | | storm | 73 of 74 | 73 | starting. The stricter check of reasons then finds 2420. |
+| | | series | 41 of 44 | | slow start |
+| | | attacks | 77 of 81 | | full cores |
+| | | daemons | the judge crashed | 17 of 17 | text |
+| | | living | 30 of 30 | | |
+| | | moves | 24 of 25 | 25 | marks |
+| | | relapses | 27 of 28 | | stalled fleet |
+| | | applications | 28 of 28 | | |
+| | | upheavals | 24 of 24 | | |
+| 856c34df | 24202, lossy | moves | 24 of 25 | 25 | marks |
+| 8bd260e0 | 24201, near, on eight cores | attacks | 80 of 81 | 81 | pins |
+
+Two storms of seed 22103 had run before these, on crowded cores. That at f11e97ad found [2370](bugs/bug-2370-late-zone-widens-every-group.md).
+That at 4113317a showed 2420, and failed two checks that did not yet follow the fixes of 2370 and 1617.
+
+| cause | whose | what happened |
+| --- | --- | --- |
+| late adoption | the product's, [2421](bugs/bug-2421-adoption-after-an-early-cut.md) | A regression, mended in 8bd260e0. |
+| masked lapse | the product's, [2422](bugs/bug-2422-too-wide-hides-a-lapse.md) | Five watches of one query were told of a short silence only by `clock_uncertain`. |
+| slow start | crowding | Seven coordinators started at once, twice, and were ready only after about 20 s, in which the cores were 0 to 3% idle. One page and four ends came late, and 41 watches recovered late. A coordinator's first seconds take as much processor time as at 149041e4. |
+| full cores | crowding, 976 and 977 | 1,309 withdrawals were late, 2,575 bystanders' answers were not whole, 440 watches recovered late, and 10 agents doubted by up to 18 ms. The cores were mostly 0 to 3% idle in the three spans that were looked at. With the same seed on eight cores, and a slightly later build, none of that happened. |
+| stalled fleet | not proved | Three servers were silent at one beat, which widened 38 answers. Their process set no value for 0.21 s from 52 ms after it, while the drill started other processes. The cores were 8 to 13% idle. |
+| retirement | the audit's | Four answers still counted a dead server as missing, 0.25 s after the audit took it to be retired. That failed four checks. The standby's search, which mended 2053, takes longer than the drill's `retire_after` of 4 s. |
+| one expiry | the audit's | A beat of the new lease expired at the same instant as one of the old lease would have, and was taken for it. |
+| a group's reason | the audit's | A group said `source_late`, while its answer gave another group's `too_wide`. |
+| starting | the audit's | A forged token got a 503 from a coordinator that served nobody yet, and not a 401. |
+| text | the audit's | The restored check of claimants could not read a query that is given as text. |
+| marks | the audit's | After a restore no range is assumed of the dead server, as the manual says. The check wanted both backups equal. |
+| pins | the audit's | The new check of 2420 wanted zones named that their pins rule out. |

@@ -102,3 +102,37 @@ Each of these was reviewed independently.
 | --- | --- | --- |
 | `ChronyMonitorTest.aHostWithChronyUsesItUnlessItIsToldOtherwise` | It went with the default that it tested, for `ArchitectureTest.chronydIsBelievedOnlyWhereASettingNamesIt`. | Weaker, since a default of `chrony` would have passed. `ConfigFileTest` and `ConfigOptionTest` now hold the defaults. |
 | `RememberedWindowsTest.afterACrashARateGoesOnButAPeakThatMayHaveBeenLostIsUnknown` | It is renamed to a restart, with the same assertions. `CheckpointFileTest` has a rate after a crash. | As strict for a restart, but only the generated test had a peak after a crash. `afterACrashNeitherARateNorAPeakGoesOnAndBothComeBackExact` has both. |
+
+## Since 149041e4
+
+Each of these was read independently, and held to 149041e4.
+
+| check | verdict |
+| --- | --- |
+| the bench's judge of unheard zones | Stricter for a site that was heard. It now excuses the unready servers at the sites of any zone that a widened answer names, even with nobody missing, and takes the answer's word for that (1612). |
+| `TrueAlerts.hasHeldAroundGaps` | Stricter: at most one window of gaps, and none in the last 10 s. It still allows those to an alert with no tolerance. |
+| `TrueValue.mayHaveSeries` | Stricter, since a server's inputs now come from the model and not from the product's roster. |
+| the audit's claimants | Stricter. But the judge of the daemons crashed at a query that is given as text, which is mended. |
+| the audit's gap drill | As strict in its verdicts. It accepts one more outcome of a pause, which is that the same member leads. |
+| the audit's `zone_silent` with nobody missing, its `act_on`, and `groups_are_complete` | Looser, by the [rule for late zones](../docs/membership.md#unheard-zones). They now need an unheard zone at a site that the query selects, and forbid `act_on` without a tolerance. Only the checks of bystanders and recovery ask whether the zone was truly unheard. |
+| the audit's ranges after all coordinators died | Looser, by the fix of 1617, and more so than that needs. It now takes the death of every coordinator and not of three, an open end, and a missing member in the forgotten zone. |
+| `ClusterTimeTest` | It is new, but had been eased: a step of 0.5 s was moved from a window of 20 s to one of 60. The old cases are back, and expected to fail (2046). |
+| the tests of 1804, and `TroubledServer` | They are new. After a small slip a formula may now be an interval that holds the truth, where it had to be exact or unknown. |
+| `OwnAlertsTest` | Stricter. It lost no assertion. |
+| `MirrorTest` | Stricter, but for one case that follows the fix of 1778: a coordinator's problem must not page at once, and must page after a minute. |
+| `infinite-gauge.test` | Two queries had to be exact, and now use their 1%. Two with a bound of 0.0000001 take their place. The old expectation was run, and fails with a true interval. |
+| `ApplyRulesTest` | Stricter. Its stub keeps what was sent, and no longer goes by the command's output. |
+| the mock of `LateWritesTest` | As strict. It rebuilds the request from its parts, and fails if none came. |
+| `MembershipTest` | The same assertions. Its idle servers' zone now has a relay, and a new case demands that nobody is retired from a zone without one. |
+| `RelayLearnsTest` | Its new test cleared only one relay, where the old one cleared every other host. It does again. |
+
+Nobody else has read these changes of the audit. [Its runs](audit-with-restored-checks.md#a-whole-audit) prompted them.
+
+| check | change |
+| --- | --- |
+| `reasons_are_possible` | It judges every answer of a coordinator that has heard nobody (2420). |
+| `trespassers_are_refused` | It takes the 503 of a coordinator that is starting, but only after a kill and until that coordinator has served anyone. |
+| the time of an automatic retirement | It follows the standby's search (2053). In the drill it may come 2 s later than before, and must not come in the first 3.8 s that it once could. |
+| `a_new_lease_waits` | If both leases give an answer's expiry, its instant decides. Such an answer counted as old, and was not judged. |
+| `is_whole` | Each group must be whole too. That is stricter for bystanders and recovery, and lets one group's `source_late` flag a silence. |
+| `a_restore_gives_all_back` | The marks of ranges must be those of the backup, and exactly those of the unheard for a dead server. |

@@ -9,6 +9,6 @@ Found by the audit's `reasons_are_possible` (seeds 22101, 22103 and 22108), and 
 **Fix.** That answer names the zones too.
 
 **Test.** `SharedIdTest.aCoordinatorThatHasHeardOnlyTheCatalogSinceItsStartDoesNotAnswerWithoutAClaimant`, which failed before.
-The audit judged such an answer only if its query had no members. It now demands of each that it name every zone, and come within ten beats of its coordinator's restart.
+The audit judged such an answer only if its query had no members. It now demands of each that it name every zone that it selects, and come within ten beats of its coordinator's restart.
 
 **Cost.** None is known.
