@@ -1,6 +1,6 @@
 # Bug 1620: a long `for` can fire across beats at which its condition failed
 
-**Partly open.** A `for` of over 10 s can still fire across a failure during a gap that agents cannot replay, as when an aggregate lacks thousands of servers, or any for four minutes, or is on `leeway_source_up`. Such an answer has `alert_on: reported`, so a program that needs every beat should act only on `all`.
+**Partly open.** A `for` of over 10 s can still fire across a failure during a gap that agents cannot replay, as when the waiting aggregates together lack over 8,000 readings of a beat (100 averages of 60 servers do), or one lacks a server for four minutes, or is on `leeway_source_up`. Such an answer has `alert_on: reported`, so a program that needs every beat should act only on `all`.
 
 Found by a review of what the manual admits.
 

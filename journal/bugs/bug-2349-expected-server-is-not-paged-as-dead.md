@@ -1,9 +1,15 @@
-# Bug 2349: the rules on dead servers are clear over some of them
-
-**Open.** An expected server that never starts is passed over by the tolerance of both rules on dead servers, and `up == 0` misses a server that has no exporter. Use `leeway_source_up == 0` with no tolerance, and route `LeewayAlertUnknown`.
+# Bug 2349: the rules on dead servers were clear over some of them
 
 Found by an independent test of the guide on dead servers.
 
-**Cause.** A server that is not enrolled has no lease to run out, so it is merely missing. One without exporters has no `up`. No fix has been tried: each server that joins is missing in the same way for a while.
+**How it showed.** Both rules stayed clear while a server in the inventory never started. `up == 0` also missed the death of a server that had no exporter.
 
-**Test.** `PagesStartOnEvidenceTest.aRuleOnDeadServersIsNotClearWhileAnExpectedOneNeverStarts` is expected to fail.
+**Cause.** A server that is not enrolled has no lease to run out, so a tolerance passed over it. One without exporters has no `up`.
+
+**Fix.** No tolerance clears either rule over a server that has been `not_enrolled` for a minute or two. One that is joining takes only seconds.
+
+**What stays.** Paging `up == 0` for a server that had no target was tried and taken out. `dead-servers.test` requires that it does not page, as in Prometheus. The guide had promised too much: such a server needs `leeway_source_up == 0`.
+
+**Test.** `PagesStartOnEvidenceTest.aRuleOnDeadServersIsNotClearWhileAnExpectedOneNeverStarts`.
+
+**Cost.** A server that is listed long before it starts brings `LeewayAlertUnknown`.

@@ -1,9 +1,15 @@
 # Bug 2350: a page with a replaced `instance` outlasts its server's retirement
 
-**Open.** If a rule replaces `instance`, neither retirement nor maintenance ends a server's page while another server at fault is dead. Put the new value in another label.
+**Partly open.** If a rule drops `instance`, makes it from another label or replaces it twice, or hundreds of servers are missing, a server's page can outlast its retirement or maintenance while another server at fault is dead. Keep `instance`, and put the new value in another label.
 
 Found by an independent test of pages on real processes.
 
-**Cause.** Such a page's labels do not say whose it is, so it might be the other dead server's. No fix has been tried.
+**Cause.** Such a page's labels do not say whose it is, so it might be the other dead server's.
 
-**Test.** `PagesEndOnEvidenceTest.retiringAServerEndsItsPageThoughItsInstanceWasReplaced` is expected to fail.
+**Fix.** If one `label_replace` makes `instance` from itself, it is applied to the missing servers' ids. A page that can be none of theirs ends on the others' reports.
+
+**Why the rest stays.** A missing server's series may have any value of another label. Following several replacements was not built.
+
+**Tests.** `PagesEndOnEvidenceTest.retiringAServerEndsItsPageThoughItsInstanceWasReplaced`. `PagesEndOnEvidenceTest.retiringAServerEndsItsPageThoughItsInstanceWasReplacedTwice` is expected to fail.
+
+**Cost.** Up to 50,000 steps of matching for each answer of such a rule.

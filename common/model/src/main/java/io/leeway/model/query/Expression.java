@@ -215,10 +215,11 @@ public final class Expression {
 
   /** The labels that it sets with {@code label_replace} or {@code label_join}. */
   public List<String> replacedLabels() {
-    return partsOfKind(Syntax.Apply.class)
-        .filter(Shapes::relabels)
-        .map(call -> Functions.textsOf(call).get(0))
-        .toList();
+    return relabellings().map(call -> Functions.textsOf(call).get(0)).toList();
+  }
+
+  Stream<Syntax.Apply> relabellings() {
+    return partsOfKind(Syntax.Apply.class).filter(Shapes::relabels);
   }
 
   /**

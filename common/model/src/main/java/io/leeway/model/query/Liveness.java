@@ -36,6 +36,13 @@ public final class Liveness {
         && !holds(test.operator(), 1, level.value().doubleValue());
   }
 
+  /** Returns whether a silent server can make a query's alert fire. */
+  public static boolean looksForTheDead(Query query) {
+    return query.alert() != null
+        && (query.alert().countsSilence()
+            || query.expression().terms().stream().anyMatch(Liveness::isOfLeases));
+  }
+
   /** Returns whether an expression looks for a step in a metric that only a reboot makes. */
   public static boolean looksForReboots(Syntax syntax) {
     return syntax

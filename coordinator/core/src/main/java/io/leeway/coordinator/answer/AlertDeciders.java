@@ -9,6 +9,7 @@ import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.ReplacedInstances;
 import io.leeway.model.query.Schema;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.GroupOwners;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,7 +165,8 @@ public final class AlertDeciders {
     // nothing of the beats at which it was listed.
     long forUs = requireNonNull(query.alert()).forUs();
     long forgetBeforeUs = instantUs - forUs - OVERLAP_BEATS * timetable.beatUs();
-    boolean onlyOfMissing = areOnlyOfMissing(query.expression(), rest);
+    Predicate<String> mayBeHidden =
+        notListed.isEmpty() ? any -> true : instancesThatMayHold(query.expression(), rest);
     List<Value> gone = new ArrayList<>();
     notListed.forEach(
         (labels, group) -> {
@@ -186,7 +189,7 @@ public final class AlertDeciders {
             gone.add(
                 decide.apply(group.decider, new Value(labels, rest.result(), Condition.UNKNOWN)));
           } else {
-            gone.add(decide.apply(group.decider, valueOfGone(labels, rest, onlyOfMissing)));
+            gone.add(decide.apply(group.decider, valueOfGone(labels, rest, mayBeHidden)));
           }
         });
     return evaluation.decided(listed, gone, decide.apply(unlisted, rest));
@@ -208,19 +211,23 @@ public final class AlertDeciders {
     unlisted = new AlertDecider();
   }
 
-  /** Whether each group is one server's, and the condition fails of all that reported. */
-  private static boolean areOnlyOfMissing(Expression expression, Value rest) {
-    return rest.condition() != null
-        && rest.condition().overReported() == Truth.FALSE
-        && expression.formula().parts().filter(Formula.Leaf.class::isInstance).count() == 1
-        && !expression.replacedLabels().contains(Schema.INSTANCE);
+  /** Those are the missing, if each group is one server's, and it fails of all that reported. */
+  private static Predicate<String> instancesThatMayHold(Expression expression, Value rest) {
+    if (rest.condition() == null
+        || rest.condition().overReported() != Truth.FALSE
+        || expression.formula().parts().filter(Formula.Leaf.class::isInstance).count() != 1) {
+      return any -> true;
+    }
+    MissingMembers missing = rest.result().coverage().missing();
+    return expression.replacedLabels().contains(Schema.INSTANCE) && missing.areAllListed()
+        ? ReplacedInstances.mayBeOf(missing.sources(), expression)
+        : missing::mayInclude;
   }
 
   /** A server that has reported speaks for its own groups, however many others are missing. */
-  private static Value valueOfGone(Labels labels, Value rest, boolean onlyOfMissing) {
+  private static Value valueOfGone(Labels labels, Value rest, Predicate<String> mayBeHidden) {
     String server = labels.toMap().get(Schema.INSTANCE);
-    boolean isShownGone =
-        onlyOfMissing && server != null && !rest.result().coverage().missing().mayInclude(server);
+    boolean isShownGone = server != null && !mayBeHidden.test(server);
     return new Value(labels, rest.result(), isShownGone ? Condition.FALSE : rest.condition());
   }
 

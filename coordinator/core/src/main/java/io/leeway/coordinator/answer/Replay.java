@@ -31,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  * Judges some beats that a wait lacked, by what the missing members' agents read at them.
  *
  * <p>Members that are still missing are waited for only if the query does not tolerate that, and
- * only until the alert would fire. One that has no reading of a beat, as after its restart, counts
- * as it was when the condition held again. So its absence alone breaks no wait.
+ * only until the alert would fire or the beats be forgotten. One that has no reading of a beat, as
+ * after its restart, counts as it was when the condition held again. So its absence alone breaks no
+ * wait.
  */
 public final class Replay {
   /** No more agents are asked about one gap. */
@@ -41,7 +42,7 @@ public final class Replay {
   /** What one agent is asked. */
   public record Question(String server, int zone, Witnesses.Topic topic) {}
 
-  private record Witness(Member member, List<Question> questions) {}
+  private record Witness(Member member, int zone, List<Question> questions) {}
 
   private final Replayer replayer;
   private final List<UnseenBeat> beats;
@@ -55,6 +56,10 @@ public final class Replay {
   /** By term. */
   private List<MissingMembers> stillMissing = List.of();
 
+  /** By term, with the members that it has now. */
+  private List<Witnesses> present = List.of();
+
+  private boolean hasNewWitnesses;
   private boolean isDue;
   private long absentAtUs;
 
@@ -89,17 +94,22 @@ public final class Replay {
   /** Returns the questions whose answers it waits for. */
   public List<Question> unanswered() {
     Set<Question> questions = new LinkedHashSet<>();
+    hasNewWitnesses = false;
     for (int term = 0; term < replayer.terms().size(); term++) {
       if (term == witnesses.size()) {
         witnesses.add(witnessesOf(term));
       }
-      Set<String> absent = stillMissing.get(term).sources();
       witnesses.get(term).values().stream()
-          .filter(witness -> !absent.contains(witness.member().id()))
+          .filter(canTell(term))
           .forEach(witness -> questions.addAll(witness.questions()));
     }
     questions.removeIf(told::containsKey);
     return List.copyOf(questions);
+  }
+
+  /** Returns whether members have returned since the {@link #unanswered} were listed. */
+  public boolean hasNewWitnesses() {
+    return hasNewWitnesses;
   }
 
   /** Its group may have had no members at this instant, of which their agents know nothing. */
@@ -113,7 +123,9 @@ public final class Replay {
 
   /** Judges the beats, once no question is {@link #unanswered}, unless more may yet be told. */
   public void finish() {
-    if (!isDue && IntStream.range(0, witnesses.size()).anyMatch(this::stillLacksTooMany)) {
+    if (hasNewWitnesses
+        || !unanswered().isEmpty()
+        || (!isDue && IntStream.range(0, witnesses.size()).anyMatch(this::stillLacksTooMany))) {
       return;
     }
     for (UnseenBeat beat : beats) {
@@ -131,14 +143,31 @@ public final class Replay {
     forget();
   }
 
-  void follow(List<MissingMembers> missingNow, boolean holdsUpAFiring) {
-    isDue |= holdsUpAFiring;
+  void follow(List<Witnesses> termsNow, List<MissingMembers> missingNow, boolean cannotWait) {
+    isDue |= cannotWait;
+    for (int term = 0; term < stillMissing.size(); term++) {
+      hasNewWitnesses |= missingNow.get(term).count() < stillMissing.get(term).count();
+    }
+    present = termsNow;
     stillMissing = missingNow;
   }
 
   @Override
   public String toString() {
     return beats.size() + " beats";
+  }
+
+  /** A server that has left since may be dead, though it is no longer missing. */
+  private Predicate<Witness> canTell(int term) {
+    Set<String> absent = stillMissing.get(term).sources();
+    MemberSet members = present.get(term).members();
+    return witness -> {
+      String id = witness.member().id();
+      MemberSet.Slice slice = members.slice(witness.zone());
+      return !absent.contains(id)
+          && slice != null
+          && slice.positions().contains(slice.zone().positionOf(id));
+    };
   }
 
   private boolean stillLacksTooMany(int term) {
@@ -154,6 +183,7 @@ public final class Replay {
     told.clear();
     witnesses.clear();
     stillMissing = List.of();
+    present = List.of();
   }
 
   private List<Heard> heardAt(UnseenBeat beat) {
@@ -185,6 +215,7 @@ public final class Replay {
                         id ->
                             new Witness(
                                 member,
+                                zone,
                                 all.topicsOf(member).stream()
                                     .map(topic -> new Question(id, zone, topic))
                                     .toList())));
@@ -234,7 +265,7 @@ public final class Replay {
     for (int term = 0; term < heard.size(); term++) {
       Map<String, Given> then = new TreeMap<>();
       Map<String, Given> thenOrLater = new TreeMap<>();
-      Set<String> absent = stillMissing.get(term).sources();
+      Predicate<Witness> canTell = canTell(term);
       for (String id : heard.get(term).missing().stream().flatMap(Replay::idsIn).toList()) {
         Witness witness = witnesses.get(term).get(id);
         Given own = witness == null ? null : givenBy(term, witness, beat.atUs);
@@ -246,7 +277,7 @@ public final class Replay {
           thenOrLater.put(id, any);
         }
         // An outdated agent tells nothing, and may be the very one at fault.
-        mayBreak &= any != null || witness == null || absent.contains(id);
+        mayBreak &= any != null || witness == null || !canTell.test(witness);
       }
       int missing = heard.get(term).members() - heard.get(term).reporting() - then.size();
       isComplete &= missing == 0;

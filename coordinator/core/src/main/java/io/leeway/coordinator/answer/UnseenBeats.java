@@ -14,14 +14,19 @@ final class UnseenBeats {
   /** Beyond these, what was heard at a beat is not kept, and is asked for again. */
   private static final int MAX_CELLS = 5_000;
 
+  /** A replay stops waiting for missing members so long before its first beat is forgotten. */
+  private static final int BEATS_TO_JUDGE = 4;
+
   private final NavigableMap<Long, UnseenBeat> byInstant = new TreeMap<>();
   private @Nullable Silence present;
   private long presentUs;
+  private long nearlyForgottenUs;
 
   /** Takes each evaluation before its alerts are decided. */
   void follow(@Nullable Silence latest, long instantUs, Timetable timetable) {
     present = latest;
     presentUs = instantUs;
+    nearlyForgottenUs = instantUs - (BeatValues.MAX_BEATS - BEATS_TO_JUDGE) * timetable.beatUs();
     if (!byInstant.isEmpty()) {
       byInstant.headMap(instantUs - BeatValues.MAX_BEATS * timetable.beatUs()).clear();
       UnseenBeat again = byInstant.get(instantUs);
@@ -56,22 +61,26 @@ final class UnseenBeats {
     List<UnseenBeat> unasked = beats.stream().filter(UnseenBeat::isUnasked).toList();
     if (now == null) {
       return List.of();
-    } else if (!unasked.isEmpty()) {
-      begin(now.replayer(), unasked);
     }
-    List<Replay> replays =
-        beats.stream().map(beat -> beat.replay).filter(Objects::nonNull).distinct().toList();
-    replays.forEach(replay -> replay.follow(now.missing(), isDue));
+    Replayer replayer = now.replayer();
+    if (replayer == null) {
+      replaysAmong(beats).forEach(Replay::giveUp);
+      unasked.forEach(beat -> beat.decide(series -> UnseenBeat.Outcome.UNTOLD));
+      return List.of();
+    } else if (!unasked.isEmpty()) {
+      Replay replay = new Replay(replayer, unasked, presentUs);
+      unasked.forEach(beat -> beat.replay = replay);
+    }
+    List<Replay> replays = replaysAmong(beats);
+    replays.forEach(
+        replay ->
+            replay.follow(
+                replayer.terms(), now.missing(), isDue || replay.fromUs() <= nearlyForgottenUs));
     return replays;
   }
 
-  private void begin(@Nullable Replayer replayer, List<UnseenBeat> beats) {
-    if (replayer == null) {
-      beats.forEach(beat -> beat.decide(series -> UnseenBeat.Outcome.UNTOLD));
-    } else {
-      Replay replay = new Replay(replayer, beats, presentUs);
-      beats.forEach(beat -> beat.replay = replay);
-    }
+  private static List<Replay> replaysAmong(Collection<UnseenBeat> beats) {
+    return beats.stream().map(beat -> beat.replay).filter(Objects::nonNull).distinct().toList();
   }
 
   private void keepHeard(UnseenBeat beat) {

@@ -10,7 +10,7 @@ import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.List;
 
-/** Finds the living servers that a tolerance must not pass over when it clears an alert. */
+/** Finds the servers that a tolerance must not pass over when it clears an alert. */
 final class Unjudged {
 
   /** Finds the servers that stay in a changing set for between one span and two. */
@@ -74,6 +74,10 @@ final class Unjudged {
     if (first.isSettled()) {
       Servers now = Servers.of(first.missingMembers(), Reason.VALUE_UNKNOWN::equals);
       followSpells(now, first);
+      if (Liveness.looksForTheDead(query)) {
+        // An expected server that never starts has no lease to run out.
+        now = now.with(Servers.of(first.missingMembers(), Reason.NOT_ENROLLED::equals));
+      }
       failing.follow(now, first.instantUs(), AnswerTimes.LASTING_FAILURE_US);
       unfilled.follow(bySpell[0], first.instantUs(), query.expression().reachUs());
     }

@@ -165,7 +165,7 @@ final class ReplayInquiries {
   private void askAbout(Result result, long absentAtUs, Supplier<Page> row) {
     for (Replay replay : requireNonNull(result.alertDecision()).finding().replays()) {
       Inquiry inquiry = inquiries.computeIfAbsent(replay, Inquiry::new);
-      if (inquiry.askedAtUs != beatUs && !replay.isOver()) {
+      if ((inquiry.askedAtUs != beatUs || replay.hasNewWitnesses()) && !replay.isOver()) {
         inquiry.askedAtUs = beatUs;
         replay.vouchOnlyAfter(absentAtUs);
         ask(inquiry, row.get().isActive());

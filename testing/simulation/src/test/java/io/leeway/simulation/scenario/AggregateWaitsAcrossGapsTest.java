@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
+import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
@@ -84,9 +86,11 @@ class AggregateWaitsAcrossGapsTest {
       int dip = incident % 2 == 0 ? random.nextInt(unseen) : -1;
       IntStream.range(0, unseen).forEach(beat -> beat(beat != dip));
       mend.run();
-      // After the coordinators restart, zones resume at different beats, which can break a wait.
-      int least = incident / 2 == 2 ? WINDOW_BEATS + 3 : 8;
-      for (int mended = 0; mended < least || heldBeats < WINDOW_BEATS; mended++) {
+      // Coordinators that have restarted may ask agents for nothing at their first two beats.
+      int unread = incident / 2 == 2 ? 1 : 0;
+      for (int mended = 0;
+          mended < 8 || heldBeats < WINDOW_BEATS + unread * (unseen + 2);
+          mended++) {
         beat(true);
       }
       assertThat(states())
@@ -111,7 +115,7 @@ class AggregateWaitsAcrossGapsTest {
 
   @Test
   void aWaitOutlastsARestartOfEverythingAtOnce() {
-    fleet.put("q", "max(steady{instance='s0'}) > 80 for 27s tolerate 1 missing");
+    fleet.put("q", "sum(temp) > 100 for 27s tolerate 1 missing");
     fleet.runBeats(3);
     IntStream.range(0, 13).forEach(hot -> beat(true));
     Runnable coordinators = kill(fleet.world.coordinators());
@@ -138,10 +142,76 @@ class AggregateWaitsAcrossGapsTest {
     beat(holds);
     beat(true);
     mend.run();
+
+    holdUntilItMustFire();
+  }
+
+  /** The first zone's replies are slow, so the second can return while they are on their way. */
+  @ParameterizedTest
+  @ValueSource(longs = {100, 600, 700, 800})
+  void aZoneThatReturnsDuringAReplayIsAskedToo(long lateMs) {
+    fleet.put("q", "max(steady) > 80 for 27s tolerate 10% missing");
+    fleet.runBeats(3);
+    IntStream.range(0, 12).forEach(hot -> beat(true));
+    Runnable first = fault(0);
+    Host far = fleet.world.relaysOf("fra").get(0);
+    Runnable second = far.pause();
+    IntStream.range(0, 4).forEach(unseen -> beat(false));
+    fleet
+        .world
+        .network()
+        .impair(
+            (from, to) -> to == fleet.world.relaysOf("ams").get(0) && !servers.contains(from),
+            Conditions.delayed(500_000, 0));
+    fleet.world.network().impair((from, to) -> from == far, Conditions.delayed(lateMs * 1_000, 0));
+    first.run();
+    second.run();
+
+    holdUntilItMustFire();
+  }
+
+  @Test
+  void aDeadServerThatIsRetiredAfterAGapHoldsUpNoPage() {
+    waitBesideADeadServer("27s", 12);
+    Runnable mend = fault(0);
+    beat(true);
+    beat(true);
+    mend.run();
+    IntStream.range(0, 3).forEach(hot -> beat(true));
+    fleet.submit(new Command.Retire(List.of("dead")));
+    IntStream.range(0, 7).forEach(hot -> beat(true));
+
+    assertThat(states()).containsOnly(AlertState.FIRING);
+  }
+
+  @Test
+  void aDeadServerHidesNoEarlyDipOfALongWait() {
+    waitBesideADeadServer("288s", 15);
+    Runnable mend = fault(0);
+    beat(false);
+    IntStream.range(0, 3).forEach(hot -> beat(true));
+    mend.run();
+    IntStream.range(0, 156).forEach(hot -> beat(true));
+    assertThat(fleet.activePages("q")).isEmpty();
+
+    IntStream.range(0, 7).forEach(hot -> beat(true));
+    assertThat(states()).containsOnly(AlertState.FIRING);
+  }
+
+  /** The alert tolerates nobody. */
+  private void waitBesideADeadServer(String wait, int beats) {
+    SourceHost dead = fleet.addServer("dead", "ams");
+    fleet.put("q", "max(steady{site='ams'}) > 80 for " + wait);
+    fleet.runBeats(3);
+    dead.kill();
+    fleet.runBeats(3);
+    IntStream.range(0, beats).forEach(hot -> beat(true));
+  }
+
+  private void holdUntilItMustFire() {
     while (heldBeats < WINDOW_BEATS) {
       beat(true);
     }
-
     assertThat(states()).containsOnly(AlertState.FIRING);
   }
 

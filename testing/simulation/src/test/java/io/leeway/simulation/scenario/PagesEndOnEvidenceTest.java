@@ -222,19 +222,41 @@ class PagesEndOnEvidenceTest {
     assertThat(pages()).hasSize(isRetired ? 0 : 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "label_replace(temp, 'instance', '$1:9100', 'instance', '(.*)') > 80",
+        "label_replace(temp, 'instance', '$1:9100', 'instance', '(.*)') > 80 tolerate 1 missing",
+        "label_replace(temp, 'instance', '$1:9100', 'instance', '(d.*)') > 80",
+        "max by (instance) (label_replace(temp, 'instance', '$1:9100', 'instance', '(.*)')) > 80",
+        "label_replace(max(temp), 'instance', 'dead:9100', 'instance', '') > 80"
+      })
+  void retiringAServerEndsItsPageThoughItsInstanceWasReplaced(String rule) {
+    retireOneOfTwoDeadCulprits(rule);
+
+    assertThat(pagedServers()).containsExactly("dead:9100");
+  }
+
   @Test
-  @ExpectedToFail("Bug 2350: a page whose instance was replaced does not know its server")
-  void retiringAServerEndsItsPageThoughItsInstanceWasReplaced() {
+  @ExpectedToFail("Bug 2350: a page whose instance was replaced twice does not know its server")
+  void retiringAServerEndsItsPageThoughItsInstanceWasReplacedTwice() {
+    retireOneOfTwoDeadCulprits(
+        "label_replace(label_replace(temp, 'instance', '$1.ams', 'instance', '(.*)'),"
+            + " 'instance', '$1:9100', 'instance', '(.*)') > 80");
+
+    assertThat(pagedServers()).containsExactly("dead.ams:9100");
+  }
+
+  private void retireOneOfTwoDeadCulprits(String rule) {
     List<SourceHost> hot = List.of(serverAt("retired", "ams", 95), serverAt("dead", "ams", 95));
     serverAt("well", "ams", 50);
-    fleet.put("q", "label_replace(temp, 'instance', '$1:9100', 'instance', '(.*)') > 80");
+    fleet.put("q", rule);
     fleet.runBeats(4);
+    assertThat(pages()).isNotEmpty();
     hot.forEach(Host::kill);
     fleet.runBeats(4);
     fleet.submit(new Command.Retire(List.of("retired")));
     fleet.runBeats(8);
-
-    assertThat(pagedServers()).containsExactly("dead:9100");
   }
 
   @Test

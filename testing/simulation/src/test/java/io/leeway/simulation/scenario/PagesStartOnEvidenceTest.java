@@ -135,15 +135,26 @@ class PagesStartOnEvidenceTest {
     assertThat(fleet.activePages("q")).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail("Bug 2349: a tolerance passes over an expected server that never starts")
-  void aRuleOnDeadServersIsNotClearWhileAnExpectedOneNeverStarts() {
-    fleet.put("q", "leeway_source_up == 0 tolerate 1 missing");
+  @ParameterizedTest
+  @ValueSource(strings = {"leeway_source_up == 0", "up == 0 for 0s or silent"})
+  void aRuleOnDeadServersIsNotClearWhileAnExpectedOneNeverStarts(String condition) {
+    fleet.show(server, "up", "job", Map.of("node", 1.0));
+    fleet.show(fleet.addServer("well", "ams"), "up", "job", Map.of("node", 1.0));
+    fleet.put("q", condition + " tolerate 1 missing");
     fleet.submit(
         new FleetChange.Expect(List.of(new Member("never", new TreeMap<>(Map.of("site", "ams"))))));
-    fleet.runBeats(80);
+    fleet.runBeats(20);
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
 
-    assertThat(fleet.latest("q").result().alert()).isNotEqualTo(AlertState.CLEAR);
+    fleet.runBeats(60);
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.UNKNOWN);
+
+    Runnable mend = cutOff(server);
+    fleet.runBeats(6);
+    assertThat(fleet.activePages("q")).hasSize(1);
+    mend.run();
+    fleet.runBeats(8);
+    assertThat(fleet.activePages("q")).isEmpty();
   }
 
   @Test
