@@ -1,7 +1,7 @@
 # The audit with its restored checks
 
 [Some eased checks](bugs/bug-1686-looser-checks.md) of the audit and the bench were restored. This entry has their second reading, and every run since.
-**No run passed.** None lost a write or gave a wrong interval.
+**No whole audit has passed.** No run lost a write or gave a wrong interval.
 
 ## The second reading
 
@@ -69,6 +69,8 @@ Each part was judged alone, so a check that had nothing to look at, or missed it
 | | | upheavals | 24 of 24 | | |
 | 856c34df | 24202, lossy | moves | 24 of 25 | 25 | marks |
 | 8bd260e0 | 24201, near, on eight cores | attacks | 80 of 81 | 81 | pins |
+| | | series | 44 of 44 | | |
+| | 24202, lossy | storm | 76 of 77 | | lent confirmation |
 
 Two storms of seed 22103 had run before these, on crowded cores. That at f11e97ad found [2370](bugs/bug-2370-late-zone-widens-every-group.md).
 That at 4113317a showed 2420, and failed two checks that did not yet follow the fixes of 2370 and 1617.
@@ -77,9 +79,10 @@ That at 4113317a showed 2420, and failed two checks that did not yet follow the 
 | --- | --- | --- |
 | late adoption | the product's, [2421](bugs/bug-2421-adoption-after-an-early-cut.md) | A regression, mended in 8bd260e0. |
 | masked lapse | the product's, [2422](bugs/bug-2422-too-wide-hides-a-lapse.md) | Five watches of one query were told of a short silence only by `clock_uncertain`. |
-| slow start | crowding | Seven coordinators started at once, twice, and were ready only after about 20 s, in which the cores were 0 to 3% idle. One page and four ends came late, and 41 watches recovered late. A coordinator's first seconds take as much processor time as at 149041e4. |
+| slow start | crowding | Seven coordinators started at once, twice, and were ready only after about 20 s, in which the cores were 0 to 3% idle. One page and four ends came late, and 41 watches recovered late. A coordinator's first seconds take as much processor time as at 149041e4. On eight cores the same seed passed, with a slightly later build. |
 | full cores | crowding, 976 and 977 | 1,309 withdrawals were late, 2,575 bystanders' answers were not whole, 440 watches recovered late, and 10 agents doubted by up to 18 ms. The cores were mostly 0 to 3% idle in the three spans that were looked at. With the same seed on eight cores, and a slightly later build, none of that happened. |
 | stalled fleet | not proved | Three servers were silent at one beat, which widened 38 answers. Their process set no value for 0.21 s from 52 ms after it, while the drill started other processes. The cores were 8 to 13% idle. |
+| lent confirmation | not settled | A coordinator was cut from the catalog 0.2 s before a beat, and gave 504 true, bounded answers of that beat. The catalog had its quorum, and the fix of [603](bugs/bug-603-bystanders-on-long-links.md) lets a peer lend its confirmation. The next beat was widened. `no_quorum_no_bound` forbids that, and is unchanged. |
 | retirement | the audit's | Four answers still counted a dead server as missing, 0.25 s after the audit took it to be retired. That failed four checks. The standby's search, which mended 2053, takes longer than the drill's `retire_after` of 4 s. |
 | one expiry | the audit's | A beat of the new lease expired at the same instant as one of the old lease would have, and was taken for it. |
 | a group's reason | the audit's | A group said `source_late`, while its answer gave another group's `too_wide`. |

@@ -4,4 +4,7 @@
 
 Found by a review of the documents and the journal. [check-of-the-release](../check-of-the-release.md) has what is known of it.
 
+[The latest whole audit](../audit-with-restored-checks.md#a-whole-audit), in one region, failed in seven parts of ten. It found bugs 2421 and 2422, and six mistakes of its own.
+Two parts passed only on eight cores. One stall of a fleet was not proved to be crowding. Most parts have not been run over lossy links since the latest fixes.
+
 **Test.** It is a gap in the evidence, which no small test can show. The whole audit is `testing/audit/run --seed 1`.
