@@ -10,4 +10,4 @@ Found by an independent test of the API.
 
 **Test.** `ReadOrderTest.aSelectionOfAnswersWaitsForAnInstantBetweenBeats` and `AwaitedInstantsTest`.
 
-**Cost.** Where any query has `every`, a selection may wait for up to two of its instants. Each wait is given up after about 2 s.
+**Cost.** Where any query has `every`, a selection may wait for up to two of its instants. Each wait is given up after about 2 s. While a zone of such a query was dead, another token's selections of a healthy query took up to 3.4 s, against 0.5 s before.

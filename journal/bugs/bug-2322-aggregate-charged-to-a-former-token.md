@@ -1,6 +1,6 @@
 # Bug 2322: an alert was charged for good to another token that once had the same aggregate
 
-**Partly open.** While two tokens need the same aggregate, servers charge it to the first, whose excess can make it `over_limit` for both. A server that is cut off, or changes relay, just as the first gives it up goes on doing so. Add a matcher that changes nothing, such as `{team!="none"}`, to have an aggregate of your own.
+**Partly open.** While two tokens need the same aggregate, servers charge it to the first, whose excess can make it `over_limit` for both. A server that is cut off, or changes relay, just as the first gives it up goes on doing so. Add a matcher on a label that no server or series has, such as `{only_for!="me"}`, to have an aggregate of your own.
 
 Found by an independent test of teams that share a cluster.
 

@@ -200,6 +200,24 @@ class ReportedSeriesTest {
   }
 
   @Test
+  void aMetricThatIsOverItsOwnLimitCostsAnotherTokenNothing() {
+    List<String> modest = List.of("a", "b", "c", "d");
+    exporter =
+        scrape -> {
+          modest.forEach(it -> addSeries(scrape, it, 4_000));
+          addSeries(scrape, "huge", 6_000);
+        };
+    modest.forEach(it -> order(sumOf(SeriesSelector.of(it)), 11));
+    ServerExpression hopeless = sumOf(SeriesSelector.of("huge"));
+    order(hopeless, 22);
+
+    passBeats(2);
+
+    assertThat(reportOf(hopeless)).isEqualTo("TOO_MANY_SERIES");
+    assertThat(reported.values()).containsOnlyOnce("TOO_MANY_SERIES");
+  }
+
+  @Test
   void aTokenThatTakesAllTheWorkLeavesAnothersNewExpressionItsValue() {
     AtomicInteger names = new AtomicInteger(10_000_000);
     exporter =

@@ -200,9 +200,9 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
         unknown(metric, Unknown.TOO_MANY_SERIES);
       } else if (family.isSpare && !hasSpareRoom()) {
         unknown(metric, Unknown.NOT_EVALUATED);
-      } else if (seriesCount > SeriesLimits.SERIES_PER_INPUT) {
-        unknown(metricToGiveUp(it -> it.series.size()), Unknown.TOO_MANY_SERIES);
       }
+      // This metric may yet pass its own limit, and leave the others room enough.
+      keepAtMost(SeriesLimits.SERIES_PER_INPUT + SeriesLimits.SERIES_PER_METRIC);
       while (seriesBytes > maxBytes) {
         unknown(metricToGiveUp(it -> it.bytes), Unknown.TOO_MANY_SERIES);
       }
@@ -291,6 +291,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     }
 
     public Scrape build() {
+      keepAtMost(SeriesLimits.SERIES_PER_INPUT);
       Map<String, Family> metrics = new HashMap<>(unknown);
       gathered.forEach(
           (name, it) ->
@@ -316,6 +317,12 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
         nameBytes += metric.length();
       } else {
         othersUnknown(Unknown.TOO_MANY_SERIES);
+      }
+    }
+
+    private void keepAtMost(int series) {
+      while (seriesCount > series) {
+        unknown(metricToGiveUp(it -> it.series.size()), Unknown.TOO_MANY_SERIES);
       }
     }
 

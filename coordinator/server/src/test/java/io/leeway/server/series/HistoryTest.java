@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HistoryTest {
   private static final long SECOND = 1_000_000;
@@ -133,6 +134,25 @@ class HistoryTest {
 
     assertThat(small.tracks()).doesNotContain(Series.trackOf("rare"));
     assertThat(small.incompleteFrom(dropped.timestampUs())).containsExactly("rare");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 2482: the oldest answer is overwritten a group at a time",
+      withExceptions = AssertionError.class)
+  void theOldestAnswerIsWholeOrGoneOrWarnedOf() {
+    int groups = Page.POINTS / 10 + 1;
+    for (int second = 10; second <= 200; second += 10) {
+      Answer whole = answer("disks", second, Status.BOUNDED);
+      List<Answer.Group> all =
+          IntStream.range(0, groups).mapToObj(disk -> group("d" + disk, whole)).toList();
+      history.onAnswers(
+          List.of(
+              new Answer("disks", 1, whole.timestampUs(), whole.expiresUs(), whole.result(), all)));
+    }
+
+    boolean isWarned = !history.incompleteFrom(10 * SECOND).isEmpty();
+    assertThat(isWarned ? 0 : at("leeway_query_usable_hi", 10).size()).isIn(0, groups);
   }
 
   @ParameterizedTest

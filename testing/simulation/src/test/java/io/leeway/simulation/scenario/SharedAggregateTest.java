@@ -23,7 +23,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Which token a server charges for an expression that two have needed. */
 class SharedAggregateTest {
   private final ExporterFleet fleet = new ExporterFleet(3);
-  private final SourceHost server = fleet.addServer("proxy", "a");
+  private final SourceHost server =
+      fleet.addServer("proxy", "a", config -> config.label("role", "proxy"));
 
   @BeforeEach
   void putAnAlertThatAnotherTokenHasAlready() {
@@ -67,6 +68,20 @@ class SharedAggregateTest {
     put("first", "large", "max(excess) > 100");
 
     assertThat(tokensOf("depth")).isNotEqualTo(tokensOf("excess"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 2481: a relay has one token for an expression, whichever servers each needs",
+      withExceptions = AssertionError.class)
+  void itIsNotChargedToATokenThatNeedsItOnlyOfOtherServers() {
+    fleet.addServer("cache", "a", config -> config.label("role", "cache"));
+    fleet.runBeats(8);
+
+    put("first", "of-caches", "max(lag{role=\"cache\"}) > 100");
+    put("second", "of-proxies", "max(lag{role=\"proxy\"}) > 100");
+
+    assertThat(tokensOf("lag")).isEqualTo(tokensOf("own"));
   }
 
   private void loseOrders(int count) {
