@@ -71,6 +71,9 @@ Each part was judged alone, so a check that had nothing to look at, or missed it
 | 8bd260e0 | 24201, near, on eight cores | attacks | 80 of 81 | 81 | pins |
 | | | series | 44 of 44 | | |
 | | 24202, lossy | storm | 76 of 77 | | lent confirmation |
+| | | living | 30 of 30 | | |
+| | 24203, near | drills | 73 of 74 | | masked lapse. The adoption was in time. |
+| | | storm | 72 of 74 | | late withdrawals; late flag |
 
 Two storms of seed 22103 had run before these, on crowded cores. That at f11e97ad found [2370](bugs/bug-2370-late-zone-widens-every-group.md).
 That at 4113317a showed 2420, and failed two checks that did not yet follow the fixes of 2370 and 1617.
@@ -83,6 +86,8 @@ That at 4113317a showed 2420, and failed two checks that did not yet follow the 
 | full cores | crowding, 976 and 977 | 1,309 withdrawals were late, 2,575 bystanders' answers were not whole, 440 watches recovered late, and 10 agents doubted by up to 18 ms. The cores were mostly 0 to 3% idle in the three spans that were looked at. With the same seed on eight cores, and a slightly later build, none of that happened. |
 | stalled fleet | not proved | Three servers were silent at one beat, which widened 38 answers. Their process set no value for 0.21 s from 52 ms after it, while the drill started other processes. The cores were 8 to 13% idle. |
 | lent confirmation | not settled | A coordinator was cut from the catalog 0.2 s before a beat, and gave 504 true, bounded answers of that beat. The catalog had its quorum, and the fix of [603](bugs/bug-603-bystanders-on-long-links.md) lets a peer lend its confirmation. The next beat was widened. `no_quorum_no_bound` forbids that, and is unchanged. |
+| late withdrawals | not proved, perhaps 976 | The Python client withdrew 135 answers up to 0.21 s after their expiry, at two instants. The cores were 1 to 32% idle. |
+| late flag | not traced | Two watches of one query heard of a silence 50 ms after the target of 2.6 s. The cores were a third idle, so it is not put down to crowding. |
 | retirement | the audit's | Four answers still counted a dead server as missing, 0.25 s after the audit took it to be retired. That failed four checks. The standby's search, which mended 2053, takes longer than the drill's `retire_after` of 4 s. |
 | one expiry | the audit's | A beat of the new lease expired at the same instant as one of the old lease would have, and was taken for it. |
 | a group's reason | the audit's | A group said `source_late`, while its answer gave another group's `too_wide`. |

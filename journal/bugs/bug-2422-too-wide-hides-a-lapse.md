@@ -2,7 +2,7 @@
 
 **Open.** If a server reports after its lease ran out, an answer that also misses its bound says `too_wide` or `clock_uncertain`, and not `source_late`. It is widened and true. Look for lapses with a query whose bound is loose.
 
-Found by the audit's `silences_are_flagged_soon` (drills, seed 24201).
+Found by the audit's `silences_are_flagged_soon` (drills, seeds 24201 and 24203).
 
 **How it showed.** Two servers came back just as a beat's evidence was due. A count that was `clock_uncertain` at that beat waited for a retry until 0.98 s after it, and never told of them.
 
