@@ -614,3 +614,55 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2270](bug-2270-renewal-follows-no-redirect.md) | Behind a redirect, pages still lapsed without the catalog. |
 | [2271](bug-2271-some-rules-ask-no-agent.md) | Some alerts on each series fire across a failure that their agent saw. |
 | [2272](bug-2272-first-post-revives-ending-pages.md) | A slow post revives pages as they end. |
+| [2300](bug-2300-a-test-took-a-probe-for-a-write.md) | A test took the client's probe for its write. |
+| [2301](bug-2301-later-gzip-members.md) | Only the first member of a gzipped page was read. |
+| [2320](bug-2320-current-points-dropped-unsaid.md) | The history dropped current groups without a warning. |
+| [2321](bug-2321-token-takes-an-agents-work.md) | One token's admitted queries kept another's trivial new alert unknown. |
+| [2322](bug-2322-aggregate-charged-to-a-former-token.md) | An alert was charged for good to another token that once had the same aggregate. |
+| [2323](bug-2323-key-from-before-switch-cannot-enrol.md) | A server with keys from between `add` and `switch` could not enrol after `drop`. |
+| [2324](bug-2324-paused-through-a-rotation.md) | A server that was paused through a rotation stayed silent for minutes. |
+| [2325](bug-2325-token-takes-a-pages-series.md) | Four plain queries of one token blinded another's older alert. |
+| [2326](bug-2326-upgrade-applies-a-refused-window.md) | The upgrade put in force a maintenance window that had been refused. |
+| [2327](bug-2327-blind-retry-pauses-another-token.md) | A token that wrote nothing stopped another's `apply`. |
+| [2340](bug-2340-edit-keeps-an-excluded-target.md) | After an edit, `up == 0` paged for dead targets that it no longer selected. |
+| [2341](bug-2341-maintenance-selector-of-a-series-label.md) | A maintenance selector with `job!=` took out the servers that it spared. |
+| [2342](bug-2342-repeated-window-selects-anew.md) | Extending a window by its selector drops a server that was relabelled in it. |
+| [2343](bug-2343-holders-of-a-derived-group.md) | A group's tolerance ignored its holders unless the group was a term's own. |
+| [2344](bug-2344-restart-in-maintenance-fires-absent.md) | A coordinator that restarts during a maintenance fires that server's `absent`. |
+| [2345](bug-2345-flapping-exporter-is-passed-over.md) | A tolerance passed for ever over a server whose exporter flapped. |
+| [2346](bug-2346-name-that-has-gone-stops-a-reader.md) | A reader stayed stopped after servers had ceased to give its recorded name. |
+| [2347](bug-2347-too-many-names-with-a-colon.md) | A server with very many names with a colon stops no reader. |
+| [2348](bug-2348-dead-sender-ends-its-pages.md) | A dead sender's pages end after five minutes. |
+| [2349](bug-2349-expected-server-is-not-paged-as-dead.md) | The rules on dead servers were clear over some of them. |
+| [2350](bug-2350-replaced-instance-outlasts-retirement.md) | A page with a replaced `instance` outlasts its server's retirement. |
+| [2351](bug-2351-series-that-go-before-maintenance.md) | An `absent` pages in a maintenance that began after its series went. |
+| [2352](bug-2352-only-holder-of-a-group.md) | A tolerance covers the only holder of a group. |
+| [2360](bug-2360-member-exits-when-it-loses-its-leader.md) | A member could exit when it lost its leader. |
+| [2361](bug-2361-disk-loss-test-on-starved-cores.md) | `CatalogDiskLossIT` had unacknowledged writes on starved cores. |
+| [2370](bug-2370-late-zone-widens-every-group.md) | A late zone widened the groups of other sites. |
+| [2371](bug-2371-returning-relay-gives-a-whole-list.md) | A relay that took over again left out a server that the other had listed. |
+| [2410](bug-2410-history-stays-with-a-former-token.md) | A query's history stayed in its first token's ring. |
+| [2420](bug-2420-isolated-answer-names-no-zone.md) | A coordinator that had heard nobody named no unheard zone. |
+| [2421](bug-2421-adoption-after-an-early-cut.md) | A query that awaited a zone's list delayed the zone's adoption. |
+| [2422](bug-2422-too-wide-hides-a-lapse.md) | An answer that is too wide does not show a lapse. |
+| [2430](bug-2430-no-position-by-default.md) | Outside systemd, a coordinator did not notice old catalog disks. |
+| [2431](bug-2431-position-forgotten-with-a-new-list.md) | A coordinator forgot its position when its list of members was spelt otherwise. |
+| [2432](bug-2432-new-catalog-erases-the-position.md) | Reading a new catalog erased a coordinator's position in the real one. |
+| [2433](bug-2433-backups-of-nothing.md) | A coordinator saved an empty backup at each restart. |
+| [2434](bug-2434-status-hides-lost-writes.md) | The status did not say that the catalog had lost writes. |
+| [2435](bug-2435-newer-folders-are-marked-too.md) | The manual's way back to the newer folders could leave the catalog stopped. |
+| [2440](bug-2440-blind-query-vouches-for-a-range.md) | A query that could not see a breach vouched for the range. |
+| [2441](bug-2441-job-of-one-server-excuses-a-selector.md) | `job!=` still took out the servers that it spared, in a mixed fleet. |
+| [2450](bug-2450-replay-judged-without-a-late-zone.md) | A gap was judged without a zone that had just returned. |
+| [2451](bug-2451-long-wait-forgets-a-dip.md) | Beside a dead server, a long wait forgot a dip. |
+| [2452](bug-2452-replay-asks-a-retired-server.md) | Retiring a dead server held up a page. |
+| [2460](bug-2460-dead-server-holds-a-metric-that-went.md) | A dead server counted as a holder of metrics that it had ceased to give. |
+| [2461](bug-2461-dead-server-stops-readers-for-good.md) | Applying again did not restart a reader that a dead server had stopped. |
+| [2462](bug-2462-gaps-in-a-first-window.md) | Three short gaps in a new server's first window made an alert unknown. |
+| [2463](bug-2463-dead-server-taken-to-have-every-pod.md) | A server that died before an alert by pod was taken to have had every pod. |
+| [2464](bug-2464-apply-gives-up-on-its-question.md) | `apply` gave up on its question while any server was dead. |
+| [2470](bug-2470-a-drop-empties-pages-windows.md) | One dropped datagram empties the windows of a server's pages. |
+| [2471](bug-2471-slow-link-ends-belief-in-a-clock.md) | A slow spell of a link ended the belief in a site's clock for 17 minutes. |
+| [2480](bug-2480-hopeless-query-blinds-another-token.md) | One query that could never be answered blinded another token's older alert. |
+| [2481](bug-2481-rule-charged-to-a-token-of-other-servers.md) | A rule is charged to a token that has the same rule for other servers. |
+| [2482](bug-2482-oldest-answer-lacks-groups.md) | The oldest step of a full history can lack some groups, with no warning. |
