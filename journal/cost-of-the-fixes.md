@@ -1,0 +1,35 @@
+# What the fixes since 149041e4 cost together
+
+The two commits ran alternately, three times each, on an otherwise idle virtual machine with 32 cores (AMD EPYC). A cell gives the three runs in order. No run had an offence.
+
+## Gauges
+
+    testing/tools/reference-run.py kestrel --seed 7205 --seconds 76 --warmup 60
+
+| 60,000 servers, 5,000 queries | `149041e4` | `2470ab64` |
+| --- | --- | --- |
+| bounded | 100% | 100% |
+| reports, in percent of streaming | 1.714, 1.708, 1.711 | 1.729, 1.722, 1.716 |
+| sources send, likewise | 11.51, 11.32, 11.43 | 11.32, 11.35, 11.32 |
+| age, p50, in seconds | 0.153, 0.147, 0.136 | 0.186, 0.188, 0.217 |
+| age, p99 | 0.194, 0.176, 0.175 | 0.230, 0.233, 0.265 |
+| central cores | 1.84, 1.83, 1.73 | 2.14, 2.20, 2.47 |
+| of those, the relays' | 0.92, 0.91, 0.88 | 1.16, 1.19, 1.32 |
+| the relays' allocation, in MB/s | 97, 95, 96 | 179, 180, 179 |
+
+By medians the fixes cost a fifth more central cores and 0.06 s of age at p99, and hardly any traffic. Most of that work is in the relays. The likely cause is that agents' datagrams are now encrypted (bug 1645), but no run isolated it.
+The host was most crowded in the last run.
+
+## Series
+
+    ./leeway bench --series --sources 12000 --queries 5000 --seconds 40 --warmup 80 --seed 22303
+
+| | `149041e4` | `8bd260e0` |
+| --- | --- | --- |
+| bounded, in percent | 99.93, 99.90, 99.96 | 99.96, 99.95, 99.94 |
+| all messages, in percent of streaming | 16.96, 17.74, 16.80 | 16.98, 17.90, 17.15 |
+| age, p99, in seconds | 0.345, 0.342, 0.357 | 0.357, 0.387, 0.506 |
+| central cores | 2.51, 2.38, 2.35 | 2.46, 2.76, 2.68 |
+| the fleet's cores | 1.42, 1.29, 1.37 | 1.53, 1.67, 1.62 |
+
+The figure for reports was not kept from these runs. Both commits come before the fix of bug 2440, which adds values to reports of series. `weathered`, `planet`, `storm` and `--living` were not run.
