@@ -185,6 +185,24 @@ class QueryScriptsTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 2302: members are counted as partial without their names")
+  void aMissingMemberIsNotCountedAsPartial() {
+    run(
+        "partial and missing",
+        """
+        metric fans 0 100 1
+        page a temp=10
+        source a site=ams fans=50
+        query early sum(avg_over_time(temp[20s])) / sum(fans) within 1% tolerate 1 missing allow partial windows
+        beat 16
+        page b temp=5
+        source b site=ams fans=NaN
+        beat 4
+        expect early: missing b, partial 0
+        """);
+  }
+
+  @Test
   void aToleranceIsOfHoldersThatDiedBeforeTheQuery() {
     run(
         "holders before the query",
