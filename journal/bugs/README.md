@@ -616,6 +616,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2272](bug-2272-first-post-revives-ending-pages.md) | A slow post revives pages as they end. |
 | [2300](bug-2300-a-test-took-a-probe-for-a-write.md) | A test took the client's probe for its write. |
 | [2301](bug-2301-later-gzip-members.md) | Only the first member of a gzipped page was read. |
+| [2302](bug-2302-partial-counts-a-missing-member.md) | `partial` can count a member that is missing. |
 | [2320](bug-2320-current-points-dropped-unsaid.md) | The history dropped current groups without a warning. |
 | [2321](bug-2321-token-takes-an-agents-work.md) | One token's admitted queries kept another's trivial new alert unknown. |
 | [2322](bug-2322-aggregate-charged-to-a-former-token.md) | An alert was charged for good to another token that once had the same aggregate. |
