@@ -39,7 +39,8 @@ class StoredDataTest {
         "version-8",
         "version-9",
         "149041e4",
-        "524638c4");
+        "524638c4",
+        "0414671e9");
   }
 
   @ParameterizedTest
