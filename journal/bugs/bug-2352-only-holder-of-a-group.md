@@ -1,6 +1,6 @@
 # Bug 2352: a tolerance covers the only holder of a group
 
-**Partly open.** A group of series that only one server has goes when that server is missing, so a tolerant `sum by (job) (req) < 50` is clear. Page on `up == 0` too, or select that job in a rule of its own.
+**Partly open.** If over 16 groups, or most, are each one server's own, they are taken for pods unless their label is `job`. A tolerant `sum by (app) (req) < 50` is then clear without such a group's server. Page on `up == 0` too, or select that group in a rule of its own.
 
 Shown on real processes by an independent test of alerts.
 
@@ -10,6 +10,10 @@ Shown on real processes by an independent test of alerts.
 
 **Fix.** Such a group may still go from the answer. But if the formula keeps it there, it has no tolerance.
 
-**Tests.** `tolerance-of-a-groups-only-holder.test`. `QueryScriptsTest.anAlertOnALowSumIsNotClearWithoutAGroupsOnlyHolder` is expected to fail.
+An alert, or a formula that [one group can decide](bug-2343-holders-of-a-derived-group.md), is also evaluated with that group's sum at 0. If the alert would then hold, the group is unknown, though not listed. Other groups still fire and clear.
 
-**Cost.** Such an `unless` is unknown while the server is missing, as an `absent` is.
+**What is left.** Three services with one server each give the same evidence as three pods. To follow those too would leave `sum by (pod) (req) == 0` unknown through every rolling deploy.
+
+**Tests.** `tolerance-of-a-groups-only-holder.test`, `tolerance-of-an-emptied-sum.test` and `QueryScriptsTest.anAlertOnALowSumIsNotClearWithoutAGroupsOnlyHolder`. `anAlertOnALowSumIsNotClearWithoutOneOfSeveralLoneServices` is expected to fail.
+
+**Cost.** Such an alert, an `unless` or a `min` of those sums is unknown or unusable while the server is missing, as an `absent` is. Its query asks relays once about each server that may have taken a group along.

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,15 +129,19 @@ public final class AlertDeciders {
           labels, absent -> new Remembered(labels, new AlertDecider(unlisted)));
     }
     Map<Labels, Remembered> notListed = new LinkedHashMap<>(byLabels);
-    List<Value> listed = new ArrayList<>();
-    for (Value value : evaluation.values()) {
-      notListed.remove(value.labels());
-      Remembered group =
-          byLabels.computeIfAbsent(
-              value.labels(), labels -> new Remembered(labels, new AlertDecider(unlisted)));
-      group.neededAtUs = Math.max(group.neededAtUs, instantUs);
-      listed.add(decide.apply(group.decider, value));
-    }
+    UnaryOperator<Value> decideGiven =
+        value -> {
+          notListed.remove(value.labels());
+          Remembered group =
+              byLabels.computeIfAbsent(
+                  value.labels(), labels -> new Remembered(labels, new AlertDecider(unlisted)));
+          group.neededAtUs = Math.max(group.neededAtUs, instantUs);
+          return decide.apply(group.decider, value);
+        };
+    List<Value> listed = new ArrayList<>(evaluation.values());
+    listed.replaceAll(decideGiven);
+    List<Value> gone = new ArrayList<>(evaluation.gone());
+    gone.replaceAll(decideGiven);
     Value rest = evaluation.rest();
     if (rest == null) {
       // Nothing can be said of these members, if they have groups of series at all.
@@ -167,7 +172,6 @@ public final class AlertDeciders {
     long forgetBeforeUs = instantUs - forUs - OVERLAP_BEATS * timetable.beatUs();
     Predicate<String> mayBeHidden =
         notListed.isEmpty() ? any -> true : instancesThatMayHold(query.expression(), rest);
-    List<Value> gone = new ArrayList<>();
     notListed.forEach(
         (labels, group) -> {
           if (rows.containsKey(labels)) {

@@ -4,6 +4,7 @@ import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Lineage;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.query.Bound;
 import io.leeway.model.query.Query;
 import io.leeway.model.work.WorkMeter;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class Evaluation {
   /** This pays for summarising and merging a key, and limits how many a token's queries hold. */
   private static final long STEPS_PER_EXTRA_KEY = 16;
+
+  /** The first evaluation was within its query's limit, and a supposed one has few more keys. */
+  private static final long MOST_STEPS_TO_SUPPOSE = 10_000_000;
 
   private final List<Value> values;
   private final List<Value> gone;
@@ -74,6 +79,12 @@ public final class Evaluation {
     return query.alert() != null && evaluation.coverage().missing().isAnyLasting()
         ? evaluation.clearingOnlyOverAll()
         : evaluation;
+  }
+
+  /** Evaluates a query again with other values, which is not charged to it. */
+  public static Evaluation supposing(
+      Query query, List<TermResult> terms, int members, boolean termsAgree) {
+    return of(query, terms, members, termsAgree, new WorkMeter(MOST_STEPS_TO_SUPPOSE));
   }
 
   /** Of a query of which nothing can be said. */
@@ -204,6 +215,33 @@ public final class Evaluation {
         rest == null || unlisted.isEmpty() ? rest : rest.notTolerated(),
         termsWithData,
         silence);
+  }
+
+  /**
+   * Returns the same evaluation, with no tolerance wherever another that may as well be true
+   * differs from it. A group for which an alert holds only in the other is unknown, and unlisted.
+   */
+  public Evaluation agreeingWith(Evaluation other, Bound bound) {
+    Map<Labels, Value> others = other.byLabels();
+    List<Value> agreed = new ArrayList<>(values.size());
+    for (Value value : values) {
+      Value supposed = others.remove(value.labels());
+      agreed.add(supposed == null ? value : value.agreeingWith(supposed, bound));
+    }
+    List<Value> hidden = new ArrayList<>(gone);
+    gone.forEach(value -> others.remove(value.labels()));
+    for (Value supposed : others.values()) {
+      if (rest != null && supposed.holds()) {
+        hidden.add(new Value(supposed.labels(), rest.result().inDoubt(), Condition.UNKNOWN));
+      }
+    }
+    return new Evaluation(agreed, hidden, rest, termsWithData, silence);
+  }
+
+  private Map<Labels, Value> byLabels() {
+    Map<Labels, Value> all = new TreeMap<>();
+    values.forEach(value -> all.put(value.labels(), value));
+    return all;
   }
 
   /**

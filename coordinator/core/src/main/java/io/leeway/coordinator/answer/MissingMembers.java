@@ -276,6 +276,10 @@ public final class MissingMembers {
     return count > 0 && parts.list(0).stream().anyMatch(part -> part.reason().isLasting());
   }
 
+  boolean isAnyWarmingUp() {
+    return count > 0 && parts.list(0).stream().anyMatch(part -> part.reason() == Reason.WARMING_UP);
+  }
+
   /**
    * Returns the parts whose unread inputs {@linkplain Part#mayHaveAll may have all} of a term's
    * series.

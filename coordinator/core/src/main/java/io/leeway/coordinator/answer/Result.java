@@ -1,10 +1,12 @@
 package io.leeway.coordinator.answer;
 
 import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Bound;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,6 +180,32 @@ public record Result(
         bucket,
         ranking,
         alertDecision);
+  }
+
+  /**
+   * Returns the same result, which is not tolerated, and may only be waiting for windows to fill.
+   */
+  Result inDoubt() {
+    return coverage.missing().isAnyWarmingUp() ? notTolerated().blamingWindows() : notTolerated();
+  }
+
+  /** Returns whether its reported value, or that of any rank, is beyond a bound from another's. */
+  boolean isFarFrom(Result other, Bound bound) {
+    return ranking.isEmpty()
+        ? areApart(reported, other.reported, bound)
+        : IntStream.range(0, Math.min(ranking.size(), other.ranking.size()))
+            .anyMatch(
+                at ->
+                    areApart(
+                        ranking.get(at).overReported(),
+                        other.ranking.get(at).overReported(),
+                        bound));
+  }
+
+  private static boolean areApart(@Nullable Range one, @Nullable Range other, Bound bound) {
+    return one != null
+        && other != null
+        && Math.max(one.lo() - other.hi(), other.lo() - one.hi()) > bound.allowedWidth(one) / 2;
   }
 
   /** It must not be bounded. */

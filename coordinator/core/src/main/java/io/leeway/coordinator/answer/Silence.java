@@ -17,7 +17,6 @@ import io.leeway.model.query.Term;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.roster.Zone;
-import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.Key;
@@ -69,9 +68,6 @@ public final class Silence {
       Term term,
       Function<Zone, Question> question,
       UnaryOperator<KeyedSummary> share) {}
-
-  /** The first evaluation was within its query's limit, and this one has few more keys. */
-  private static final long MOST_STEPS = 10_000_000;
 
   private final Query query;
   private final List<TermResult> terms;
@@ -178,7 +174,7 @@ public final class Silence {
   /** Returns whether a condition holds, by the labels of a group's series. */
   static Function<Labels, Truth> conditionOf(Query query, List<TermResult> completed) {
     int members = completed.stream().mapToInt(TermResult::members).sum();
-    Evaluation again = Evaluation.of(query, completed, members, true, new WorkMeter(MOST_STEPS));
+    Evaluation again = Evaluation.supposing(query, completed, members, true);
     Map<Labels, Truth> holds = new TreeMap<>();
     again.values().forEach(value -> holds.put(value.labels(), truthOf(value)));
     Truth ofRest = truthOf(again.rest());

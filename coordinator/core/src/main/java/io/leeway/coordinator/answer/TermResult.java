@@ -119,6 +119,12 @@ public record TermResult(
         counts);
   }
 
+  /** Returns a copy in which the members that reported are supposed to have other values. */
+  public TermResult withReported(KeyedSummary supposed) {
+    return new TermResult(
+        instantUs, members, summary, missingMembers, isSettled, overAll, supposed, counts);
+  }
+
   /** Returns the result of a term without keys whose value is that of one of this term's keys. */
   public TermResult ofKey(Key key) {
     // Only the summary lists the keys that no reporting member has.

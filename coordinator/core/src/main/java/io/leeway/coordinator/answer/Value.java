@@ -2,6 +2,7 @@ package io.leeway.coordinator.answer;
 
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Bound;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,20 @@ record Value(Labels labels, Result result, @Nullable Condition condition) {
 
   Value neverFailing() {
     return new Value(labels, result, condition == null ? null : condition.neverFailing());
+  }
+
+  /** A verdict stands if the other value has it too, however far apart the two are. */
+  Value agreeingWith(Value other, Bound bound) {
+    if (condition != null
+        && other.condition != null
+        && condition.overAll() == Truth.UNKNOWN
+        && condition.overTolerated() != Truth.UNKNOWN
+        && condition.overTolerated() == other.condition.overReported().not()) {
+      return with(result.inDoubt()).notTolerated();
+    }
+    return result.actOn() == Basis.REPORTED && result.isFarFrom(other.result, bound)
+        ? with(result.inDoubt())
+        : this;
   }
 
   Value notTolerated() {

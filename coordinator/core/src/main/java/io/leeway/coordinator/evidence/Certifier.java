@@ -688,6 +688,11 @@ public final class Certifier {
                   () -> view.catalog().pages().plannedAbsenceOf(queryId));
       Evaluation evaluation =
           Evaluation.of(tolerant, doubted, members, agree, meter).notTolerating(lack.groups());
+      for (List<TermResult> other : lack.alternatives()) {
+        evaluation =
+            evaluation.agreeingWith(
+                Evaluation.supposing(asked, other, members, agree), asked.bound());
+      }
       evaluation = doubted.equals(terms) ? evaluation : evaluation.map(Result::blamingMaintenance);
       boolean hasFailed = group.groupQuery().unjudged().observe(asked, terms.get(0));
       boolean mayHideReboot = Unjudged.mayHideReboot(asked, terms);

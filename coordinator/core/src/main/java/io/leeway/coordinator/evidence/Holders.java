@@ -18,6 +18,7 @@ import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.time.AnswerTimes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +43,14 @@ final class Holders {
    * @param isWarmingUp whether the query as a whole lacks only servers whose windows are filling
    * @param groups the groups of series that lack too many, although their terms may not, and
    *     whether each may go unlisted
+   * @param alternatives what else the terms may be, for their {@link DepletedGroups}
    */
-  record Lack(boolean isOfAll, boolean isWarmingUp, Map<Lineage, Boolean> groups) {
-    static final Lack NONE = new Lack(false, false, Map.of());
+  record Lack(
+      boolean isOfAll,
+      boolean isWarmingUp,
+      Map<Lineage, Boolean> groups,
+      List<List<TermResult>> alternatives) {
+    static final Lack NONE = new Lack(false, false, Map.of(), List.of());
   }
 
   /**
@@ -147,7 +154,7 @@ final class Holders {
         lacksAny |= result.missing() > 0;
       }
     }
-    return lacksAny ? lackOf(query, present) : Lack.NONE;
+    return lacksAny ? lackOf(query, present, results) : Lack.NONE;
   }
 
   private Seen follow(Expression expression, int index, TermResult result, Servers resting) {
@@ -182,7 +189,11 @@ final class Holders {
     }
     Held held = seen.held();
     Servers uncounted = held.isCounted() ? seen.uncounted() : Servers.NONE;
-    if (seen.lost().plus(LostSeries.atWorst(uncounted, held)).isWhollyWithin(tolerance, held)) {
+    boolean mayLackWholeGroup =
+        (!uncounted.isEmpty() || !seen.lost().emptiedIn(held).isEmpty())
+            && new DepletedGroups(query, index, result, held, seen.lost()).mindsEmptySums();
+    if (!mayLackWholeGroup
+        && seen.lost().plus(LostSeries.atWorst(uncounted, held)).isWhollyWithin(tolerance, held)) {
       return seen.lost();
     }
     RecordedSeries records = recordsByTerm.computeIfAbsent(index, RecordedSeries::new);
@@ -193,7 +204,7 @@ final class Holders {
         .plus(LostSeries.atWorst(records.awaitedAt(seen.instantUs()).within(uncounted), held));
   }
 
-  private static Lack lackOf(Query query, Map<Integer, Loss> terms) {
+  private Lack lackOf(Query query, Map<Integer, Loss> terms, List<TermResult> results) {
     boolean hasSeries = terms.values().stream().anyMatch(term -> term.seen().held().cells() > 0);
     boolean isOfAll = false;
     boolean isWarmingUp = true;
@@ -216,7 +227,25 @@ final class Holders {
               key -> lineagesOf(query.expression(), term.getKey(), key))
           .forEach((group, mayGo) -> groups.merge(group, mayGo, Boolean::logicalAnd));
     }
-    return new Lack(isOfAll, isOfAll && isWarmingUp, groups);
+    return new Lack(isOfAll, isOfAll && isWarmingUp, groups, alternativesTo(results, query, terms));
+  }
+
+  private List<List<TermResult>> alternativesTo(
+      List<TermResult> results, Query query, Map<Integer, Loss> terms) {
+    List<TermResult> ifStopped = new ArrayList<>(results);
+    List<TermResult> ifCutOff = new ArrayList<>(results);
+    terms.forEach(
+        (index, loss) -> {
+          DepletedGroups groups =
+              new DepletedGroups(query, index, results.get(index), loss.seen().held(), loss.lost());
+          RecordedSeries records = recordsByTerm.get(index);
+          ifStopped.set(index, groups.ifStopped());
+          ifCutOff.set(
+              index,
+              groups.ifCutOff(
+                  records == null ? List.of() : records.valuesOf(loss.lost().suspects())));
+        });
+    return Stream.of(ifStopped, ifCutOff).filter(other -> !other.equals(results)).toList();
   }
 
   private static Set<Lineage> lineagesOf(Expression expression, int index, Key key) {
@@ -261,7 +290,7 @@ final class Holders {
   private static Held heldIn(Expression expression, int index, TermResult result) {
     Term term = expression.terms().get(index);
     KeyedSummary values = result.summary().values();
-    Held listed = heldIn(expression, term, values);
+    Held listed = heldIn(expression, index, values);
     int servers = listed.servers();
     if (term.reduction() instanceof Quantile && servers > 0) {
       // The cells are bins, whose values count the series.
@@ -272,7 +301,7 @@ final class Holders {
       KeyedSummary histograms = HistogramCells.holdersOf(values);
       return values.hasRest() || histograms.size() == 0
           ? new Held(servers, servers, KeyedSummary.EMPTY, true)
-          : heldIn(expression, term, histograms);
+          : heldIn(expression, index, histograms);
     } else if (values.hasRest()
         || (servers > 0 && expression.isRanking() && !(term.reduction() instanceof TopK))) {
       // A list that is cut or rounded shows only that there are holders.
@@ -281,7 +310,8 @@ final class Holders {
     return listed;
   }
 
-  private static Held heldIn(Expression expression, Term term, KeyedSummary values) {
+  private static Held heldIn(Expression expression, int index, KeyedSummary values) {
+    Term term = expression.terms().get(index);
     int servers = 0;
     int cells = 0;
     for (int cell = 0; cell < values.size(); cell++) {
@@ -289,7 +319,10 @@ final class Holders {
       cells += values.possibly(cell);
     }
     boolean hasGroups =
-        !term.keys().isEmpty() && term.namesKeysApart() && !expression.formula().labels().isEmpty();
+        !term.keys().isEmpty()
+            && term.namesKeysApart()
+            && (!expression.formula().labels().isEmpty()
+                || DepletedGroups.canDecide(expression, index));
     return new Held(
         servers,
         cells,

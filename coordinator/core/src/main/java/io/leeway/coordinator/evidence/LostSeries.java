@@ -9,9 +9,13 @@ import io.leeway.model.roster.Grouping;
 import io.leeway.protocol.keyed.Key;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * What a term has lost with its missing members. Summaries count the servers that hold each key
@@ -50,6 +54,12 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
 
     boolean hasGroups() {
       return groups.size() > 0;
+    }
+
+    /** Returns whether it is usual for a group to be one server's own, as a pod or a disk is. */
+    boolean areGroupsOfEachServer() {
+      long own = IntStream.range(0, groups.size()).filter(at -> groups.possibly(at) == 1).count();
+      return own > FEW_KEYS || (own > 1 && 2 * own > cells);
     }
 
     int holdersOf(Key key) {
@@ -164,6 +174,23 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
     groups.values().removeIf(group -> group.isWithin(tolerance, suspects.count()));
     return groups.entrySet().stream()
         .collect(toMap(Map.Entry::getKey, one -> one.getValue().wasOneServersOwn()));
+  }
+
+  /** Returns how many holders each key has lost that lacks too many, and had more than one. */
+  SortedMap<Key, Integer> beyond(Tolerance tolerance, Held held) {
+    SortedMap<Key, Integer> beyond = new TreeMap<>();
+    byKey.forEach(
+        (key, lost) -> {
+          if (!isWithin(tolerance, held, key)) {
+            beyond.put(key, Math.min(lost, suspects.count()));
+          }
+        });
+    return beyond;
+  }
+
+  /** Returns the keys that have lost all their holders, in order. */
+  List<Key> emptiedIn(Held held) {
+    return byKey.keySet().stream().filter(key -> held.holdersOf(key) == 0).sorted().toList();
   }
 
   private boolean isWithin(Tolerance tolerance, Held held, Key key) {

@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ final class RecordedSeries {
     boolean isNamed;
 
     @Nullable List<KeyedValue> given;
+    @Nullable KeyedSummary values;
+
+    /** These are its values, but with one key for all the cells of a histogram. */
     @Nullable KeyedSummary series;
 
     Absentee(int zone, int position) {
@@ -94,6 +98,7 @@ final class RecordedSeries {
           String id = part.id(place);
           if (absentee.given != null) {
             KeyedSummary series = silence.seriesOf(term, origin, id, absentee.given);
+            absentee.values = series;
             absentee.series =
                 origin.term().isOfHistogram() ? HistogramCells.holdersOf(series) : series;
             absentee.given = null;
@@ -124,6 +129,15 @@ final class RecordedSeries {
       }
     }
     return new Servers(awaited);
+  }
+
+  /** Returns the last values of those of some servers whose records have come. */
+  List<KeyedSummary> valuesOf(Servers servers) {
+    return byServer.values().stream()
+        .filter(one -> servers.contains(one.zone, one.position))
+        .map(one -> one.values)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Returns what the records say is lost, with the counted loss if they do not explain it. */

@@ -460,13 +460,28 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2352: a group that only one server had goes with that server")
   void anAlertOnALowSumIsNotClearWithoutAGroupsOnlyHolder() {
     run(
         "only holder",
         threeServers("req{job=db}=100", "req{job=web}=100")
             + """
             query low sum by (job) (req) < 50 tolerate 1 missing allow no series
+            beat 6
+            cut a
+            beat 8
+            expect low: unknown
+            """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2352: services with one server each look like pods")
+  void anAlertOnALowSumIsNotClearWithoutOneOfSeveralLoneServices() {
+    run(
+        "lone services",
+        threeServers("req{app=db}=100", "req{app=web}=100")
+            + """
+            page c req{app=cache}=100
+            query low sum by (app) (req) < 50 tolerate 1 missing allow no series
             beat 6
             cut a
             beat 8
@@ -510,7 +525,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2343: a group that the formula drops is judged with the others of its term")
   void aMinOfGroupsIsNotUsableWithoutHalfOfOne() {
     run(
         "inner group",

@@ -1,0 +1,154 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.evidence.LostSeries.Held;
+import io.leeway.model.formula.Arithmetic;
+import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.GroupAggregate;
+import io.leeway.model.formula.HistogramCells;
+import io.leeway.model.formula.Join;
+import io.leeway.model.formula.Leaders;
+import io.leeway.model.formula.Ranking;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Combiner;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.metric.Threshold;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
+import io.leeway.model.query.Term;
+import io.leeway.model.reduction.Reduction;
+import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * Says what else one term's groups may be, if they lack more holders than a query tolerates. The
+ * missing holders may have stopped, or may only be cut off. A tolerance covers such a group only
+ * where the query's result is the same either way.
+ */
+record DepletedGroups(Query query, int index, TermResult result, Held held, LostSeries lost) {
+  /** This label names a service, however few servers run it. */
+  private static final List<String> JOB = List.of("job");
+
+  /** Returns whether one group of a term can decide a result that is over several. */
+  static boolean canDecide(Expression expression, int index) {
+    return mayShareGroups(expression.terms().get(index))
+        && expression.parts().stream()
+            .filter(DepletedGroups::singlesOutGroups)
+            .flatMap(Formula::parts)
+            .anyMatch(part -> part instanceof Formula.Leaf leaf && leaf.term() == index);
+  }
+
+  /** Returns whether the query could show that a sum has fallen to nothing with its holders. */
+  boolean mindsEmptySums() {
+    return held.hasGroups()
+        && term().reduction() == Reduction.SUM
+        && mayShareGroups(term())
+        && (canDecide(query.expression(), index) || mayFireOnAFall())
+        && (term().keys().equals(JOB) || !held.areGroupsOfEachServer());
+  }
+
+  /** Returns the term's result with a sum of 0 for each group that has lost all its holders. */
+  TermResult ifStopped() {
+    if (lost.byKey().isEmpty() || !mindsEmptySums()) {
+      return result;
+    }
+    List<KeyedValue> zeros =
+        lost.emptiedIn(held).stream().map(key -> KeyedValue.of(key, 0, 0)).toList();
+    return with(List.of(new KeyedSummary(zeros, null)));
+  }
+
+  /** Returns the term's result with the missing holders of those groups as they were last heard. */
+  TermResult ifCutOff(List<KeyedSummary> records) {
+    SortedMap<Key, Integer> unrecorded = lost.beyond(query.tolerance(), held);
+    if (unrecorded.isEmpty() || !canDecide(query.expression(), index)) {
+      return result;
+    }
+    UnaryOperator<Key> groupOf =
+        term().isOfHistogram() ? HistogramCells::histogramOf : UnaryOperator.identity();
+    List<KeyedSummary> added = new ArrayList<>();
+    for (KeyedSummary all : records) {
+      List<KeyedValue> some =
+          all.listed().stream()
+              .filter(one -> unrecorded.containsKey(groupOf.apply(one.key())))
+              .toList();
+      some.forEach(one -> unrecorded.computeIfPresent(one.key(), (key, count) -> count - 1));
+      added.add(new KeyedSummary(some, null));
+    }
+    if (!term().isOfHistogram()) {
+      added.add(standInsFor(unrecorded));
+    }
+    return with(added);
+  }
+
+  /** A holder with no record is taken to be like those of the foremost group. */
+  private KeyedSummary standInsFor(SortedMap<Key, Integer> holders) {
+    Combination how = term().reduction().combination();
+    double each =
+        result.overReported().listed().stream()
+            .filter(group -> !group.range().isOpen())
+            .map(group -> group.range().middle() / (how.adds() ? Math.max(1, group.possibly()) : 1))
+            .max(
+                Comparator.comparingDouble(
+                    one -> how.adds() ? Math.abs(one) : how.direction() * one))
+            .orElse(0.0);
+    List<KeyedValue> values = new ArrayList<>();
+    holders.forEach(
+        (key, count) -> {
+          if (count > 0) {
+            double value = how.adds() ? count * each : each;
+            values.add(new KeyedValue(key, value, value, count, count));
+          }
+        });
+    return new KeyedSummary(values, null);
+  }
+
+  private TermResult with(List<KeyedSummary> added) {
+    if (added.stream().allMatch(some -> some.size() == 0)) {
+      return result;
+    }
+    Combiner all = new Combiner(term().reduction().combination());
+    all.add(result.overReported());
+    added.forEach(all::add);
+    return result.withReported(all.uncut());
+  }
+
+  private Term term() {
+    return query.expression().terms().get(index);
+  }
+
+  private boolean mayFireOnAFall() {
+    if (query.alert() == null) {
+      return false;
+    }
+    Threshold threshold = query.alert().threshold();
+    return threshold == null
+        || !threshold.isUpward()
+        || !(query.expression().formula() instanceof Formula.Leaf);
+  }
+
+  private static boolean mayShareGroups(Term term) {
+    return !(term.reduction() instanceof TopK) && !term.keys().contains(Schema.INSTANCE);
+  }
+
+  private static boolean singlesOutGroups(Formula formula) {
+    if (!(formula instanceof GroupAggregate aggregate)) {
+      return formula instanceof Ranking || formula instanceof Leaders;
+    }
+    return switch (aggregate.function()) {
+      case MAX, MIN, STDDEV, STDVAR -> true;
+      case SUM, AVG, COUNT, GROUP -> formula.parts().anyMatch(DepletedGroups::isComparison);
+    };
+  }
+
+  private static boolean isComparison(Formula formula) {
+    return (formula instanceof Arithmetic arithmetic && arithmetic.operator().isComparison())
+        || (formula instanceof Join join && join.operator().isComparison());
+  }
+}
