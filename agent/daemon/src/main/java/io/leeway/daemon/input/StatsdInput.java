@@ -100,6 +100,9 @@ public final class StatsdInput implements Input {
   @Override
   public void addFeeds(SeriesStore store) {
     feed = store.addFeed(feedConfig);
+    if (expected.equals(MetricNames.ANY)) {
+      feed.yieldToPages();
+    }
   }
 
   @Override

@@ -30,6 +30,7 @@ public final class Feed implements AutoCloseable {
   private volatile long maxAgeUs;
   private volatile long intervalUs = Long.MAX_VALUE;
   private volatile long memoryUs = Long.MAX_VALUE;
+  private volatile boolean yieldsToPages;
   private final boolean isOfGauges;
 
   /** The series whose samples the input is now missing, with no record of that. */
@@ -136,6 +137,14 @@ public final class Feed implements AutoCloseable {
     lastingName = name;
   }
 
+  /**
+   * Makes a selector of a page's own series ambiguous while this input has any that match. What the
+   * input drops then cannot have changed such a selector's value.
+   */
+  public void yieldToPages() {
+    yieldsToPages = true;
+  }
+
   /** Changes how long a scrape stands if no other follows. */
   public void standFor(Duration maxAge) {
     maxAgeUs = MICROSECONDS.convert(maxAge);
@@ -177,13 +186,18 @@ public final class Feed implements AutoCloseable {
 
   /** As {@link #forgetHistory()}, but spares what only pages or gauges have, unless it is named. */
   public void forgetHistory(MetricNames mayBePushed) {
-    evaluator.onLoss(Loss.of(config.withOnly(mayBePushed), Loss.Kind.DROPPED));
+    noteDropOf(config.withOnly(mayBePushed));
     publishUnknown();
   }
 
   /** Says that something which was pushed has been lost. It may have been of any input's metric. */
   public void noteDrop() {
-    evaluator.onLoss(Loss.of(config, Loss.Kind.DROPPED));
+    noteDropOf(config);
+  }
+
+  private void noteDropOf(FeedConfig pushed) {
+    evaluator.onLoss(
+        Loss.of(pushed, yieldsToPages ? Loss.Kind.DROPPED_BESIDE_PAGES : Loss.Kind.DROPPED));
   }
 
   private void publishUnknown() {
@@ -443,6 +457,21 @@ public final class Feed implements AutoCloseable {
 
   boolean hasHad(String metric) {
     return metrics.contains(metric);
+  }
+
+  boolean yieldsToPages() {
+    return yieldsToPages;
+  }
+
+  /** Returns whether the input is a page whose last whole scrape had the metric. */
+  boolean isPageWith(String metric) {
+    return outlastsRestarts() && !isOfGauges && !closed && hasHad(metric) && !goneMetrics.contains(metric);
+  }
+
+  /** Returns whether the input calls itself the exporter of the metric's prefix. */
+  boolean isExporterOf(String metric) {
+    String prefix = metric.substring(0, metric.indexOf('_') + 1);
+    return hasHad(prefix + "exporter_build_info") || hasHad(prefix + "exporter_scrapes_total");
   }
 
   boolean isOfGauges() {

@@ -17,7 +17,9 @@ record Loss(MetricNames metrics, Labels labels, Kind kind) {
     /** It concerns only the metrics that no input has had. Each answers for the gaps in its own. */
     UNHEARD,
     /** They were pushed and lost, and may have had any name, even one that another input has. */
-    DROPPED
+    DROPPED,
+    /** The same, but their input {@linkplain Feed#yieldToPages takes no series of a page}. */
+    DROPPED_BESIDE_PAGES
   }
 
   static final Loss OF_EVERYTHING = new Loss(MetricNames.ANY, Labels.NONE, Kind.UNRECORDED);

@@ -34,6 +34,7 @@ final class SelectorNode extends Node {
   private long lostUntilUs = Long.MIN_VALUE;
   private long unheardUntilUs = Long.MIN_VALUE;
   private long droppedUntilUs = Long.MIN_VALUE;
+  private long droppedBesidePagesUntilUs = Long.MIN_VALUE;
 
   private final boolean mayNeedAnEarlierRun;
   private @Nullable Gauge gauge;
@@ -164,12 +165,14 @@ final class SelectorNode extends Node {
   void onLoss(Loss loss, long untilUs) {
     if (!loss.mayAffect(selection)) {
       return;
-    } else if (loss.kind() == Loss.Kind.DROPPED) {
-      droppedUntilUs = Math.max(droppedUntilUs, untilUs);
+    } else if (loss.kind() == Loss.Kind.UNRECORDED) {
+      lostUntilUs = Math.max(lostUntilUs, untilUs);
     } else if (loss.kind() == Loss.Kind.UNHEARD) {
       unheardUntilUs = Math.max(unheardUntilUs, untilUs);
+    } else if (loss.kind() == Loss.Kind.DROPPED || selection.namesJobOf(loss.labels())) {
+      droppedUntilUs = Math.max(droppedUntilUs, untilUs);
     } else {
-      lostUntilUs = Math.max(lostUntilUs, untilUs);
+      droppedBesidePagesUntilUs = Math.max(droppedBesidePagesUntilUs, untilUs);
     }
   }
 
@@ -236,6 +239,9 @@ final class SelectorNode extends Node {
     for (FeedPart selected : byFeed) {
       if (selected.window().isRelevant() && !(selected.feed().isOfGauges() && isGaugeHidden())) {
         dependOn(selected.problem(), selected.feed().freshUntilUs());
+        if (imitatesAPage(selected)) {
+          dependOn(Unknown.AMBIGUOUS, Long.MAX_VALUE);
+        }
         if (sole == null) {
           values.copy(at, selected.values(), 0, selected.series().length);
         }
@@ -303,7 +309,8 @@ final class SelectorNode extends Node {
     if (reachesUnheard
         && (!isMetricHeard() || (nowUs - reachUs < unheardUntilUs && isMetricPushed()))) {
       return true;
-    } else if (nowUs - reachUs < droppedUntilUs) {
+    } else if (nowUs - reachUs < droppedUntilUs
+        || (nowUs - reachUs < droppedBesidePagesUntilUs && !selectsAPagesOwn())) {
       return true;
     } else if (lostUntilUs == Long.MIN_VALUE) {
       return false;
@@ -346,6 +353,22 @@ final class SelectorNode extends Node {
     return Arrays.stream(byFeed)
         .map(FeedPart::feed)
         .anyMatch(feed -> hasMetric(feed) && feed.config().gainsMetricsUnread());
+  }
+
+  /** Returns whether a page has the metric, and is either its exporter or of the selected job. */
+  private boolean selectsAPagesOwn() {
+    String metric = selection.metric();
+    return Arrays.stream(byFeed)
+        .map(FeedPart::feed)
+        .filter(feed -> feed.isPageWith(metric))
+        .anyMatch(page -> page.isExporterOf(metric) || selection.namesJobOf(page.config().labels()));
+  }
+
+  private boolean imitatesAPage(FeedPart part) {
+    return part.feed().yieldsToPages()
+        && part.values().presentIndexes().length > 0
+        && !selection.namesJobOf(part.feed().config().labels())
+        && selectsAPagesOwn();
   }
 
   private boolean hasMetric(Feed feed) {

@@ -198,9 +198,74 @@ class LostSamplesTest {
     assertThat(run.read(over(INCREASE, 100))).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'', node_x 1, node_exporter_build_info 1, 0.0",
+    "page, node_x 1, y 1, 0.0",
+    "'', node_x 1, redis_exporter_build_info 1, WINDOW_FILLING",
+    "'', node_y 1, node_exporter_build_info 1, WINDOW_FILLING",
+    "page, node_y 1, y 1, WINDOW_FILLING"
+  })
+  void aDropSparesAPagesOwnSeries(String job, String line, String beside, String expected) {
+    ServerExpression standing = increaseOfNodeX(job, 100);
+    ServerExpression later = increaseOfNodeX(job, 90);
+    Feed statsd = run.store.addFeed(StoreFixture.EXPORTER.gainingMetricsUnread());
+    statsd.yieldToPages();
+    run.want(standing);
+    for (int second = 0; second < 220; second++) {
+      if (second == 200) {
+        statsd.forgetHistory();
+      }
+      run.pass(1, line, beside);
+      statsd.publish(Scrape.EMPTY, run.nowUs);
+      if (second == 210) {
+        run.want(standing, later);
+      }
+    }
+
+    assertThat(run.read(standing)).isEqualTo(expected);
+    assertThat(run.read(later)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', node_x 1, node_exporter_build_info 1, AMBIGUOUS",
+    "page, node_x 1, y 1, AMBIGUOUS",
+    "'', node_x 1, y 1, 0.0",
+    "page, node_y 1, node_exporter_build_info 1, 0.0"
+  })
+  void whatADropSparesCouldNotHaveBeenPushed(
+      String job, String line, String beside, String expected) {
+    ServerExpression increase = increaseOfNodeX(job, 100);
+    Feed statsd = run.store.addFeed(StoreFixture.EXPORTER.gainingMetricsUnread());
+    statsd.yieldToPages();
+    run.want(increase);
+    run.pass(1, "node_x 1");
+    for (int second = 0; second < 120; second++) {
+      run.pass(1, line, beside);
+      statsd.publish(statsd.newScrape().add("node_x", Labels.of("job", "page"), 1).build(), run.nowUs);
+    }
+
+    assertThat(run.read(increase)).isEqualTo(expected);
+  }
+
   @Test
-  @ExpectedToFail("Bug 2470: by default, a dropped datagram may have had any name")
+  void aDropDoesNotSpareAJobThatThePushedInputWasGivenToo() {
+    Feed statsd = run.store.addFeed(StoreFixture.EXPORTER.withLabels(Labels.of("job", "page")));
+    statsd.yieldToPages();
+    run.want(ofJob("page", INCREASE, 100));
+    run.pass(200, "x 1");
+    statsd.forgetHistory();
+    run.pass(20, "x 1");
+    statsd.publish(Scrape.EMPTY, run.nowUs);
+
+    assertThat(run.read(ofJob("page", INCREASE, 100))).isEqualTo("WINDOW_FILLING");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2470: a program may push a name that is also on its page")
   void aPagesRateOutlastsADrop() {
+    run.pushed.yieldToPages();
     run.want(over(INCREASE, 100));
     run.pass(200, "x 1");
     run.pushed.forgetHistory();
@@ -274,6 +339,14 @@ class LostSamplesTest {
     next.pass(110, "x 1");
 
     assertThat(next.read(rate)).isEqualTo("0.0");
+  }
+
+  private static ServerExpression increaseOfNodeX(String job, int seconds) {
+    SeriesSelector selector =
+        job.isEmpty()
+            ? SeriesSelector.of("node_x")
+            : SeriesSelector.of("node_x", new LabelMatcher("job", LabelMatcher.Kind.EQUAL, job));
+    return sum(WindowCall.of(INCREASE, selector, Duration.ofSeconds(seconds)));
   }
 
   private static ServerExpression ofJob(String job, WindowCall.Function function, int seconds) {
