@@ -1,11 +1,15 @@
 # Bug 2348: a dead sender's pages end after five minutes
 
-**Open.** When a program that pushes StatsD or OTLP dies, its series are gone after `forget_after`, and their pages end. It has no `up`, so add a rule with `absent` of one of its metrics, or lengthen `forget_after`.
+**Partly open.** When a program that pushes StatsD or OTLP dies, aggregates over servers leave it out after `forget_after`, which can end their pages. The page of an alert on each series ends after a day, or when the agent restarts or gets a newer series of that alert. A sender has no `up`, so add a rule with `absent` of one of its metrics.
 
 Found by an independent test of alerts.
 
 **Cause.** Neither protocol says that a sender has ended, so the agent takes a long silence for that.
 
-**Why it is open.** A sender that has died and one that was removed or replaced both send nothing. To keep the first unknown would leave a server missing for good after each deploy that changes a tag or a `service.instance.id`. No fix has been tried. An `up` for each pushed job would page for it.
+**Fix.** An input says which metrics it forgets for silence. A condition on each series then keeps in doubt those of which it last held (`SilentFaults`). The doubt ends when the series is heard, when a newer series may have replaced it, or after a day. The server's other series still fire and clear, and a sender that ends in good health costs nothing.
 
-**Test.** `StatsdSeriesTest.aDeadSendersGaugeStaysUnknown` is expected to fail.
+**Why the rest stays.** A sender that has died and one that was removed both send nothing. An agent does not know an aggregate's threshold, so it would have to keep every silent series unknown. That would leave a server missing from sums after each removal, and `absent` would never fire.
+
+**Test.** In `StatsdSeriesTest`, `aConditionThatHeldOfADeadSenderStaysInDoubtForADay`, `onlyItsReturnOrASuccessorEndsTheDoubtAboutADeadSender` and `aCounterThatHasStoppedStaysInDoubtUnlessANewerOneHasTakenItsWork`, and `OtlpRefusalsTest.aConditionThatHeldOfADeadSenderStaysInDoubtUntilThatIsBack`. `StatsdSeriesTest.aDeadSendersGaugeStaysUnknown` is expected to fail.
+
+**Cost.** A sender that is removed while at fault, and has no successor, keeps its page for a day or until its agent restarts. On a server with a pushed input, each such condition keeps eight bytes for each series that it tests, and an entry for up to 500 at fault.

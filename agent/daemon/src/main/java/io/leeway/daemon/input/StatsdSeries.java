@@ -43,6 +43,7 @@ final class StatsdSeries {
       new SeriesTable<>(Entry::bytes, entry -> onDropped(entry.metric, entry.id, entry.heard));
   private final AwaitedSenders awaited;
   private final PushRounds rounds;
+  private final Set<String> forgotten = new HashSet<>();
 
   StatsdSeries(Staleness staleness) {
     this.staleness = staleness;
@@ -96,7 +97,8 @@ final class StatsdSeries {
     if (rounds.advanceTo(nowUs)) {
       table.readmit();
     }
-    table.removeIf(entry -> nowUs - entry.heard.latestUs() > staleness.forgetAfterUs());
+    forgotten.clear();
+    table.removeIf(entry -> forgetIfDue(entry, nowUs));
     if (rounds.isFirst()) {
       scrape.othersUnknown(Unknown.NOT_EVALUATED);
     } else {
@@ -107,6 +109,19 @@ final class StatsdSeries {
     List<String> refusals = table.reportRefused(scrape);
     awaited.report(scrape, nowUs);
     return refusals;
+  }
+
+  /** Returns the metrics that lost a series to silence in the last {@link #collect}. */
+  synchronized Set<String> forgotten() {
+    return Set.copyOf(forgotten);
+  }
+
+  private boolean forgetIfDue(Entry entry, long nowUs) {
+    boolean isDue = nowUs - entry.heard.latestUs() > staleness.forgetAfterUs();
+    if (isDue) {
+      forgotten.addAll(entry.names());
+    }
+    return isDue;
   }
 
   /**

@@ -130,7 +130,7 @@ final class OtlpReceiver {
       unheard.othersUnknown(Unknown.NOT_EVALUATED);
     }
     requireNonNull(feeds).unheard().publish(unheard.build(), nowUs);
-    senders.values().stream().filter(sender -> sender.isForgotten(nowUs)).forEach(Sender::close);
+    senders.values().stream().filter(sender -> sender.isForgotten(nowUs)).forEach(Sender::forget);
     senders.values().removeIf(sender -> sender.isForgotten(nowUs));
     splitters.keySet().removeIf(it -> splitters.size() > MAX_SPLITTERS && !senders.containsKey(it));
   }

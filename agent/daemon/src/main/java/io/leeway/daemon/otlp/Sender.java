@@ -43,12 +43,7 @@ final class Sender implements AutoCloseable {
 
   private record Doubted(Set<String> metrics) implements Predicate<String> {
     static @Nullable Doubted of(Set<String> names) {
-      return names.isEmpty()
-          ? null
-          : new Doubted(
-              names.stream()
-                  .flatMap(name -> Histogram.metricsOf(name).stream())
-                  .collect(Collectors.toSet()));
+      return names.isEmpty() ? null : new Doubted(metricsOf(names));
     }
 
     @Override
@@ -210,12 +205,26 @@ final class Sender implements AutoCloseable {
         : lastReceipt.messages();
   }
 
+  /** Closes a sender that has long been silent. Only a successor suggests that it was to end. */
+  void forget() {
+    if (feed != null && !mayBeReplaced) {
+      feed.noteForgotten(metricsOf(series.names()), config.staleness().forgetAfterUs());
+    }
+    close();
+  }
+
   @Override
   public void close() {
     if (feed != null) {
       feed.close();
     }
     doubted.close();
+  }
+
+  private static Set<String> metricsOf(Set<String> names) {
+    return names.stream()
+        .flatMap(name -> Histogram.metricsOf(name).stream())
+        .collect(Collectors.toSet());
   }
 
   /** Makes a scrape that empties the windows of some metrics, and leaves those of the others. */

@@ -3,11 +3,11 @@ package io.leeway.daemon.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Feed;
-import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
@@ -25,7 +25,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class StatsdSeriesTest {
   private final StatsdSeries series = new StatsdSeries(Staleness.DEFAULT);
   private final SeriesProbe probe = new SeriesProbe();
-  private final Feed feed = probe.store.addFeed(FeedConfig.of(Duration.ofSeconds(2)));
+  private final Feed feed = probe.store.addFeed(PushRounds.feedConfig(Duration.ofSeconds(2)));
 
   @Test
   void nothingIsKnownUntilEverySenderHasHadTimeToBeHeard() {
@@ -61,6 +61,49 @@ class StatsdSeriesTest {
     readAfter(290, "depth");
     send("depth:2|g|#q:b");
     assertThat(readAfter(0, "depth")).isEqualTo("[q, b]=2.0");
+  }
+
+  @Test
+  void aConditionThatHeldOfADeadSenderStaysInDoubtForADay() {
+    ServerExpression deep = SeriesProbe.eachAbove(SeriesSelector.of("depth"), new Constant(100));
+    assertThat(keepSending(20, deep, "depth:200|g")).isEqualTo("200.0");
+
+    assertThat(keepSending(320, deep)).isEqualTo(SeriesProbe.IN_DOUBT);
+    assertThat(readAfter(86_000, deep)).isEqualTo(SeriesProbe.IN_DOUBT);
+    assertThat(readAfter(400, deep)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          depth:1|g|#q:a;   ''
+          depth:300|g|#q:a; [q, a]=300.0
+          depth:1|g|#q:new; ''
+          depth:1|g|#q:b;   [q, a]=-Infinity..Infinity?
+          depth:300|g|#q:b; [q, b]=300.0 [q, a]=-Infinity..Infinity?
+          """)
+  void onlyItsReturnOrASuccessorEndsTheDoubtAboutADeadSender(String next, String expected) {
+    ServerExpression deep = SeriesProbe.eachAbove(SeriesSelector.of("depth"), new Constant(100));
+    keepSending(20, deep, "depth:200|g|#q:a", "depth:1|g|#q:b", "depth:1|g|#q:innocent");
+    keepSending(320, deep, "depth:1|g|#q:b");
+
+    assertThat(keepSending(3, deep, next)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCounterThatHasStoppedStaysInDoubtUnlessANewerOneHasTakenItsWork(boolean isReplaced) {
+    ServerExpression rate =
+        WindowCall.of(WindowCall.Function.RATE, SeriesSelector.of("done"), Duration.ofSeconds(60));
+    ServerExpression idle = SeriesProbe.eachAbove(new Constant(1), rate);
+    String other = isReplaced ? "done:5|c|#v:2" : "other:5|c";
+    keepSending(100, idle, "done:5|c");
+    keepSending(30, idle, "done:5|c", other);
+    assertThat(keepSending(200, idle, other)).isEqualTo("0.0");
+
+    assertThat(keepSending(900, idle, other)).isEqualTo(isReplaced ? "" : SeriesProbe.IN_DOUBT);
   }
 
   @Test
@@ -297,6 +340,14 @@ class StatsdSeriesTest {
     assertThat(readAfter(10, metric)).isEqualTo(expected);
   }
 
+  private String keepSending(int seconds, ServerExpression expression, String... lines) {
+    for (int second = 0; second < seconds; second++) {
+      send(lines);
+      readAfter(1, expression);
+    }
+    return probe.read(expression);
+  }
+
   private void send(String... lines) {
     for (String line : lines) {
       StatsdLine.parse(line)
@@ -313,6 +364,7 @@ class StatsdSeriesTest {
     probe.want(expression);
     Scrape.Builder scrape = new Scrape.Builder(feed::wants);
     series.collect(scrape, probe.nowUs);
+    feed.noteForgotten(series.forgotten(), Staleness.DEFAULT.forgetAfterUs());
     feed.publish(scrape.build(), probe.nowUs);
     return probe.read(expression);
   }

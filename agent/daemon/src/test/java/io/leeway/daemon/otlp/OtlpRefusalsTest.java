@@ -3,7 +3,9 @@ package io.leeway.daemon.otlp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.SeriesLimits;
+import io.leeway.agent.series.SeriesProbe;
 import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import java.io.IOException;
@@ -183,6 +185,23 @@ class OtlpRefusalsTest extends OtlpFixture {
     pushAfter(10, "a", gauge(100, "x", 1), gauge(100, "y", 2));
     pushAfter(5, "a", gauge(105, "y", 2));
     assertThat(probe.read(DEPTH)).isEqualTo("2.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 200})
+  void aConditionThatHeldOfADeadSenderStaysInDoubtUntilThatIsBack(int last) throws IOException {
+    ServerExpression deep = SeriesProbe.eachAbove(SeriesSelector.of("depth"), new Constant(100));
+    probe.want(deep, DEPTH);
+    begin(10, "a", gauge(100, "x", last));
+    pushAfter(5, "a", gauge(105, "x", last));
+
+    publishAfter(900);
+    assertThat(probe.read(deep).endsWith(SeriesProbe.IN_DOUBT)).isEqualTo(last > 100);
+    assertThat(probe.read(DEPTH)).isEmpty();
+
+    begin(5, "a", gauge(1_010, "x", 7));
+    pushAfter(5, "a", gauge(1_015, "x", 7));
+    assertThat(probe.read(deep)).isEmpty();
   }
 
   @Test

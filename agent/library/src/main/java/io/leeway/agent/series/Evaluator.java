@@ -262,6 +262,10 @@ final class Evaluator {
         });
   }
 
+  void onForgotten(Set<String> metrics, long silenceUs) {
+    change(() -> roots.forEach(root -> root.onForgotten(metrics, silenceUs, clock.monotonicUs())));
+  }
+
   Stream<String> metricsOfFeeds() {
     return graph.metricsOfFeeds();
   }

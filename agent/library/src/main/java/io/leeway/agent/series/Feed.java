@@ -200,6 +200,13 @@ public final class Feed implements AutoCloseable {
         Loss.of(pushed, yieldsToPages ? Loss.Kind.DROPPED_BESIDE_PAGES : Loss.Kind.DROPPED));
   }
 
+  /** Says that series of these metrics are about to go only since they were silent for so long. */
+  public void noteForgotten(Set<String> ofSilentSenders, long silenceUs) {
+    if (!ofSilentSenders.isEmpty()) {
+      evaluator.onForgotten(ofSilentSenders, silenceUs);
+    }
+  }
+
   private void publishUnknown() {
     publish(new Scrape.Builder(this::wants).othersUnknown(Unknown.INPUT_FAILED).build(), 0);
   }
@@ -465,7 +472,11 @@ public final class Feed implements AutoCloseable {
 
   /** Returns whether the input is a page whose last whole scrape had the metric. */
   boolean isPageWith(String metric) {
-    return outlastsRestarts() && !isOfGauges && !closed && hasHad(metric) && !goneMetrics.contains(metric);
+    return outlastsRestarts()
+        && !isOfGauges
+        && !closed
+        && hasHad(metric)
+        && !goneMetrics.contains(metric);
   }
 
   /** Returns whether the input calls itself the exporter of the metric's prefix. */

@@ -73,6 +73,11 @@ final class Graph {
     return feeds;
   }
 
+  /** Returns whether some input may be pushed its series. */
+  boolean mayHaveSenders() {
+    return feeds.stream().anyMatch(feed -> feed.config().gainsMetricsUnread());
+  }
+
   void add(Feed feed) {
     feeds.add(feed);
     onMoreMetricsOf(feed);

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.datagram.Streak;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.LabelChoice;
@@ -13,6 +14,8 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.Readings;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +55,11 @@ final class Root {
 
   private boolean hasPlainValues;
 
+  /** Only a condition on each series has these. */
+  private final @Nullable SilentFaults silentFaults;
+
+  private List<Labels> doubted = List.of();
+
   /** Older expressions have lower ranks. */
   private final long rank;
 
@@ -66,6 +74,7 @@ final class Root {
     this.server = server;
     this.log = demand.log();
     this.rank = rank;
+    this.silentFaults = Streak.isKeptOf(expression) ? new SilentFaults(expression) : null;
   }
 
   Demand demand() {
@@ -165,13 +174,19 @@ final class Root {
     }
   }
 
+  void onForgotten(Set<String> metrics, long silenceUs, long nowUs) {
+    if (silentFaults != null) {
+      silentFaults.onForgotten(metrics, silenceUs, nowUs);
+    }
+  }
+
   /** Logs the expression's result, if that is new. */
   void logResult(Graph graph) {
     if (isSuspended()) {
       return;
     }
     Node top = top();
-    if (logged && !top.changed) {
+    if (logged && !top.changed && doubted.isEmpty()) {
       return;
     }
     logged = true;
@@ -192,15 +207,43 @@ final class Root {
         .noneMatch(node -> node instanceof SelectorNode leaf && leaf.hasSignOfMetric());
   }
 
-  /** Logs only the series that are present, so that the log holds no more than a report can. */
+  /** Logs the node's series and those in doubt, which may have any value or none. */
   private void logValues(Node top, Graph graph) {
-    int[] indexes = top.values.presentIndexes();
-    if (top.series != series || !Arrays.equals(indexes, present)) {
+    doubted =
+        silentFaults != null && !top.readsGauge() && graph.mayHaveSenders()
+            ? silentFaults.take(top, reachUs(), graph.nowUs())
+            : List.of();
+    if (doubted.isEmpty()) {
+      logPresent(top.series, top.values, graph);
+      return;
+    }
+    Labels[] all =
+        Stream.concat(Arrays.stream(top.series), doubted.stream()).toArray(Labels[]::new);
+    Values values = new Values(all.length);
+    values.copy(0, top.values, 0, top.series.length);
+    for (int i = top.series.length; i < all.length; i++) {
+      values.set(i, Arithmetic.UNKNOWN);
+    }
+    logPresent(all, values, graph);
+  }
+
+  private long reachUs() {
+    return Arrays.stream(nodes)
+        .mapToLong(node -> node instanceof SelectorNode leaf ? leaf.reachUs() : 0)
+        .max()
+        .orElse(0);
+  }
+
+  /** Logs only the series that are present, so that the log holds no more than a report can. */
+  private void logPresent(Labels[] all, Values values, Graph graph) {
+    Node top = top();
+    int[] indexes = values.presentIndexes();
+    if (all != series || !Arrays.equals(indexes, present)) {
       if (indexes.length > ExpressionReading.MAX_KEYS) {
         log.addUnknown(Unknown.TOO_MANY_KEYS);
         return;
       }
-      findKeys(top.series, indexes);
+      findKeys(all, indexes);
     }
     if (problemWithKeys != null) {
       log.addUnknown(problemWithKeys);
@@ -209,8 +252,8 @@ final class Root {
       ends = new double[2 * keys.length];
       hasPlainValues = true;
       for (int i = 0; i < keys.length; i++) {
-        ends[2 * i] = top.values.lo(present[i]);
-        ends[2 * i + 1] = top.values.hi(present[i]);
+        ends[2 * i] = values.lo(present[i]);
+        ends[2 * i + 1] = values.hi(present[i]);
         hasPlainValues &= Tape.canHold(ends[2 * i], ends[2 * i + 1]);
       }
       log.add(keys, ends, top.freshUntilUs, operands);

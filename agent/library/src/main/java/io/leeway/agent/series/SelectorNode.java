@@ -52,6 +52,10 @@ final class SelectorNode extends Node {
     return known;
   }
 
+  long reachUs() {
+    return selection.reachUs();
+  }
+
   int windowCount() {
     return byFeed.length;
   }
@@ -361,7 +365,8 @@ final class SelectorNode extends Node {
     return Arrays.stream(byFeed)
         .map(FeedPart::feed)
         .filter(feed -> feed.isPageWith(metric))
-        .anyMatch(page -> page.isExporterOf(metric) || selection.namesJobOf(page.config().labels()));
+        .anyMatch(
+            page -> page.isExporterOf(metric) || selection.namesJobOf(page.config().labels()));
   }
 
   private boolean imitatesAPage(FeedPart part) {

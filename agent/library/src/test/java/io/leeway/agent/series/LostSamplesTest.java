@@ -243,7 +243,8 @@ class LostSamplesTest {
     run.pass(1, "node_x 1");
     for (int second = 0; second < 120; second++) {
       run.pass(1, line, beside);
-      statsd.publish(statsd.newScrape().add("node_x", Labels.of("job", "page"), 1).build(), run.nowUs);
+      statsd.publish(
+          statsd.newScrape().add("node_x", Labels.of("job", "page"), 1).build(), run.nowUs);
     }
 
     assertThat(run.read(increase)).isEqualTo(expected);

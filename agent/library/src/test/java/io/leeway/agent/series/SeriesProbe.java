@@ -1,5 +1,9 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -12,6 +16,9 @@ import java.util.stream.Collectors;
 
 /** The store of the server {@code s1} at the site {@code ams}, with a clock that tests move. */
 public class SeriesProbe implements Clock {
+  /** How a series reads that may have any value, or none. */
+  public static final String IN_DOUBT = "-Infinity..Infinity?";
+
   public final SeriesStore store = new SeriesStore(this, "s1", Map.of("site", "ams"));
   public long nowUs;
 
@@ -40,6 +47,12 @@ public class SeriesProbe implements Clock {
   /** Just after the present, as in {@code [500]=2.0 [200]=7.0}, or why it is unknown. */
   public String read(ServerExpression expression) {
     return text(store.read(expression, nowUs + 1, nowUs + 1));
+  }
+
+  /** Returns what agents evaluate for the alert {@code left > right}. */
+  public static ServerExpression eachAbove(ServerExpression left, ServerExpression right) {
+    return new Aggregation(
+        Aggregation.Function.MAX, LabelChoice.ALL, Binary.of(Operator.GREATER, left, right));
   }
 
   public static String text(ExpressionReading reading) {
