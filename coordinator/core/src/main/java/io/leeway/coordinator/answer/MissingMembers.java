@@ -280,12 +280,11 @@ public final class MissingMembers {
     return count > 0 && parts.list(0).stream().anyMatch(part -> part.reason() == Reason.WARMING_UP);
   }
 
-  /**
-   * Returns the parts whose unread inputs {@linkplain Part#mayHaveAll may have all} of a term's
-   * series.
-   */
-  public List<Part> unreadThatMayHaveAll() {
-    return count == 0 ? List.of() : parts.list(0).stream().filter(Part::mayHaveAll).toList();
+  /** Returns the parts whose servers are heard, but do not know their values. */
+  public List<Part> living() {
+    return count == 0
+        ? List.of()
+        : parts.list(0).stream().filter(part -> part.reason().isOfLivingMember()).toList();
   }
 
   /** A partial may count a member without naming it. */

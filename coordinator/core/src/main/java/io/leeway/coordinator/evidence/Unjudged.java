@@ -34,6 +34,9 @@ final class Unjudged {
     }
   }
 
+  /** A sum is clear over servers that keep failing only if they are at most one in so many. */
+  private static final int MEMBERS_PER_FAILING = 4;
+
   private final Stayers failing = new Stayers();
 
   /** Those that have had no value since a failure, although a window has passed. */
@@ -59,8 +62,8 @@ final class Unjudged {
   }
 
   /**
-   * Returns whether one server could fire the alert, and some server's exporter keeps failing
-   * before its window can fill. An alert on each series also counts one that has long been down.
+   * Returns whether enough servers to fire the alert have exporters that keep failing before their
+   * windows can fill. An alert on each series also counts one that has long been down.
    */
   boolean observe(Query query, TermResult first) {
     if (query.alert() == null || query.tolerance().isNone()) {
@@ -68,21 +71,22 @@ final class Unjudged {
     }
     Reduction reduction = query.expression().terms().get(0).reduction();
     boolean isOfEach = reduction instanceof TopK;
-    if (!isOfEach && !(reduction instanceof Extreme)) {
-      return false;
-    }
-    if (first.isSettled()) {
+    boolean hasAnyToFollow =
+        isOfEach || !bySpell[0].isEmpty() || !first.missingMembers().living().isEmpty();
+    if (first.isSettled() && hasAnyToFollow) {
       Servers now = Servers.of(first.missingMembers(), Reason.VALUE_UNKNOWN::equals);
       followSpells(now, first);
-      if (Liveness.looksForTheDead(query)) {
+      if (isOfEach && Liveness.looksForTheDead(query)) {
         // An expected server that never starts has no lease to run out.
         now = now.with(Servers.of(first.missingMembers(), Reason.NOT_ENROLLED::equals));
       }
       failing.follow(now, first.instantUs(), AnswerTimes.LASTING_FAILURE_US);
       unfilled.follow(bySpell[0], first.instantUs(), query.expression().reachUs());
     }
-    return (isOfEach && !failing.lasting.isEmpty())
-        || !bySpell[bySpell.length - 1].within(unfilled.lasting).isEmpty();
+    int flapping = bySpell[bySpell.length - 1].within(unfilled.lasting).count();
+    int passedOver =
+        isOfEach || reduction instanceof Extreme ? 0 : first.members() / MEMBERS_PER_FAILING;
+    return (isOfEach && !failing.lasting.isEmpty()) || flapping > passedOver;
   }
 
   private void followSpells(Servers failed, TermResult result) {

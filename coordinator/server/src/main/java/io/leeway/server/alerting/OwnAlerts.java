@@ -46,7 +46,7 @@ final class OwnAlerts {
   private final AlertMessages messages;
   private final Duration unknownAfter;
   private final PlannedAbsences planned = new PlannedAbsences();
-  private final UnreadExporters unread = new UnreadExporters();
+  private final OverlookedServers overlooked = new OverlookedServers();
   private Map<String, Undecided> undecided = Map.of();
   private Map<String, Dark> darkZones = Map.of();
   private @Nullable Instant withoutCatalogSince;
@@ -71,7 +71,7 @@ final class OwnAlerts {
     followTrouble(snapshot);
     followZones(snapshot);
     planned.follow(snapshot);
-    unread.follow(snapshot);
+    overlooked.follow(snapshot);
     List<AlertmanagerAlert> alerts = new ArrayList<>();
     darkZones.values().stream()
         .filter(dark -> isOverdue(dark.since(), now))
@@ -154,7 +154,7 @@ final class OwnAlerts {
     Map<String, Undecided> next = new HashMap<>();
     Map<Reason, List<Entry>> overdue = new EnumMap<>(Reason.class);
     for (Entry alert : snapshot.alerts().values()) {
-      boolean lacksExporter = hasLongLackedAnExporter(alert, now);
+      boolean lacksExporter = hasLongLackedAnExporter(alert);
       if (lacksExporter) {
         overdue.computeIfAbsent(Reason.VALUE_UNKNOWN, first -> new ArrayList<>()).add(alert);
       }
@@ -180,10 +180,10 @@ final class OwnAlerts {
     return overdue;
   }
 
-  private boolean hasLongLackedAnExporter(Entry alert, Instant now) {
-    Instant since = unread.since(alert);
+  private boolean hasLongLackedAnExporter(Entry alert) {
     long forUs = requireNonNull(alert.query().query().alert()).forUs();
-    return since != null && isOverdue(since.plus(forUs, ChronoUnit.MICROS), now);
+    return overlooked.longestSpellOf(alert).compareTo(unknownAfter.plus(forUs, ChronoUnit.MICROS))
+        > 0;
   }
 
   List<PageChange.ExplainAbsence> absencesToRecord(AlertSnapshot latest) {

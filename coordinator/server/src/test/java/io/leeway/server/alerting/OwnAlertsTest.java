@@ -205,12 +205,46 @@ class OwnAlertsTest {
         .allMatch(labels -> "value_unknown".equals(labels.get("reason")));
   }
 
+  /** Each of the servers in turn fails for 10 s, so many times, and is missing in between. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 7, WARMING_UP, 1",
+    "1, 7, VALUE_UNKNOWN, 1",
+    "1, 5, WARMING_UP, 0",
+    "20, 2, WARMING_UP, 0",
+    "1, 20, SOURCE_SILENT, 0"
+  })
+  void aClearSumThatLongLacksOneLivingServerIsAnAlert(
+      int servers, int failures, Reason between, int alerts) {
+    StandingQuery query =
+        new StandingQuery(
+            "errors", Query.parse("sum(rate(errors[30s])) > 5 tolerate 1 missing"), 1, 0, "");
+    Set<Map<String, String>> raised = new HashSet<>();
+    for (int spell = 0; spell < 2 * servers * failures; spell++) {
+      boolean isDown = spell % 2 == 0;
+      Result clear =
+          unknownWithout(
+                  zoneOf("web" + spell / (2 * failures)), isDown ? Reason.VALUE_UNKNOWN : between)
+              .withAlert(new AlertDecision(AlertState.CLEAR, Basis.REPORTED));
+      raised.addAll(
+          raisedWhile(
+              Map.of("errors", Snapshots.entry(query, clear, List.of())), isDown ? 10 : 20));
+    }
+
+    assertThat(raised)
+        .hasSize(alerts)
+        .allMatch(labels -> "value_unknown".equals(labels.get("reason")));
+  }
+
+  private static Zone zoneOf(String server) {
+    return Roster.EMPTY
+        .withZone(1, 0, "ams", List.of(new Member(server, new TreeMap<>())), Map.of())
+        .zones()
+        .get(0);
+  }
+
   private static Result clearWithoutExporterOf(String server) {
-    Zone zone =
-        Roster.EMPTY
-            .withZone(1, 0, "ams", List.of(new Member(server, new TreeMap<>())), Map.of())
-            .zones()
-            .get(0);
+    Zone zone = zoneOf(server);
     MissingMembers.Part unread =
         new MissingMembers.Part(
             zone,

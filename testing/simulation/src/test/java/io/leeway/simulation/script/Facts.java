@@ -68,7 +68,8 @@ final class Facts {
       case "missing" ->
           result.missing() == rest.size() && result.missingSources().containsAll(rest);
       case "unread" ->
-          result.coverage().missing().unreadThatMayHaveAll().stream()
+          result.coverage().missing().living().stream()
+              .filter(MissingMembers.Part::mayHaveAll)
               .flatMap(MissingMembers.Part::ids)
               .distinct()
               .toList()

@@ -509,7 +509,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2345: only an alert that one series decides follows a server's failures")
   void aSumIsNotClearOverAFlappingExporter() {
     assertUnknownOverAFlappingExporter("sum");
   }

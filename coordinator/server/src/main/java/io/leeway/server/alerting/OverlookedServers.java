@@ -1,0 +1,103 @@
+package io.leeway.server.alerting;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.model.query.Query;
+import io.leeway.protocol.time.AnswerTimes;
+import io.leeway.server.alerting.AlertSnapshot.Entry;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Follows the living servers over which a tolerance may clear an alert, but of which somebody must
+ * be told. One kind has long given the alert no value. The other has an exporter that has never
+ * answered, while the alert has no series without it.
+ */
+final class OverlookedServers {
+  /** A deploy and its rollback may each empty a window. */
+  private static final int WINDOWS_OF_A_DEPLOY = 2;
+
+  private record Spell(Instant since, Instant seenAt) {
+    boolean hasEndedBy(Instant now) {
+      return seenAt.plus(Undecided.CAUSE_MEMORY).isBefore(now);
+    }
+  }
+
+  /** A server, as all the alerts lack it that wait equally long for it. */
+  private record Awaited(String server, long waitUs) {}
+
+  /** Each server has its own spell, since in a rolling deploy there is always some such server. */
+  private final Map<Awaited, Spell> byServer = new HashMap<>();
+
+  private final Map<String, Spell> byAlert = new HashMap<>();
+
+  void follow(AlertSnapshot snapshot) {
+    Instant now = snapshot.now();
+    byServer.values().removeIf(spell -> spell.hasEndedBy(now));
+    byAlert.values().removeIf(spell -> spell.hasEndedBy(now));
+    // Many alerts lack the same servers.
+    Map<List<Object>, Instant> byPart = new HashMap<>();
+    for (Entry alert : snapshot.alerts().values()) {
+      Query query = alert.query().query();
+      Result result = alert.answer().result();
+      if (result.alert() == AlertState.FIRING || query.tolerance().isNone()) {
+        byAlert.remove(alert.query().id());
+        continue;
+      }
+      Instant earliest = null;
+      for (MissingMembers.Part part : result.coverage().missing().living()) {
+        if (part.areUnread() ? !part.mayHaveAll() : result.alert() != AlertState.CLEAR) {
+          continue;
+        }
+        long graceUs = part.areUnread() ? 0 : graceUsOf(query);
+        long waitUs = part.areUnread() ? 0 : graceUs + requireNonNull(query.alert()).forUs();
+        Instant since =
+            byPart
+                .computeIfAbsent(
+                    List.of(part.zone().number(), part.sources(), waitUs),
+                    first -> note(part, waitUs, now))
+                .plus(graceUs, ChronoUnit.MICROS);
+        earliest = earliest == null ? since : earlier(earliest, since);
+      }
+      if (earliest != null && !earliest.isAfter(now)) {
+        byAlert.put(alert.query().id(), new Spell(earliest, now));
+      }
+    }
+  }
+
+  /** Returns for how long an alert was lately seen to have overlooked one server. */
+  Duration longestSpellOf(Entry alert) {
+    Spell spell = byAlert.get(alert.query().id());
+    return spell == null ? Duration.ZERO : Duration.between(spell.since(), spell.seenAt());
+  }
+
+  /** Returns for how long a healthy server may give a query no value. */
+  private static long graceUsOf(Query query) {
+    return WINDOWS_OF_A_DEPLOY * query.expression().reachUs() + AnswerTimes.LASTING_FAILURE_US;
+  }
+
+  /** Returns when the longest of its servers' spells began. */
+  private Instant note(MissingMembers.Part part, long waitUs, Instant now) {
+    Instant earliest = now;
+    for (String server : part.ids().toList()) {
+      Spell spell =
+          byServer.merge(
+              new Awaited(server, waitUs),
+              new Spell(now, now),
+              (last, next) -> new Spell(last.since(), now));
+      earliest = earlier(earliest, spell.since());
+    }
+    return earliest;
+  }
+
+  private static Instant earlier(Instant one, Instant other) {
+    return one.isBefore(other) ? one : other;
+  }
+}
