@@ -1,6 +1,4 @@
-# Bug 2482: the oldest step of a full history can lack some groups, with no warning
-
-**Open.** Once a coordinator's history is full, a range query that reaches its oldest answer can get only some of that answer's groups, with no warning. Leave out the first step that has values before you add groups up.
+# Bug 2482: the oldest step of a full history lacked some groups, with no warning
 
 Found by an independent test of the fixes of bugs 2320 and 2410. Version 10 has it too.
 
@@ -8,6 +6,8 @@ Found by an independent test of the fixes of bugs 2320 and 2410. Version 10 has 
 
 **Cause.** A ring overwrites one point at a time, and reads are warned only where a track loses its newest.
 
-**Fix.** None has been tried. A warning would be on nearly every long read, so it is better to hide the rest of an answer once one of its points has gone.
+**Fix.** The history notes until when each query's answers have lost a group. A read leaves out the steps before that, and looks only after it has read every track, since points go meanwhile. A warning was rejected, since it would be on nearly every long read.
 
-**Test.** `HistoryTest.theOldestAnswerIsWholeOrGoneOrWarnedOf` is expected to fail.
+**Test.** `HistoryTest.theOldestAnswerIsWholeOrGoneOrWarnedOf`.
+
+**Cost.** A full history reaches back one answer less.

@@ -124,6 +124,11 @@ public final class History implements AnswerListener {
         .toList();
   }
 
+  /** Returns the instant before which a query's answers have lost some of their series to age. */
+  synchronized long wholeFromUs(String query) {
+    return index.wholeFromUs(query);
+  }
+
   /** Says that an answer comes without its groups, so that reads of them are warned. */
   public synchronized void noteIncomplete(Answer answer) {
     incompleteUntilUs.merge(answer.query(), answer.expiresUs(), Math::max);
@@ -274,12 +279,17 @@ public final class History implements AnswerListener {
   }
 
   private void onDropped(Track track, Ring ring, long number) {
+    long endUs = ring.page(number).endUs(slot(number));
+    if (endUs != Long.MAX_VALUE) {
+      track.loseUntil(Math.min(endUs, newestUs));
+    }
     if (track.ring != ring || track.newest != number) {
       return;
     }
     if (endOf(track) > newestUs) {
       index.evict(track);
     } else {
+      track.loseUntil(endOf(track));
       index.remove(track);
     }
   }

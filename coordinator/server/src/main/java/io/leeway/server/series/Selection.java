@@ -244,6 +244,7 @@ public final class Selection {
           Collections.reverse(sampler.values);
           sampler.values.forEach(value -> results.add(match, value));
         });
+    results.keepWholeAnswersOf(history);
     for (Shown shown : history.rankings()) {
       long[] instantsUs = steps.between(shown.answer().timestampUs(), shown.untilUs());
       forEachRanked(
@@ -329,6 +330,18 @@ public final class Selection {
             "that is over " + MAX_VALUES + " values; select fewer queries, or give a longer step");
       }
       bySeries.computeIfAbsent(match, first -> new ArrayList<>()).add(value);
+    }
+
+    /** Must follow the reading of every track, since points may be dropped during that. */
+    void keepWholeAnswersOf(History history) {
+      Map<String, Long> wholeFromUs = new HashMap<>();
+      bySeries.forEach(
+          (match, values) -> {
+            long fromUs =
+                wholeFromUs.computeIfAbsent(Series.queryOf(match.track()), history::wholeFromUs);
+            values.removeIf(value -> value.instantUs() < fromUs);
+          });
+      bySeries.values().removeIf(List::isEmpty);
     }
 
     List<Result> sorted() {

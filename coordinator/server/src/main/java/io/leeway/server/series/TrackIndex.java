@@ -84,6 +84,13 @@ final class TrackIndex {
     boolean isIndexed() {
       return key != null;
     }
+
+    /** Notes that its query's answers before an instant are no longer whole. */
+    void loseUntil(long untilUs) {
+      if (share != null) {
+        share.wholeFromUs = Math.max(share.wholeFromUs, untilUs);
+      }
+    }
   }
 
   /**
@@ -118,6 +125,7 @@ final class TrackIndex {
     final String query;
     final Map<TrackKey, Track> tracks = new LinkedHashMap<>();
     long bytes;
+    long wholeFromUs = Long.MIN_VALUE;
 
     Share(String query) {
       this.query = query;
@@ -148,6 +156,11 @@ final class TrackIndex {
   Collection<Track> tracksOf(String query) {
     Share share = byQuery.get(query);
     return share == null ? List.of() : share.tracks.values();
+  }
+
+  long wholeFromUs(String query) {
+    Share share = byQuery.get(query);
+    return share == null ? Long.MAX_VALUE : share.wholeFromUs;
   }
 
   @Nullable Track find(Map<String, String> labels) {

@@ -26,7 +26,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HistoryTest {
   private static final long SECOND = 1_000_000;
@@ -137,9 +136,6 @@ class HistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 2482: the oldest answer is overwritten a group at a time",
-      withExceptions = AssertionError.class)
   void theOldestAnswerIsWholeOrGoneOrWarnedOf() {
     int groups = Page.POINTS / 10 + 1;
     for (int second = 10; second <= 200; second += 10) {
@@ -153,6 +149,7 @@ class HistoryTest {
 
     boolean isWarned = !history.incompleteFrom(10 * SECOND).isEmpty();
     assertThat(isWarned ? 0 : at("leeway_query_usable_hi", 10).size()).isIn(0, groups);
+    assertThat(at("leeway_query_usable_hi", 20)).hasSize(1 + groups);
   }
 
   @ParameterizedTest
