@@ -238,11 +238,20 @@ class PagesEndOnEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2350: a page whose instance was replaced twice does not know its server")
   void retiringAServerEndsItsPageThoughItsInstanceWasReplacedTwice() {
     retireOneOfTwoDeadCulprits(
         "label_replace(label_replace(temp, 'instance', '$1.ams', 'instance', '(.*)'),"
             + " 'instance', '$1:9100', 'instance', '(.*)') > 80");
+
+    assertThat(pagedServers()).containsExactly("dead.ams:9100");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2350: a missing server's series may have any value of another label")
+  void retiringAServerEndsItsPageThoughItsInstanceIsMadeFromAnotherLabel() {
+    retireOneOfTwoDeadCulprits(
+        "label_replace(label_replace(temp, 'host', '$1.ams', 'instance', '(.*)'),"
+            + " 'instance', '$1:9100', 'host', '(.*)') > 80");
 
     assertThat(pagedServers()).containsExactly("dead.ams:9100");
   }
