@@ -55,9 +55,16 @@ final class ClusterFacts {
     if (stoppedReaders == null) {
       stoppedReaders = StoppedReaders.among(namesByReader.keySet(), client);
     }
+    // An answer does not say which name stopped it, so a running reader clears a name in doubt.
+    boolean stopsAll =
+        namesByReader.entrySet().stream()
+            .filter(reader -> reader.getValue().contains(metric))
+            .map(Map.Entry::getKey)
+            .allMatch(stoppedReaders::contains);
     return stoppedReaders.stream()
         .map(reader -> namesByReader.getOrDefault(reader, List.of()))
-        .anyMatch(names -> names.contains(metric) && names.stream().noneMatch(this::isGiven));
+        .filter(names -> names.contains(metric) && (names.size() == 1 || stopsAll))
+        .anyMatch(names -> names.stream().noneMatch(this::isGiven));
   }
 
   /** Returns whether a living server gives series of a name. They are asked only once. */

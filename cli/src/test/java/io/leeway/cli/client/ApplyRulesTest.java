@@ -343,28 +343,48 @@ class ApplyRulesTest {
       throws IOException {
     String file = file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: sum(busy) > 3}");
     apply(file);
+    answerWithoutAServer(Map.of("Busy", reason));
+
+    apply(file);
+
+    assertThat(textOf("Busy")).startsWith(expected);
+  }
+
+  @Test
+  void aStoppedReadersOtherNamesAreNotTakenForADeadServers() throws IOException {
+    String file =
+        file(
+            "a.yml",
+            "{record: busy, expr: load}",
+            "{record: 'a:busy', expr: t}",
+            "{alert: Hot, expr: 'a:busy > 90'}",
+            "{alert: Busy, expr: 'sum(busy) > sum(a:busy)'}");
+    apply(file);
+    String hot = textOf("Hot");
+    answerWithoutAServer(Map.of("Busy", "ambiguous_series", "Hot", "source_silent"));
+
+    apply(file);
+
+    assertThat(textOf("Hot")).isEqualTo(hot);
+    assertThat(textOf("Busy")).startsWith("sum(load or busy) > sum(t)");
+  }
+
+  private void answerWithoutAServer(Map<String, String> reasonsByQuery) {
     coordinator.reply(
         "POST /v1/ask",
         200,
         """
         {"answer":{"status":"unavailable","expires_us":900000000,"members":9,"missing":1}}
         """);
-    coordinator.reply(
-        "POST /v1/watch",
-        200,
+    StringBuilder events = new StringBuilder("event: heartbeat\ndata: {\"now_us\":1100000,\"healthy\":true}\n\n");
+    reasonsByQuery.forEach((query, reason) -> events.append(
         """
-        event: heartbeat
-        data: {"now_us":1100000,"healthy":true}
-
         event: answer
-        data: {"query":"Busy","status":"unavailable","timestamp_us":1000000,"expires_us":900000000,"reason":"%s"}
+        data: {"query":"%s","status":"unavailable","timestamp_us":1000000,"expires_us":900000000,"reason":"%s"}
 
         """
-            .formatted(reason));
-
-    apply(file);
-
-    assertThat(textOf("Busy")).startsWith(expected);
+            .formatted(query, reason)));
+    coordinator.reply("POST /v1/watch", 200, events.toString());
   }
 
   @Test
