@@ -41,6 +41,9 @@ final class LastValues {
   private static final long NEVER = Long.MIN_VALUE;
   private static final int BEATS_WITH_EARLIER = 3;
 
+  /** A loss is recorded of so many keys of one source, or so many sources of an ended question. */
+  private static final int FEW = 16;
+
   /** Series of earlier sessions may take one in so many of the zone's cells. */
   private static final int SHARE_FOR_INHERITED = 16;
 
@@ -102,11 +105,18 @@ final class LastValues {
 
   /** One question's entries, by the positions of their sources. */
   final class OfQuestion {
+    private final long key;
     private final Combination combination;
+    private final boolean isPickedFrom;
     private long[][] pages = {};
 
-    private OfQuestion(Combination combination) {
-      this.combination = combination;
+    /** How many keys each entry has, or one more than {@link #FEW} if it has many. */
+    private byte[] keyCounts = {};
+
+    private OfQuestion(Question question) {
+      this.key = question.key();
+      this.combination = question.combination();
+      this.isPickedFrom = question.isPickedFrom();
     }
 
     void keepGauge(int position, long instantUs, double lo, double hi) {
@@ -121,9 +131,10 @@ final class LastValues {
      *
      * @param inPlaceOfGauge for how many values of a gauge they count, if they stand for one
      */
-    void keepSeries(int position, InstantReports reports, int offset, int inPlaceOfGauge) {
+    void keepSeries(int position, InstantReports reports, int offset, int keys, int inPlaceOfGauge) {
       long instantUs = reports.instantUs();
       if (get(position, INSTANT) < instantUs) {
+        countKeys(position, keys);
         forget(position);
         // Making way for this report must not decode the entry that it replaces.
         set(position, NEVER, NEVER, NEVER);
@@ -156,6 +167,35 @@ final class LastValues {
           && get(position, INSTANT) == NEVER) {
         set(position, NOTHING_YET, NEVER, NEVER);
       }
+    }
+
+    /** A query reads one key of a question that is picked from, so there any loss matters. */
+    private void countKeys(int position, int keys) {
+      if (position >= keyCounts.length) {
+        keyCounts = Arrays.copyOf(keyCounts, sources.length);
+      }
+      if (keys < keyCounts[position] && (keys == 0 || isPickedFrom)) {
+        keepAsGone(position);
+      }
+      keyCounts[position] = (byte) Math.min(keys, FEW + 1);
+    }
+
+    private void keepAsGone(int position) {
+      Recall.Item item = new Recall.Item(sources[position].id, key).beforeLoss();
+      if (!isPickedFrom) {
+        gone.add(new Recalled.LastValue(item, get(position, INSTANT), 1, Recalled.SOME_SERIES));
+      } else if (keyCounts[position] <= FEW) {
+        recall(item, position).ifPresent(gone::add);
+      }
+    }
+
+    /** A question ends when its last members enter maintenance, and their series go with it. */
+    private void end() {
+      IntStream.range(0, keyCounts.length)
+          .filter(position -> keyCounts[position] > 0)
+          .limit(FEW)
+          .forEach(this::keepAsGone);
+      IntStream.range(0, sources.length).forEach(this::clear);
     }
 
     private boolean hasValue(int position) {
@@ -203,6 +243,9 @@ final class LastValues {
     }
 
     private void clear(int position) {
+      if (position < keyCounts.length) {
+        keyCounts[position] = 0;
+      }
       if (get(position, INSTANT) != NEVER) {
         forget(position);
         set(position, NEVER, NEVER, NEVER);
@@ -274,6 +317,7 @@ final class LastValues {
   private @Nullable LastValues earlier;
 
   private final Map<Recall.Item, Recalled.LastValue> inherited = new LinkedHashMap<>();
+  private GoneSeries gone = new GoneSeries();
   private int beats;
   private long lastBeatUs = NEVER;
   private int mostPerSource;
@@ -316,7 +360,7 @@ final class LastValues {
   OfQuestion of(Question question) {
     OfQuestion entries = byQuestion.get(question.key());
     if (entries == null) {
-      entries = new OfQuestion(question.combination());
+      entries = new OfQuestion(question);
       byQuestion.put(question.key(), entries);
     }
     return entries;
@@ -324,12 +368,12 @@ final class LastValues {
 
   /** Forgets the questions that a layout no longer has. */
   void follow(Layout layout) {
-    LongSet gone = new LongOpenHashSet(byQuestion.keySet());
+    LongSet ended = new LongOpenHashSet(byQuestion.keySet());
     for (int number : layout.numbers()) {
-      gone.remove(layout.question(number).key());
+      ended.remove(layout.question(number).key());
     }
-    for (long key : gone.toLongArray()) {
-      IntStream.range(0, sources.length).forEach(byQuestion.remove(key)::clear);
+    for (long key : ended.toLongArray()) {
+      byQuestion.remove(key).end();
     }
   }
 
@@ -338,13 +382,14 @@ final class LastValues {
    * later value does not stand in for it, or an alert would clear before its server had recovered.
    */
   Optional<Recalled.LastValue> recall(Recall.Item item, long instantUs) {
-    return ofAnySession(item).or(() -> ofThisSession(item, instantUs));
+    return gone.find(item).or(() -> ofAnySession(item)).or(() -> ofThisSession(item, instantUs));
   }
 
   /** Takes over an ended session's values, which only {@link Recall.Item#inAnySession} finds. */
   void inheritFrom(LastValues ended) {
     // A session that ended at once still has the one before it, which knows more.
     earlier = ended.earlier != null ? ended.earlier : ended;
+    gone = ended.gone;
   }
 
   private Optional<Recalled.LastValue> ofAnySession(Recall.Item item) {

@@ -23,6 +23,14 @@ public record Recall(String asker, int zone, long instantUs, List<Item> items) i
       return new Item(server, ~question);
     }
 
+    /**
+     * Returns the item that asks for the values that the server had just before it last lost some
+     * series, in any session. Its key is the question's with the other sign bit.
+     */
+    public Item beforeLoss() {
+      return new Item(server, question ^ Long.MIN_VALUE);
+    }
+
     void write(WireWriter out) {
       out.text(server).fixed64(question);
     }

@@ -11,6 +11,10 @@ import java.util.List;
 /** The reply to a {@link Recall}. It leaves out the values that the relay cannot vouch for. */
 public record Recalled(long session, String asker, int zone, long instantUs, List<LastValue> values)
     implements Frame {
+  /** Stands for series whose keys and values are not known. */
+  public static final List<KeyedValue> SOME_SERIES =
+      List.of(KeyedValue.perhaps(Key.NONE, Range.ALL.lo(), Range.ALL.hi()));
+
   /**
    * What one server last gave.
    *
@@ -26,7 +30,7 @@ public record Recalled(long session, String asker, int zone, long instantUs, Lis
     /** Says of a server with no record of any session only that it had the question's metrics. */
     public static LastValue someOf(Recall.Item item) {
       return new LastValue(
-          item, 0, 0, List.of(KeyedValue.perhaps(Key.NONE, Range.ALL.lo(), Range.ALL.hi())));
+          item, 0, 0, SOME_SERIES);
     }
 
     public boolean isOnlyNamed() {

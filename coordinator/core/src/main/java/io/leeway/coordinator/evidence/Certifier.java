@@ -685,7 +685,7 @@ public final class Certifier {
                   terms,
                   answeredBy,
                   lack.isOfAll(),
-                  () -> view.catalog().pages().plannedAbsenceOf(queryId));
+                  new RestingHolders.Records(queryId, group.terms(), picksOf(group, asked), view));
       Evaluation evaluation =
           Evaluation.of(tolerant, doubted, members, agree, meter).notTolerating(lack.groups());
       for (List<TermResult> other : lack.alternatives()) {

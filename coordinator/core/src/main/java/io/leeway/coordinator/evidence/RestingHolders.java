@@ -1,5 +1,8 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.query.Term;
+import io.leeway.model.query.Pick;
+import io.leeway.catalog.state.Catalog;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.leeway.coordinator.answer.MissingMembers;
@@ -13,17 +16,32 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps an {@code absent} from firing because the servers with its series are in maintenance. */
 final class RestingHolders {
+  /**
+   * Where to learn who had a query's series.
+   *
+   * @param picks those of its terms for which relays are asked a shared question
+   */
+  record Records(
+      String query,
+      List<? extends ResolvedTerm> terms,
+      Map<Term, Pick> picks,
+      Certifier.CatalogView view) {}
+
+  /** A wait's row is dated at most so long after its series were last seen. */
+  private static final int BEATS_TO_A_ROW = 3;
+
+  private final Map<Integer, LastHolders> lastHolders = new HashMap<>(0);
+
   /** By term, the servers in maintenance when it last had series, or lacked their holders. */
   private final Map<Integer, Set<String>> restingBefore = new HashMap<>(0);
 
   /**
-   * By term, the servers whose maintenance began as its series went, until they can answer again.
+   * By term, the servers in maintenance that may have had its series, until they can answer again.
    */
   private final Map<Integer, Set<String>> holders = new HashMap<>(0);
 
@@ -34,31 +52,68 @@ final class RestingHolders {
    * Returns the results, in which a term whose holders are in maintenance may have any series.
    *
    * @param lacksHolders whether holders are missing, so that a term without series may have some
-   * @param recorded gives the server, if any, whose maintenance the catalog says took the series
    */
   List<TermResult> doubted(
       Expression expression,
       List<TermResult> results,
       Roster roster,
       boolean lacksHolders,
-      Supplier<Set<String>> recorded) {
+      Records records) {
     if (roster != known) {
       known = roster;
       resting = roster.inMaintenance(expression.terms());
     }
     List<TermResult> doubted = new ArrayList<>(results);
     for (int index = 0; index < results.size(); index++) {
-      if (expression.testsAbsenceOf(index)
-          && !follow(index, results.get(index), lacksHolders, recorded).isEmpty()) {
-        doubted.set(
-            index, results.get(index).withAnySeries(expression.terms().get(index).hasKeys()));
+      if (!expression.testsAbsenceOf(index)) {
+        continue;
+      }
+      Term term = expression.terms().get(index);
+      TermResult result = results.get(index);
+      LastHolders last = lastHoldersOf(index, records.picks().get(term), result, roster, records);
+      if (!follow(index, result, lacksHolders, last, records).isEmpty()
+          || last.awaitsRecordsAt(result.instantUs())) {
+        doubted.set(index, result.withAnySeries(term.hasKeys()));
       }
     }
     return doubted;
   }
 
+  private LastHolders lastHoldersOf(
+      int term, @Nullable Pick pick, TermResult result, Roster roster, Records records) {
+    if (result.overReported().size() > 0) {
+      LastHolders present = LastHolders.of(result);
+      lastHolders.put(term, present);
+      return present;
+    }
+    LastHolders last =
+        requireNonNullElseGet(lastHolders.get(term), () -> unseen(result.instantUs(), records));
+    if (!result.isBlank()) {
+      lastHolders.put(term, last);
+      last.follow(roster, records.terms().get(term));
+    }
+    if (!result.isBlank() && result.isSettled()) {
+      last.ask(records.query(), result.instantUs(), pick, records.view().pastValues());
+    }
+    return last;
+  }
+
+  /** An alert's row shows when its series went. A question waits for no record. */
+  private static LastHolders unseen(long instantUs, Records records) {
+    Catalog catalog = records.view().catalog();
+    if (catalog.questions().containsKey(records.query())) {
+      return LastHolders.since(Long.MAX_VALUE);
+    }
+    long lagUs = BEATS_TO_A_ROW * catalog.settings().timetable().beatUs();
+    return catalog.pages().of(records.query()).values().stream()
+        .map(row -> row.sinceUs() - lagUs)
+        .min(Long::compare)
+        .map(LastHolders::since)
+        .orElseGet(() -> LastHolders.unknownAt(instantUs));
+  }
+
   private Set<String> follow(
-      int term, TermResult result, boolean lacksHolders, Supplier<Set<String>> recorded) {
+      int term, TermResult result, boolean lacksHolders, LastHolders last, Records records) {
     if (result.overReported().size() > 0 || (lacksHolders && restingBefore.containsKey(term))) {
       restingBefore.put(term, resting);
       holders.put(term, Set.of());
@@ -66,7 +121,8 @@ final class RestingHolders {
     }
     Set<String> suspects = new HashSet<>(resting);
     suspects.removeAll(restingBefore.getOrDefault(term, resting));
-    Set<String> earlier = requireNonNullElseGet(holders.get(term), recorded);
+    suspects.addAll(last.resting());
+    Set<String> earlier = requireNonNullElseGet(holders.get(term), () -> records.view().catalog().pages().plannedAbsenceOf(records.query()));
     earlier.stream().filter(resting::contains).forEach(suspects::add);
     if (!suspects.containsAll(earlier)) {
       warmingUpIn(result).filter(earlier::contains).forEach(suspects::add);

@@ -490,16 +490,47 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2344: only a coordinator with an Alertmanager records such a holder")
   void anAbsentStaysUnknownThroughARestartInMaintenance() {
     assertAbsentIsUnknownAfter("rest a\nbeat 4\nrestart");
   }
 
   @Test
-  @ExpectedToFail(
-      "Bug 2351: nothing tells which server had series that went before its maintenance")
+  @ExpectedToFail("Bug 2344: without an Alertmanager, only memory has a record of the holder")
+  void aSilentHoldersAbsentStaysUnknownThroughARestartOfRelaysAndCoordinators() {
+    assertAbsentIsUnknownAfter("rest a\nbeat 4\ncut a\nrestart-relays\nrestart");
+  }
+
+  @Test
+  void anAbsentStaysUnknownThroughARestartOfRelaysAndCoordinators() {
+    assertAbsentIsUnknownAfter("rest a\nbeat 4\nrestart-relays\nrestart");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2351: only the relay that saw the series go knows whose they were")
+  void anAbsentIsUnknownInAMaintenanceThatFollowsItsSeriesAndARestartOfRelays() {
+    assertAbsentIsUnknownAfter("page a other=1\nbeat 2\nrestart-relays\nrest a");
+  }
+
+  @Test
   void anAbsentIsUnknownInAMaintenanceThatFollowsItsSeries() {
     assertAbsentIsUnknownAfter("page a other=1\nbeat 2\nrest a");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2531: a relay knows only the names of the metrics that it never asked for")
+  void anAbsentIsUnknownIfItsSelectorIsEditedInMaintenance() {
+    run(
+        "edited selector",
+        threeServers("run{job=db}=1", "other=1")
+            + """
+            query gone absent(run{job="db"})
+            beat 8
+            rest a
+            beat 4
+            query gone absent(run{job=~"db|sql"})
+            beat 8
+            expect gone: unknown
+            """);
   }
 
   @Test

@@ -1,0 +1,143 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.link.evidence.Recall;
+import io.leeway.link.evidence.Recalled;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.query.Pick;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.AnswerTimes;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out from their relays whether servers in maintenance were the last with a term's series. */
+final class LastHolders {
+  private static final int MOST_SERVERS = 1_000;
+
+  /** One server, for as long as it is in maintenance. */
+  private static final class Inquiry {
+    final int zone;
+    final Set<Recall.Item> unanswered;
+    long askAtUs = Long.MIN_VALUE;
+    boolean isHolder;
+
+    Inquiry(int zone, Recall.Item item) {
+      this.zone = zone;
+      this.unanswered = new LinkedHashSet<>(List.of(item.inAnySession(), item.beforeLoss()));
+    }
+  }
+
+  private final Map<String, Inquiry> byServer = new LinkedHashMap<>(0);
+
+  /** The series went no earlier than this. */
+  private final long heldUs;
+
+  /** At least so many servers had them then. */
+  private final int holders;
+
+  /** Until then, the term is in doubt while a relay has not replied. */
+  private final long awaitedUntilUs;
+
+  private @Nullable Roster known;
+
+  private LastHolders(long heldUs, int holders, long awaitedUntilUs) {
+    this.heldUs = heldUs;
+    this.holders = holders;
+    this.awaitedUntilUs = awaitedUntilUs;
+  }
+
+  /** Starts from a result that has series. */
+  static LastHolders of(TermResult result) {
+    KeyedSummary values = result.summary().values();
+    int holders = IntStream.range(0, values.size()).map(values::possibly).max().orElse(1);
+    return new LastHolders(result.instantUs(), holders, Long.MIN_VALUE);
+  }
+
+  /** Starts without having seen the series, which are known to have lasted until an instant. */
+  static LastHolders since(long heldUs) {
+    return new LastHolders(heldUs, 1, Long.MIN_VALUE);
+  }
+
+  /** Starts with nothing known of the series. */
+  static LastHolders unknownAt(long instantUs) {
+    return new LastHolders(Long.MIN_VALUE, 1, instantUs + AnswerTimes.FIRST_REPORTS_US);
+  }
+
+  /** Turns to those of the term's servers that a roster has in maintenance. */
+  void follow(Roster roster, ResolvedTerm term) {
+    if (roster == known) {
+      return;
+    }
+    known = roster;
+    Set<String> resting = roster.inMaintenance(List.of(term.term()));
+    byServer.keySet().retainAll(resting);
+    for (Zone zone : roster.zones()) {
+      List<String> ids = zone.maintenance().keySet().stream().filter(resting::contains).toList();
+      if (ids.isEmpty() || zone.isOfUnenrolled()) {
+        continue;
+      }
+      long question = term.questions().apply(zone).key();
+      for (String id : ids) {
+        if (byServer.size() < MOST_SERVERS) {
+          byServer.computeIfAbsent(
+              id, first -> new Inquiry(zone.number(), new Recall.Item(id, question)));
+        }
+      }
+    }
+  }
+
+  /** Asks for the records that have not come. The pick is null unless the term is shared. */
+  void ask(String query, long instantUs, @Nullable Pick pick, PastValues relays) {
+    for (Inquiry inquiry : byServer.values()) {
+      if (instantUs < inquiry.askAtUs) {
+        continue;
+      }
+      for (Recall.Item item : List.copyOf(inquiry.unanswered)) {
+        boolean isAsked =
+            relays.ask(
+                query,
+                instantUs,
+                inquiry.zone,
+                item,
+                /* isSmall= */ true,
+                reply -> {
+                  inquiry.unanswered.remove(item);
+                  inquiry.isHolder |= reply.filter(last -> isOfHolder(last, pick)).isPresent();
+                });
+        if (isAsked) {
+          inquiry.askAtUs = instantUs + AnswerTimes.RECALL_US;
+        }
+      }
+    }
+  }
+
+  /** Returns the last holders if all of them are in maintenance, and otherwise nobody. */
+  Set<String> resting() {
+    Set<String> found = new HashSet<>();
+    byServer.forEach(
+        (id, inquiry) -> {
+          if (inquiry.isHolder) {
+            found.add(id);
+          }
+        });
+    return found.size() >= holders ? found : Set.of();
+  }
+
+  boolean awaitsRecordsAt(long instantUs) {
+    return instantUs < awaitedUntilUs
+        && byServer.values().stream().anyMatch(inquiry -> !inquiry.unanswered.isEmpty());
+  }
+
+  /** A reply that only names the metrics has no instant, so it counts only if nothing is known. */
+  private boolean isOfHolder(Recalled.LastValue last, @Nullable Pick pick) {
+    return last.instantUs() >= heldUs
+        && last.values().stream().anyMatch(value -> pick == null || value.key().equals(pick.key()));
+  }
+}
