@@ -1,5 +1,7 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.protocol.expression.Operator;
+import io.leeway.model.formula.SetOperation;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Page;
@@ -171,7 +173,7 @@ public final class AlertDeciders {
     long forUs = requireNonNull(query.alert()).forUs();
     long forgetBeforeUs = instantUs - forUs - OVERLAP_BEATS * timetable.beatUs();
     Predicate<String> mayBeHidden =
-        notListed.isEmpty() ? any -> true : instancesThatMayHold(query.expression(), rest);
+        notListed.isEmpty() ? any -> true : instancesThatMayHold(query.expression(), rest, evaluation.silence());
     notListed.forEach(
         (labels, group) -> {
           if (rows.containsKey(labels)) {
@@ -216,16 +218,35 @@ public final class AlertDeciders {
   }
 
   /** Those are the missing, if each group is one server's, and it fails of all that reported. */
-  private static Predicate<String> instancesThatMayHold(Expression expression, Value rest) {
+  private static Predicate<String> instancesThatMayHold(Expression expression, Value rest, @Nullable Silence silence) {
     if (rest.condition() == null
         || rest.condition().overReported() != Truth.FALSE
-        || expression.formula().parts().filter(Formula.Leaf.class::isInstance).count() != 1) {
+        || !(leavesOf(expression.formula()).size() == 1 || (silence != null && listsAllThatReported(expression.formula(), silence)))) {
       return any -> true;
     }
     MissingMembers missing = rest.result().coverage().missing();
     return expression.replacedLabels().contains(Schema.INSTANCE) && missing.areAllListed()
         ? ReplacedInstances.mayBeOf(missing.sources(), expression)
         : missing::mayInclude;
+  }
+
+  /**
+   * Returns whether each group with an instance comes from one term, whose list is whole. The right
+   * side of {@code and} or {@code unless} adds no groups.
+   */
+  private static boolean listsAllThatReported(Formula formula, Silence silence) {
+    if (!formula.labels().contains(Schema.INSTANCE) && !Labels.areOpen(formula.labels())) {
+      return true;
+    } else if (formula instanceof SetOperation set) {
+      return listsAllThatReported(set.left(), silence)
+          && (set.operator() != Operator.OR || listsAllThatReported(set.right(), silence));
+    }
+    List<Formula.Leaf> leaves = leavesOf(formula);
+    return leaves.size() == 1 && silence.hasShortListOf(leaves.get(0).term());
+  }
+
+  private static List<Formula.Leaf> leavesOf(Formula formula) {
+    return formula.parts().filter(Formula.Leaf.class::isInstance).map(Formula.Leaf.class::cast).toList();
   }
 
   /** A server that has reported speaks for its own groups, however many others are missing. */

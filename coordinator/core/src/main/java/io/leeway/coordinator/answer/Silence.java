@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.reduction.TopK;
 import io.leeway.catalog.state.Excused;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.model.formula.HistogramCells;
@@ -154,6 +155,12 @@ public final class Silence {
     }
     Function<Labels, Truth> holds = conditionOf(query, completed);
     return series -> holds.apply(series) == Truth.FALSE;
+  }
+
+  /** Returns whether a term has so few reported series that no list leaves one out. */
+  boolean hasShortListOf(int term) {
+    KeyedSummary reported = terms.get(term).overReported();
+    return !terms.get(term).isBlank() && !reported.hasRest() && reported.size() < TopK.MAX_K;
   }
 
   /** By term. */

@@ -256,6 +256,45 @@ class PagesEndOnEvidenceTest {
     assertThat(pagedServers()).containsExactly("dead.ams:9100");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"or absent(temp)", "unless on () deploying", "and on () count(temp) > 1"})
+  void aRecoveredServersPageEndsBesideADeadOnesThoughItsRuleHasAPartOfTheFleet(String part) {
+    SourceHost dies = serverAt("dies", "ams", 95);
+    SourceHost recovers = serverAt("recovers", "ams", 95);
+    serverAt("well", "ams", 50);
+    fleet.put("q", "temp > 80 " + part + " tolerate 1 missing allow no series");
+    fleet.runBeats(4);
+    dies.kill();
+    fleet.runBeats(4);
+    assertThat(pagedServers()).containsOnly("dies", "recovers");
+
+    show(recovers, 50);
+    fleet.runBeats(6);
+
+    assertThat(pagedServers()).containsOnly("dies");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 90, 130})
+  void theDeathOfAnotherServerThatItsRuleNeedsEndsNoPage(int hotParts) {
+    fleet.show(
+        fleet.addServer("hot", "ams"),
+        "temp",
+        "part",
+        IntStream.range(0, hotParts).boxed().collect(Collectors.toMap(n -> "p" + n, n -> 95.0 + n)));
+    SourceHost needed = fleet.addServer("needed", "ams");
+    fleet.show(needed, "serving", "part", Map.of("cpu", 1.0));
+    fleet.put("q", "temp > 80 and on () serving tolerate 1 missing allow no series");
+    fleet.runBeats(4);
+    List<String> paged = pagedServers();
+
+    needed.kill();
+    fleet.runBeats(8);
+
+    assertThat(pagedServers()).isNotEmpty().isEqualTo(paged);
+  }
+
   private void retireOneOfTwoDeadCulprits(String rule) {
     List<SourceHost> hot = List.of(serverAt("retired", "ams", 95), serverAt("dead", "ams", 95));
     serverAt("well", "ams", 50);
