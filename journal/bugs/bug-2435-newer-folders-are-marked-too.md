@@ -6,6 +6,6 @@ Shown on real processes by an independent test of the fix of [bug 1602](bug-1602
 
 **Fix.** The manual gives the missing steps: accept that loss, and empty the folder of a member that has no newer one. The code is unchanged.
 
-**Test.** None of its own. `RollbackTest` has the mark and its acceptance.
+**Test.** `RollbackTest.theNewerFoldersServeOnceTheWritesToTheOldOnesAreGivenUp` follows the manual's steps with three members.
 
 **Cost.** None.

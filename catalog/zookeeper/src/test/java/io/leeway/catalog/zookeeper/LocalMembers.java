@@ -124,7 +124,7 @@ final class LocalMembers implements AutoCloseable {
   }
 
   Path copyFolder(int id) throws IOException {
-    Path copy = dir.resolve("copy" + id);
+    Path copy = Files.createTempDirectory(dir, "copy").resolve("member" + id);
     try (Stream<Path> files = Files.walk(folder(id))) {
       for (Path file : files.toList()) {
         Files.copy(file, copy.resolve(folder(id).relativize(file)));

@@ -94,6 +94,35 @@ class RollbackTest {
     }
   }
 
+  /** These are the manual's steps for putting back the newer folders (bug 2435). */
+  @Test
+  void theNewerFoldersServeOnceTheWritesToTheOldOnesAreGivenUp() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      List<Path> old = foundAndCopy(members);
+      members.close();
+      members.runEpoch("acknowledged");
+      List<Path> newer = List.of(members.copyFolder(1), members.copyFolder(2));
+      restartOn(old, members);
+      try (Client unaware = witnessOf(members)) {
+        unaware.write("on the old disks");
+      }
+
+      restartOn(newer, members);
+      members.wipe(3);
+      members.start(3);
+
+      try (Client unaware = witnessOf(members)) {
+        awaitMark(members);
+        assertThat(unaware.delivered()).isEmpty();
+
+        Files.createFile(members.folder(1).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+
+        assertThat(unaware.read()).containsOnly("first", "acknowledged");
+        members.assertAllHave("first", "acknowledged");
+      }
+    }
+  }
+
   @Test
   void whatWasReadDoesNotStandInTheWayOfARestartOrOfANewCatalog() throws Exception {
     try (LocalMembers members = new LocalMembers(dir, 1)) {
