@@ -1,6 +1,6 @@
 # Bug 1855: a recording rule hides the real series of its name
 
-**Partly open.** Until you apply again, a reader of a recorded name can leave out the series that a server has begun to give under it: for one beat, or for as long as that server is silent if it fell silent before the reader's coordinator began to watch. Give recording rules names that no server uses.
+**Partly open.** Until you apply again, a reader of a recorded name can leave out the series that a server has begun to give under it: for one beat if that server is late or the answer is between beats, or for as long as that server is silent if it fell silent before the reader's coordinator began to watch. Give recording rules names that no server uses.
 
 Found by an independent test of the operator's tools.
 
@@ -11,10 +11,10 @@ Found by an independent test of the operator's tools.
 **Fix.** Readers read `RULE or NAME` if servers are found to have the name. A function of a window is then taken of each side.
 Any other reader ends in `recorded (NAME)`. Coordinators watch `group(NAME)` over the fleet, and the reader is unavailable while that has series. The next `apply` asks every server for the name, and writes the first form.
 Series that go just as some servers go missing count until those servers report or leave. An agent renews its list of names as soon as it has a new one.
-A new reader waits up to 4 s for every server to answer the watch. No later answer waits, since a rule for one site would then depend on every other. That is what stays open, with the servers that were [never heard](bug-2030-holders-that-were-never-seen.md).
+A new reader waits up to 4 s for every server to answer the watch. Each later beat's answer waits for the watch until the beat's evidence is due. It is then given anyway, or a rule for one site would fail with every other. That is what stays open, with the servers that were [never heard](bug-2030-holders-that-were-never-seen.md).
 
 **What failed.** Adding the name always was tried on 117 pairs of a rule and a reader in the simulation. It refused every `histogram_quantile` of recorded buckets, and doubled the terms of a reader of an aggregate, of which a query may have 16. The added name also lacks its rule's selector, so an alert on one rack came to have the whole fleet as members, and a tolerance to match. Adding it for names with no colon caused bugs 2074 and 2076, and was undone.
 
-**Test.** `recorded-names.test`, `RecordedNamesTest`, of which one is expected to fail, `RandomRecordsTest`, and in `ApplyRulesTest` `readersOfARecordedNameAlsoSeeTheSeriesThatServersGiveUnderIt` and `readersOfARecordedNameWouldSeeSeriesThatComeLater`.
+**Test.** `recorded-names.test`, `RecordedNamesTest`, of which two are expected to fail, `RandomRecordsTest`, and in `ApplyRulesTest` `readersOfARecordedNameAlsoSeeTheSeriesThatServersGiveUnderIt` and `readersOfARecordedNameWouldSeeSeriesThatComeLater`.
 
-**Cost.** A new reader's first answer comes a beat later, or two while any server is missing. One expression on every server for each recorded name with no colon that is read, and one question at each `apply` for every 16 such names. Those with a colon share theirs: see bugs 2230 to 2232. Readers of an exported name no longer count as queries of a declared gauge alone.
+**Cost.** A reader of one site is answered as late in each beat as a query of the whole fleet, and is evaluated twice if its own site was earlier. While any zone is silent, that is when evidence is due: 0.55 s after the beat over short links. A new reader's first answer comes a beat later, or two while any server is missing. One expression on every server for each recorded name with no colon that is read, and one question at each `apply` for every 16 such names. Those with a colon share theirs: see bugs 2230 to 2232. Readers of an exported name no longer count as queries of a declared gauge alone.

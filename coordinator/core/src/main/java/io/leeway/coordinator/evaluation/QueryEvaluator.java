@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import java.util.HashSet;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.answer.AlertState;
@@ -68,6 +69,9 @@ public final class QueryEvaluator {
 
   /** The watched terms that have had a summary since the last turn. */
   private final Set<LiveTerm> watched = new LinkedHashSet<>();
+
+  /** The watched terms that await no server's report. */
+  private final Set<LiveTerm> settledWatches = new HashSet<>();
 
   /** The queries whose answers lack nothing but a late zone's list, by their numbers. */
   private final BitSet lackingLists = new BitSet();
@@ -359,8 +363,10 @@ public final class QueryEvaluator {
           () -> {
             if (!term.watchers().isEmpty() && term.existsIn(roster)) {
               boolean wasWarm = term.sightings().isWarm();
-              term.sightings().add(term.term(), builder.find(term), lifetimeUs);
-              if (!wasWarm && term.sightings().isWarm()) {
+              TermResult result = builder.find(term);
+              term.sightings().add(term.term(), result, lifetimeUs);
+              boolean hasJustSettled = result.isSettled() && settledWatches.add(term);
+              if (hasJustSettled || (!wasWarm && term.sightings().isWarm())) {
                 term.watchers().forEach(this::reconsider);
               }
             }
@@ -478,6 +484,12 @@ public final class QueryEvaluator {
       }
       draft = withLateGroups(query, draft, unheard);
       boolean bounded = draft.answer().status() == Status.BOUNDED;
+      if (awaitsAWatch(query)) {
+        if (draft.narrowable()) {
+          queue.markTooWide(query.number());
+        }
+        return;
+      }
       if (!draft.answer().mayBeActedOn() && draft.narrowable() && awaitsARetry(query, pacing)) {
         // The beat may close meanwhile, since the retry has a round of its own.
         narrowAgainAtUs = Math.min(narrowAgainAtUs, pacing.deadlineAtUs());
@@ -502,6 +514,13 @@ public final class QueryEvaluator {
         queue.markSettled(query.number());
       }
     }
+  }
+
+  /** Returns whether a server may yet say, in time, that it gives a name which a query records. */
+  private boolean awaitsAWatch(LiveQuery query) {
+    return !deadline.isEvidenceDue()
+        && !settledWatches.containsAll(query.watched())
+        && context.catalog().settings().timetable().isBeat(instantUs);
   }
 
   /** A late list is awaited until the deadline, and improves the answer if it comes afterwards. */

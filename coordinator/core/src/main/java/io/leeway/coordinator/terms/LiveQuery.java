@@ -105,7 +105,7 @@ public final class LiveQuery {
     return terms;
   }
 
-  /** Returns the terms of its recorded names. Only its first answers wait for them. */
+  /** Returns the terms of its recorded names. */
   public List<LiveTerm> watched() {
     return watched;
   }

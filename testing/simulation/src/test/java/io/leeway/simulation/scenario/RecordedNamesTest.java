@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.simulation.world.Host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
@@ -73,7 +74,7 @@ class RecordedNamesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1855: only a new reader waits for the watch of a recorded name")
+  @ExpectedToFail("Bug 1855: a reader waits for its watch only until the beat's evidence is due")
   void anOldReaderIsStoppedAtTheFirstBeatOfItsSeries() {
     putReaderOf("job:warmth");
     fleet.runBeats(6);
@@ -82,6 +83,50 @@ class RecordedNamesTest {
     assertThat(fleet.answers("reader", 4))
         .extracting(Answer::status)
         .containsOnly(Status.UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1855: nothing shows the names of a server that the watch has never heard")
+  void aReaderIsStoppedByAServerThatDiedBeforeItWasPut() {
+    fleet.show(far, "warmth", "core", Map.of("0", 950.0));
+    fleet.runBeats(8);
+    far.kill();
+    fleet.runBeats(4);
+
+    putReaderOf("warmth");
+    fleet.runBeats(4);
+
+    assertThat(fleet.latest("reader").status()).isEqualTo(Status.UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"warmth", "job:warmth"})
+  void anOldReaderWaitsForAFarZoneThatIsInTime(String name) {
+    SourceHost third = fleet.addServer("c", "nyc");
+    Host relay = fleet.world.relaysOf("nyc").get(0);
+    fleet
+        .world
+        .network()
+        .impair((from, to) -> from == relay && to != third, Conditions.delayed(100_000, 0));
+    fleet.runBeats(4);
+    putReaderOf(name);
+    fleet.runBeats(6);
+
+    fleet.show(third, name, "core", Map.of("0", 950.0));
+
+    assertThat(fleet.answers("reader", 4))
+        .extracting(Answer::status)
+        .containsOnly(Status.UNAVAILABLE);
+  }
+
+  @Test
+  void anOldReaderStaysBoundedThroughTheLossOfAnotherZone() {
+    putReaderOf("job:warmth");
+    fleet.runBeats(6);
+
+    fleet.world.relaysOf("syd").get(0).kill();
+
+    assertThat(fleet.answers("reader", 10)).extracting(Answer::status).containsOnly(Status.BOUNDED);
   }
 
   private void putReaderOf(String name) {
