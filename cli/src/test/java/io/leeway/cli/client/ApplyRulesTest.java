@@ -376,14 +376,17 @@ class ApplyRulesTest {
         """
         {"answer":{"status":"unavailable","expires_us":900000000,"members":9,"missing":1}}
         """);
-    StringBuilder events = new StringBuilder("event: heartbeat\ndata: {\"now_us\":1100000,\"healthy\":true}\n\n");
-    reasonsByQuery.forEach((query, reason) -> events.append(
-        """
+    StringBuilder events =
+        new StringBuilder("event: heartbeat\ndata: {\"now_us\":1100000,\"healthy\":true}\n\n");
+    reasonsByQuery.forEach(
+        (query, reason) ->
+            events.append(
+                """
         event: answer
         data: {"query":"%s","status":"unavailable","timestamp_us":1000000,"expires_us":900000000,"reason":"%s"}
 
         """
-            .formatted(query, reason)));
+                    .formatted(query, reason)));
     coordinator.reply("POST /v1/watch", 200, events.toString());
   }
 

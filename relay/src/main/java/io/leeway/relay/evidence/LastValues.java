@@ -131,7 +131,8 @@ final class LastValues {
      *
      * @param inPlaceOfGauge for how many values of a gauge they count, if they stand for one
      */
-    void keepSeries(int position, InstantReports reports, int offset, int keys, int inPlaceOfGauge) {
+    void keepSeries(
+        int position, InstantReports reports, int offset, int keys, int inPlaceOfGauge) {
       long instantUs = reports.instantUs();
       if (get(position, INSTANT) < instantUs) {
         countKeys(position, keys);

@@ -29,8 +29,7 @@ public record Recalled(long session, String asker, int zone, long instantUs, Lis
 
     /** Says of a server with no record of any session only that it had the question's metrics. */
     public static LastValue someOf(Recall.Item item) {
-      return new LastValue(
-          item, 0, 0, SOME_SERIES);
+      return new LastValue(item, 0, 0, SOME_SERIES);
     }
 
     public boolean isOnlyNamed() {

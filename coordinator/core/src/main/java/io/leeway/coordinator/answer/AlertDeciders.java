@@ -1,12 +1,11 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.protocol.expression.Operator;
-import io.leeway.model.formula.SetOperation;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Page;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.SetOperation;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Liveness;
@@ -16,6 +15,7 @@ import io.leeway.model.query.Schema;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.GroupOwners;
 import io.leeway.model.roster.Grouping;
+import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
@@ -173,7 +173,9 @@ public final class AlertDeciders {
     long forUs = requireNonNull(query.alert()).forUs();
     long forgetBeforeUs = instantUs - forUs - OVERLAP_BEATS * timetable.beatUs();
     Predicate<String> mayBeHidden =
-        notListed.isEmpty() ? any -> true : instancesThatMayHold(query.expression(), rest, evaluation.silence());
+        notListed.isEmpty()
+            ? any -> true
+            : instancesThatMayHold(query.expression(), rest, evaluation.silence());
     notListed.forEach(
         (labels, group) -> {
           if (rows.containsKey(labels)) {
@@ -218,10 +220,12 @@ public final class AlertDeciders {
   }
 
   /** Those are the missing, if each group is one server's, and it fails of all that reported. */
-  private static Predicate<String> instancesThatMayHold(Expression expression, Value rest, @Nullable Silence silence) {
+  private static Predicate<String> instancesThatMayHold(
+      Expression expression, Value rest, @Nullable Silence silence) {
     if (rest.condition() == null
         || rest.condition().overReported() != Truth.FALSE
-        || !(leavesOf(expression.formula()).size() == 1 || (silence != null && listsAllThatReported(expression.formula(), silence)))) {
+        || !(leavesOf(expression.formula()).size() == 1
+            || (silence != null && listsAllThatReported(expression.formula(), silence)))) {
       return any -> true;
     }
     MissingMembers missing = rest.result().coverage().missing();
@@ -246,7 +250,11 @@ public final class AlertDeciders {
   }
 
   private static List<Formula.Leaf> leavesOf(Formula formula) {
-    return formula.parts().filter(Formula.Leaf.class::isInstance).map(Formula.Leaf.class::cast).toList();
+    return formula
+        .parts()
+        .filter(Formula.Leaf.class::isInstance)
+        .map(Formula.Leaf.class::cast)
+        .toList();
   }
 
   /** A server that has reported speaks for its own groups, however many others are missing. */

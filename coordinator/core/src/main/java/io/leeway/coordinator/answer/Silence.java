@@ -1,6 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.reduction.TopK;
 import io.leeway.catalog.state.Excused;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.model.formula.HistogramCells;
@@ -17,6 +16,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Quantile;
+import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.ServerExpression;

@@ -17,7 +17,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds out from their relays whether servers in maintenance were the last with a term's series. */
+/**
+ * Finds out from their relays whether servers in maintenance were the last with a term's series.
+ */
 final class LastHolders {
   private static final int MOST_SERVERS = 1_000;
 

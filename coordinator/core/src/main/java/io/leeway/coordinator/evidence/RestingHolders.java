@@ -1,14 +1,14 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.query.Term;
-import io.leeway.model.query.Pick;
-import io.leeway.catalog.state.Catalog;
 import static java.util.Objects.requireNonNullElseGet;
 
+import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Pick;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.Roster;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -122,7 +122,10 @@ final class RestingHolders {
     Set<String> suspects = new HashSet<>(resting);
     suspects.removeAll(restingBefore.getOrDefault(term, resting));
     suspects.addAll(last.resting());
-    Set<String> earlier = requireNonNullElseGet(holders.get(term), () -> records.view().catalog().pages().plannedAbsenceOf(records.query()));
+    Set<String> earlier =
+        requireNonNullElseGet(
+            holders.get(term),
+            () -> records.view().catalog().pages().plannedAbsenceOf(records.query()));
     earlier.stream().filter(resting::contains).forEach(suspects::add);
     if (!suspects.containsAll(earlier)) {
       warmingUpIn(result).filter(earlier::contains).forEach(suspects::add);

@@ -257,8 +257,7 @@ class PagesEndOnEvidenceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"or absent(temp)", "unless on () deploying", "and on () count(temp) > 1"})
+  @ValueSource(strings = {"or absent(temp)", "unless on () deploying", "and on () count(temp) > 1"})
   void aRecoveredServersPageEndsBesideADeadOnesThoughItsRuleHasAPartOfTheFleet(String part) {
     SourceHost dies = serverAt("dies", "ams", 95);
     SourceHost recovers = serverAt("recovers", "ams", 95);
@@ -282,7 +281,9 @@ class PagesEndOnEvidenceTest {
         fleet.addServer("hot", "ams"),
         "temp",
         "part",
-        IntStream.range(0, hotParts).boxed().collect(Collectors.toMap(n -> "p" + n, n -> 95.0 + n)));
+        IntStream.range(0, hotParts)
+            .boxed()
+            .collect(Collectors.toMap(n -> "p" + n, n -> 95.0 + n)));
     SourceHost needed = fleet.addServer("needed", "ams");
     fleet.show(needed, "serving", "part", Map.of("cpu", 1.0));
     fleet.put("q", "temp > 80 and on () serving tolerate 1 missing allow no series");

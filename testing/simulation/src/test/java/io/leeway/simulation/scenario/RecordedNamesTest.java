@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.simulation.world.Host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
@@ -8,6 +7,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Query;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
