@@ -1,5 +1,7 @@
 # Bug 518: a relay is sent the answers of queries that include its zone
 
+**Open.** Whoever holds one zone's relay can work out fleet-wide sums, extremes and rankings from its filters.
+
 Found by the review of security that examined bbc28c73.
 
 It is now stated in [the threat model](../../SECURITY.md), since filters that coordinators size from the result are the design that was asked for.

@@ -1,6 +1,6 @@
 # Bug 521: a token or a key could crowd out others
 
-This bug is mended in part.
+**Partly open.** A server with many keys can use up the [time](../../docs/operating.md#query-time) of a token whose queries select it. Its newest large queries (over 2,300 steps) of other servers are then suspended too, if those with one selector take more than an equal part of that time. Give such queries a token of their own.
 
 **How it showed.** Found by the first reviews of security and of the admitted limits, by reading: connections and their memory were limited only in all, a token's terms could overload a relay, planning a histogram was not metered, and labels could write escapes to an operator's terminal.
 

@@ -1,6 +1,6 @@
 # Bug 977: a burst of costly queries widens others' answers where many agents share a few cores
 
-This bug is mended in part.
+**Partly open.** If scores of agents share each core, as in a test, a burst of costly queries from one token can make healthy servers `source_silent` in others' queries for up to five beats, as far as the audit has seen. The answers are true. Run one agent on each host.
 
 **How it showed.** Found by the audit, with real processes. In the audit's daemons of seed 9201, one token sent about 80 nests of `label_replace`. At the next beat up to 266 of 300 healthy servers were `source_silent`, in 39 of the other clients' queries. The answers were true, and the next beat was whole.
 The attacks showed the same for two beats after their hostile queries, in seeds 9200, 9204 and 9210.
