@@ -172,7 +172,8 @@ class Answer(Result):
 
     A query with `by` has `groups` and no interval of its own. It is bounded only if all of them
     are, and as an alert it is firing if any of them is. `unheard_zones` names up to 100 zones that
-    were not heard, and may have new members that it lacks.
+    were not heard, and may have new members that it lacks. `late` says that a member reported only
+    after its lease had run out, whatever the `reason`.
     """
 
     query: str
@@ -182,6 +183,7 @@ class Answer(Result):
     groups: tuple[Group, ...] = ()
     filling_until_us: int | None = None
     unheard_zones: tuple[str, ...] = ()
+    late: bool = False
 
     def expired(self) -> Answer:
         return replace(
@@ -212,6 +214,7 @@ class Answer(Result):
             groups=tuple(Group(labels=each["labels"], **_estimate_in(each)) for each in groups),
             filling_until_us=body.get("filling_until_us"),
             unheard_zones=tuple(body.get("unheard_zones", ())),
+            late=body.get("late", False),
             **_estimate_in(body),
         )
 

@@ -65,6 +65,13 @@ class MissingMembers(unittest.TestCase):
         self.assertEqual(latest.current("q").answer.usable, Interval(7, 8))
 
 
+class LateTest(unittest.TestCase):
+    def test_an_answer_shows_a_lapse_beside_another_reason(self):
+        body = {"query": "q", "revision": 1, "status": "widened", "reason": "too_wide"}
+        self.assertFalse(Answer.from_json(body).late)
+        self.assertTrue(Answer.from_json(body | {"late": True}).late)
+
+
 class UnheardZonesTest(unittest.TestCase):
     def test_an_answer_names_them(self):
         body = {"query": "q", "revision": 1, "status": "widened", "unheard_zones": ["z1"]}

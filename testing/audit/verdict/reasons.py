@@ -52,7 +52,7 @@ def _is_possible(r, members):
             intervals = [r.said, *r.said.get("ranking", ())]
             return not missing and any(_is_too_wide(r.query, each) for each in intervals)
         case "source_late":
-            return not missing and r.said.get("within_bound", False)
+            return not missing and all((r.said.get("within_bound"), r.answer["data"].get("late")))
         case "value_unknown":
             return missing > 0 and all(map(r.may_be_unknown, named))
         case "zone_silent":

@@ -160,10 +160,10 @@ def fresh_is_fresh(record):
 
 
 def is_whole(answer):
-    """Whether it had every member's word. A value that jumps just at an instant can make a bound
-    impossible to meet: that is too_wide. An answer gives only one of its groups' reasons."""
+    """Whether it had every member's word in time. A value that jumps just at an instant can make
+    a bound impossible to meet: that is too_wide. An answer gives only one group's reason."""
     data = answer["data"]
-    return all(
+    return not data.get("late") and all(
         said["status"] == "bounded" or said.get("reason") in ("too_wide", "clock_uncertain")
         for said in (data, *data.get("groups", ()))
     )

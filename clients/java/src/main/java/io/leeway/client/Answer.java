@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param alertOn the interval that decided a firing or clear alert
  * @param groups for a query with {@code by}; the answer is bounded only if all of them are
  * @param unheardZones up to 100 zones that were not heard, and may have new members that it lacks
+ * @param late whether a member reported only after its lease had run out, whatever the reason says
  */
 public record Answer(
     String query,
@@ -58,7 +59,8 @@ public record Answer(
     @Nullable Alert alert,
     @Nullable Basis alertOn,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Group> groups,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheardZones)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheardZones,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean late)
     implements Result {
 
   /** The reason given for an answer that expired before a newer one came. */
@@ -134,6 +136,7 @@ public record Answer(
         alert == null ? null : Alert.UNKNOWN,
         null,
         List.of(),
-        unheardZones);
+        unheardZones,
+        late);
   }
 }

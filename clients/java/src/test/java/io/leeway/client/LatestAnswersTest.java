@@ -94,7 +94,8 @@ class LatestAnswersTest {
             null,
             null,
             List.of(),
-            List.of()),
+            List.of(),
+            false),
         expiresUs);
   }
 }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param bucket for a histogram's quantile, the edges between which the real quantile lies
  * @param ranking for topk and bottomk, the leading members in order; otherwise empty
  * @param alertDecision null unless the query is an alert
+ * @param late whether a member reported only after its lease had run out, whatever the reason says
  */
 public record Result(
     Status status,
@@ -37,7 +38,38 @@ public record Result(
     @Nullable Double peak,
     @Nullable Range bucket,
     List<Ranked> ranking,
-    @Nullable AlertDecision alertDecision) {
+    @Nullable AlertDecision alertDecision,
+    boolean late) {
+
+  /** Makes one that has no late member. */
+  public Result(
+      Status status,
+      @Nullable Range range,
+      double allowedWidth,
+      Coverage coverage,
+      @Nullable Reason reason,
+      @Nullable Range reported,
+      boolean withinBound,
+      @Nullable Basis actOn,
+      @Nullable Double peak,
+      @Nullable Range bucket,
+      List<Ranked> ranking,
+      @Nullable AlertDecision alertDecision) {
+    this(
+        status,
+        range,
+        allowedWidth,
+        coverage,
+        reason,
+        reported,
+        withinBound,
+        actOn,
+        peak,
+        bucket,
+        ranking,
+        alertDecision,
+        /* late= */ false);
+  }
 
   public static Result unavailable(Reason reason) {
     return unavailable(reason, Coverage.NONE);
@@ -79,14 +111,28 @@ public record Result(
     Reason reason = null;
     boolean withinBound = true;
     Basis actOn = Basis.ALL;
+    boolean late = false;
     for (Result group : groups) {
       status = group.status == status ? status : Status.WIDENED;
       reason = worse(reason, group.reason);
       withinBound &= group.withinBound;
+      late |= group.late;
       actOn = actOn == null || group.actOn == null ? null : worse(actOn, group.actOn);
     }
     return new Result(
-        status, null, 0, coverage, reason, null, withinBound, actOn, null, null, List.of(), null);
+        status,
+        null,
+        0,
+        coverage,
+        reason,
+        null,
+        withinBound,
+        actOn,
+        null,
+        null,
+        List.of(),
+        null,
+        late);
   }
 
   /**
@@ -162,7 +208,8 @@ public record Result(
         peak,
         bucket,
         ranking,
-        alertDecision);
+        alertDecision,
+        late);
   }
 
   /** Returns the same result, which lacks too many members to be acted on. */
@@ -179,7 +226,8 @@ public record Result(
         peak,
         bucket,
         ranking,
-        alertDecision);
+        alertDecision,
+        late);
   }
 
   /**
@@ -222,26 +270,26 @@ public record Result(
         peak,
         bucket,
         ranking,
-        alertDecision);
+        alertDecision,
+        late);
   }
 
-  /** Returns the same result, which shows that a lease ran out unless it shows something worse. */
+  /** Returns the same result, which shows that a lease ran out. It keeps any other reason. */
   public Result withLateMember() {
-    return status != Status.BOUNDED
-        ? this
-        : new Result(
-            Status.WIDENED,
-            range,
-            allowedWidth,
-            coverage,
-            Reason.SOURCE_LATE,
-            reported,
-            withinBound,
-            actOn,
-            peak,
-            bucket,
-            ranking,
-            alertDecision);
+    return new Result(
+        status == Status.BOUNDED ? Status.WIDENED : status,
+        range,
+        allowedWidth,
+        coverage,
+        worse(reason, Reason.SOURCE_LATE),
+        reported,
+        withinBound,
+        actOn,
+        peak,
+        bucket,
+        ranking,
+        alertDecision,
+        /* late= */ true);
   }
 
   /** See {@link Answer#withLateZone}. */
@@ -258,7 +306,8 @@ public record Result(
         peak,
         bucket,
         ranking,
-        isTolerated || alert() != AlertState.CLEAR ? alertDecision : AlertDecision.UNKNOWN);
+        isTolerated || alert() != AlertState.CLEAR ? alertDecision : AlertDecision.UNKNOWN,
+        late);
   }
 
   /** Returns the same result, which blames the clocks if it is too wide. */
@@ -293,7 +342,8 @@ public record Result(
         peak,
         edges,
         ranking,
-        alertDecision);
+        alertDecision,
+        late);
   }
 
   public Result withAlert(AlertDecision decision) {
@@ -309,7 +359,8 @@ public record Result(
         peak,
         bucket,
         ranking,
-        decision);
+        decision,
+        late);
   }
 
   /**
@@ -333,7 +384,8 @@ public record Result(
         null,
         null,
         ranking.stream().map(leader -> leader.unconfirmed(coverage.isComplete())).toList(),
-        null);
+        null,
+        late);
   }
 
   int doubts() {

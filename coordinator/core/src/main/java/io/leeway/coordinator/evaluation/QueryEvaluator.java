@@ -490,7 +490,7 @@ public final class QueryEvaluator {
         }
         return;
       }
-      if (!draft.answer().mayBeActedOn() && draft.narrowable() && awaitsARetry(query, pacing)) {
+      if (awaitsARetry(query, draft, pacing)) {
         // The beat may close meanwhile, since the retry has a round of its own.
         narrowAgainAtUs = Math.min(narrowAgainAtUs, pacing.deadlineAtUs());
       } else if (pacing.nowUs() < lateReportsAtUs && lacksALateReport(standing, draft.answer())) {
@@ -642,9 +642,15 @@ public final class QueryEvaluator {
     return draft.settled() || deadline.isEvidenceDue();
   }
 
-  /** Until the deadline, clients can keep a bounded answer while another instant is tried. */
-  private boolean awaitsARetry(LiveQuery query, Pacing pacing) {
-    return context.retries().isWorthWaitingFor(query, instantUs)
+  /**
+   * Until the deadline, clients can keep a bounded answer while another instant is tried. A lapse
+   * is told without waiting, as a loss is.
+   */
+  private boolean awaitsARetry(LiveQuery query, AnswerBuilder.Draft draft, Pacing pacing) {
+    return !draft.answer().mayBeActedOn()
+        && draft.narrowable()
+        && !draft.answer().result().late()
+        && context.retries().isWorthWaitingFor(query, instantUs)
         && pacing.nowUs() < pacing.deadlineAtUs()
         && !isBadNews(query)
         && !members.isAnyAwaited(query, roster);

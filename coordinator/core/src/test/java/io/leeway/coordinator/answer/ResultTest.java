@@ -5,13 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.protocol.number.Range;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultTest {
   @Test
-  @ExpectedToFail(
-      value = "Bug 2422: a missed bound takes the place of a lapse",
-      withExceptions = AssertionError.class)
   void anAnswerThatIsTooWideStillShowsALapse() {
     Result tooWide =
         new Result(
@@ -29,5 +25,9 @@ class ResultTest {
             null);
 
     assertThat(tooWide.withLateMember()).isNotEqualTo(tooWide);
+    Result whole = Result.ofGroups(List.of(tooWide, tooWide.withLateMember().blamingClocks()));
+    assertThat(whole.late()).isTrue();
+    assertThat(whole.reason()).isEqualTo(Reason.CLOCK_UNCERTAIN);
+    assertThat(whole.actOn()).isNull();
   }
 }

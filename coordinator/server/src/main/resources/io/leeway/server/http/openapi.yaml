@@ -1015,6 +1015,7 @@ components:
         within_bound: {$ref: "#/components/schemas/WithinBound"}
         act_on: {$ref: "#/components/schemas/ActOn"}
         unheard_zones: {type: array, items: {type: string}, description: "Up to 100 zones that were not heard, and may have new members that it lacks."}
+        late: {type: boolean, description: A member reported only after its lease had run out.}
         groups_cut: {type: boolean, description: There may be more groups than it lists.}
         missing_sources: {type: array, maxItems: 100, items: {type: string}}
         missing_reasons: {$ref: "#/components/schemas/MissingReasons"}

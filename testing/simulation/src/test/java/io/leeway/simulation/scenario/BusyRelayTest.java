@@ -8,6 +8,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
@@ -71,6 +72,29 @@ class BusyRelayTest {
     resumeRelays.run();
 
     assertOnlyTheServerIsLateForABeat();
+  }
+
+  /** Bug 2422: another server's value jumps at the beat, and at the instant of its retry. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a2", "b2", "c2"})
+  void aLapseIsToldAtOnceByAnAnswerThatIsAlsoTooWide(String jumping) {
+    scene.runPastBeat(BEAT_US - 10_000);
+    long beatUs = scene.nowUs() + 10_000;
+    Runnable resume = server.pause();
+    run(9_900);
+    scene.set(jumping, 900);
+    run(340_100);
+    resume.run();
+    run(beatUs + ClockTimes.RETRY_INSTANT_US - 100 - scene.nowUs());
+    scene.set(jumping, 100);
+    run(200_000);
+
+    assertThat(answersTo("all", told))
+        .filteredOn(answer -> answer.timestampUs() == beatUs)
+        .isNotEmpty()
+        .allMatch(answer -> answer.reason() != null && answer.reason().isOfWidth())
+        .allMatch(answer -> answer.result().late() && !answer.mayBeActedOn());
+    assertThat(answersTo("d", told)).isNotEmpty().noneMatch(answer -> answer.result().late());
   }
 
   /** By its own clocks it sent the report in time, and the report then waited in the relay. */

@@ -28,6 +28,7 @@ public record AnswerJson(
     @JsonUnwrapped ResultJson result,
     @JsonInclude(Include.NON_EMPTY) List<GroupJson> groups,
     @JsonInclude(Include.NON_DEFAULT) boolean groupsCut,
+    @JsonInclude(Include.NON_DEFAULT) boolean late,
     @JsonInclude(Include.NON_EMPTY) List<String> unheardZones) {
 
   record MissingReasonJson(Reason reason, int missing, List<String> missingSources) {
@@ -133,6 +134,7 @@ public record AnswerJson(
                         group.labels(), group.result().status(), ResultJson.of(group.result())))
             .toList(),
         isCut(answer),
+        answer.result().late(),
         answer.unheardZones().stream().limit(MissingMembers.MAX_NAMES).toList());
   }
 
