@@ -115,6 +115,11 @@ final class Holders {
       return unheard.with(rested.within(missingServers)).without(lost.suspects());
     }
 
+    /** Returns what is seen if nothing is known of the missing members but their records. */
+    Seen withoutPast(Held now) {
+      return new Seen(firstUs, instantUs, missing, missingServers, now, LostSeries.NONE, missingServers, resting, rested, wasHeld);
+    }
+
     private Servers restedBy(Held now, Servers missingNow, Servers restingNow) {
       Servers left = restingNow.without(resting);
       return rested
@@ -150,7 +155,7 @@ final class Holders {
       TermResult result = results.get(index);
       if (countsHolders(query, index) && !result.isBlank()) {
         Seen seen = follow(query.expression(), index, result, sources.resting());
-        present.put(index, new Loss(seen, lostBy(query, index, result, seen, sources)));
+        present.put(index, lossOf(query, index, result, seen, sources));
         lacksAny |= result.missing() > 0;
       }
     }
@@ -179,8 +184,23 @@ final class Holders {
     return earlier == null ? LostSeries.NONE : earlier.lost();
   }
 
-  /** Relays are asked only about the servers on which it depends whether the tolerance holds. */
-  private LostSeries lostBy(Query query, int index, TermResult result, Seen seen, Sources sources) {
+  /** A ranking's list is whole at some beats and cut at others, so a fall of its counts is no loss. */
+  private Loss lossOf(Query query, int index, TermResult result, Seen seen, Sources sources) {
+    LostSeries lost = lostBy(query, index, result, seen, seen::uncounted, sources);
+    Held whole = result.missing() == 0 ? null : heldInWholeRanking(query.expression(), index, result);
+    if (whole == null || !lost.isWithin(query.tolerance(), seen.held())) {
+      return new Loss(seen, lost);
+    }
+    Seen ranked = seen.withoutPast(whole);
+    return new Loss(ranked, lostBy(query, index, result, ranked, seen::uncounted, sources));
+  }
+
+  /**
+   * Relays are asked only about the servers on which it depends whether the tolerance holds.
+   *
+   * @param feared those that count as holders while their records are awaited
+   */
+  private LostSeries lostBy(Query query, int index, TermResult result, Seen seen, Supplier<Servers> feared, Sources sources) {
     Tolerance tolerance = query.tolerance();
     if (result.missing() == 0
         || !tolerance.allows(result.missing(), result.members())
@@ -201,7 +221,7 @@ final class Holders {
     records.fetch(uncounted, seen.lost().suspects(), areSmall, seen.instantUs(), sources);
     return records
         .correct(seen.lost(), seen.missingServers(), held, result.members() - result.missing())
-        .plus(LostSeries.atWorst(records.awaitedAt(seen.instantUs()).within(uncounted), held));
+        .plus(LostSeries.atWorst(records.awaitedAt(seen.instantUs()).within(uncounted).within(feared.get()), held));
   }
 
   private Lack lackOf(Query query, Map<Integer, Loss> terms, List<TermResult> results) {
@@ -285,6 +305,21 @@ final class Holders {
     return (need == Need.REQUIRED || need == Need.OPTIONAL)
         && !(query.alert() != null
             && query.expression().terms().get(index).reduction() instanceof TopK);
+  }
+
+  /** Returns null unless the term is ranked, and has a short list that leaves nothing out. */
+  private static @Nullable Held heldInWholeRanking(Expression expression, int index, TermResult result) {
+    Term term = expression.terms().get(index);
+    KeyedSummary values = result.summary().values();
+    if (!expression.isRanking() || values.hasRest() || term.isOfHistogram() || term.reduction() instanceof Quantile) {
+      return null;
+    }
+    Held held = heldIn(expression, index, values);
+    if (term.reduction() instanceof TopK) {
+      long servers = values.listed().stream().filter(one -> one.possibly() > 0).map(one -> one.key().values().get(0)).distinct().count();
+      held = new Held((int) servers, held.cells(), KeyedSummary.EMPTY, true);
+    }
+    return held.cells() > 0 && held.hasFewKeys() ? held : null;
   }
 
   private static Held heldIn(Expression expression, int index, TermResult result) {
