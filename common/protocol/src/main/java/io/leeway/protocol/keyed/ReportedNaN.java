@@ -52,6 +52,11 @@ public enum ReportedNaN {
     return mayBeIn(value) && RECEIVED.contains(downwards(value));
   }
 
+  /** Returns whether a value is just what one server sends for the infinity next to NaN. */
+  public boolean isLosingInfinity(Range value) {
+    return downwards(value).equals(INFINITE.negated());
+  }
+
   /**
    * Returns whether such a value may be NaN. A min that starts beyond a NaN is a huge number,
    * rounded up.

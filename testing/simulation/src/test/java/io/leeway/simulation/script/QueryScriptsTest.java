@@ -253,7 +253,19 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1625: an infinity at the end that carries NaN is reported as any value")
+  @ExpectedToFail("Bug 1625: a NaN and a huge number can add up to the range of an infinity")
+  void aSumOfSeveralServersAtMinusInfinityFiresAnAlert() {
+    run(
+        "minus infinity and a number",
+        threeServers("lag=-Infinity", "lag=7")
+            + """
+            query early sum(lag) < 5
+            beat 5
+            expect early: firing
+            """);
+  }
+
+  @Test
   void aSumAtMinusInfinityFiresAnAlert() {
     run(
         "minus infinity",
