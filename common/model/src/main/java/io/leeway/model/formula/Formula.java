@@ -72,6 +72,15 @@ public sealed interface Formula
         || operands().stream().allMatch(operand -> operand.mayHaveResult(hasSeries));
   }
 
+  default boolean reads(int term) {
+    return parts().anyMatch(part -> part instanceof Leaf leaf && leaf.term() == term);
+  }
+
+  default boolean isComparison() {
+    return (this instanceof Arithmetic arithmetic && arithmetic.operator().isComparison())
+        || (this instanceof Join join && join.operator().isComparison());
+  }
+
   /** This formula and all those inside it. */
   default Stream<Formula> parts() {
     Stream.Builder<Formula> parts = Stream.builder();

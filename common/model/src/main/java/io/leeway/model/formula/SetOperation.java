@@ -48,6 +48,13 @@ public record SetOperation(Operator operator, Formula left, Formula right, Label
     return List.of(left, right);
   }
 
+  /** Returns whether it reads a term for the values that its left side lacks, and tests none. */
+  public boolean fallsBackOn(int term) {
+    return operator == Operator.OR
+        && right.reads(term)
+        && right.parts().noneMatch(part -> part.isComparison() || part instanceof Absent);
+  }
+
   private boolean matchesAll() {
     return matched.equals(LabelChoice.ALL)
         || (matched.mode() == LabelChoice.Mode.ONLY && matched.labels().equals(labels()));

@@ -238,6 +238,14 @@ public final class Evaluation {
     return new Evaluation(agreed, hidden, rest, termsWithData, silence);
   }
 
+  /** Returns the same evaluation, with the usable values and the verdicts of a tolerant one. */
+  public Evaluation toleratedAsIn(Evaluation tolerant) {
+    Map<Labels, Value> others = tolerant.byLabels();
+    List<Value> better = new ArrayList<>(values);
+    better.replaceAll(value -> value.toleratedAs(others.getOrDefault(value.labels(), value)));
+    return new Evaluation(better, gone, rest, termsWithData, silence);
+  }
+
   private Map<Labels, Value> byLabels() {
     Map<Labels, Value> all = new TreeMap<>();
     values.forEach(value -> all.put(value.labels(), value));

@@ -42,6 +42,14 @@ record Value(Labels labels, Result result, @Nullable Condition condition) {
         : this;
   }
 
+  Value toleratedAs(Value tolerant) {
+    if (tolerant.result.actOn() != null) {
+      return tolerant;
+    }
+    boolean isDecided = condition != null && tolerant.condition != null && tolerant.condition.overTolerated() != Truth.UNKNOWN;
+    return isDecided ? new Value(labels, result, tolerant.condition) : this;
+  }
+
   Value notTolerated() {
     Result strict = result.notTolerated();
     return new Value(

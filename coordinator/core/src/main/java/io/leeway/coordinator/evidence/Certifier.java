@@ -686,8 +686,11 @@ public final class Certifier {
                   answeredBy,
                   lack.isOfAll(),
                   new RestingHolders.Records(queryId, group.terms(), picksOf(group, asked), view));
-      Evaluation evaluation =
-          Evaluation.of(tolerant, doubted, members, agree, meter).notTolerating(lack.groups());
+      Evaluation evaluation = Evaluation.of(tolerant, doubted, members, agree, meter);
+      if (!isDiluted && lack.isOnlyOfFallbacks(expression)) {
+        evaluation = evaluation.toleratedAsIn(Evaluation.supposing(asked, lack.widening(doubted), members, agree));
+      }
+      evaluation = evaluation.notTolerating(lack.groups());
       for (List<TermResult> other : lack.alternatives()) {
         evaluation =
             evaluation.agreeingWith(

@@ -2,11 +2,9 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.LostSeries.Held;
-import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.GroupAggregate;
 import io.leeway.model.formula.HistogramCells;
-import io.leeway.model.formula.Join;
 import io.leeway.model.formula.Leaders;
 import io.leeway.model.formula.Ranking;
 import io.leeway.model.keyed.Combination;
@@ -41,8 +39,7 @@ record DepletedGroups(Query query, int index, TermResult result, Held held, Lost
     return mayShareGroups(expression.terms().get(index))
         && expression.parts().stream()
             .filter(DepletedGroups::singlesOutGroups)
-            .flatMap(Formula::parts)
-            .anyMatch(part -> part instanceof Formula.Leaf leaf && leaf.term() == index);
+            .anyMatch(part -> part.reads(index));
   }
 
   /** Returns whether the query could show that a sum has fallen to nothing with its holders. */
@@ -143,12 +140,7 @@ record DepletedGroups(Query query, int index, TermResult result, Held held, Lost
     }
     return switch (aggregate.function()) {
       case MAX, MIN, STDDEV, STDVAR -> true;
-      case SUM, AVG, COUNT, GROUP -> formula.parts().anyMatch(DepletedGroups::isComparison);
+      case SUM, AVG, COUNT, GROUP -> formula.parts().anyMatch(Formula::isComparison);
     };
-  }
-
-  private static boolean isComparison(Formula formula) {
-    return (formula instanceof Arithmetic arithmetic && arithmetic.operator().isComparison())
-        || (formula instanceof Join join && join.operator().isComparison());
   }
 }

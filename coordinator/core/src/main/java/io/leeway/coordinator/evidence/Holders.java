@@ -27,6 +27,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.HashSet;
+import io.leeway.model.formula.SetOperation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,17 +42,33 @@ final class Holders {
   /**
    * What lacks more holders than the query tolerates.
    *
+   * @param terms the indexes of the terms that lack too many
    * @param isWarmingUp whether the query as a whole lacks only servers whose windows are filling
    * @param groups the groups of series that lack too many, although their terms may not, and
    *     whether each may go unlisted
    * @param alternatives what else the terms may be, for their {@link DepletedGroups}
    */
   record Lack(
-      boolean isOfAll,
+      Set<Integer> terms,
       boolean isWarmingUp,
       Map<Lineage, Boolean> groups,
       List<List<TermResult>> alternatives) {
-    static final Lack NONE = new Lack(false, false, Map.of(), List.of());
+    static final Lack NONE = new Lack(Set.of(), false, Map.of(), List.of());
+
+    boolean isOfAll() {
+      return !terms.isEmpty();
+    }
+
+    boolean isOnlyOfFallbacks(Expression expression) {
+      return isOfAll() && terms.stream().allMatch(term -> expression.parts().stream().anyMatch(part -> part instanceof SetOperation or && or.fallsBackOn(term)));
+    }
+
+    /** Returns some results, in which the terms that lack too many allow for their missing. */
+    List<TermResult> widening(List<TermResult> results) {
+      List<TermResult> widened = new ArrayList<>(results);
+      terms.forEach(term -> widened.set(term, results.get(term).withReported(results.get(term).overAll())));
+      return widened;
+    }
   }
 
   /**
@@ -226,7 +244,7 @@ final class Holders {
 
   private Lack lackOf(Query query, Map<Integer, Loss> terms, List<TermResult> results) {
     boolean hasSeries = terms.values().stream().anyMatch(term -> term.seen().held().cells() > 0);
-    boolean isOfAll = false;
+    Set<Integer> lacking = new HashSet<>();
     boolean isWarmingUp = true;
     Map<Lineage, Boolean> groups = new HashMap<>();
     for (Map.Entry<Integer, Loss> term : terms.entrySet()) {
@@ -237,7 +255,7 @@ final class Holders {
               ? mayHoldAll(seen, query.expression(), term.getKey(), hasSeries)
               : lost.suspects();
       if (!needed.isEmpty()) {
-        isOfAll = true;
+        lacking.add(term.getKey());
         isWarmingUp &=
             needed.without(Servers.of(seen.missing(), Reason.WARMING_UP::equals)).isEmpty();
       }
@@ -247,7 +265,7 @@ final class Holders {
               key -> lineagesOf(query.expression(), term.getKey(), key))
           .forEach((group, mayGo) -> groups.merge(group, mayGo, Boolean::logicalAnd));
     }
-    return new Lack(isOfAll, isOfAll && isWarmingUp, groups, alternativesTo(results, query, terms));
+    return new Lack(lacking, !lacking.isEmpty() && isWarmingUp, groups, alternativesTo(results, query, terms));
   }
 
   private List<List<TermResult>> alternativesTo(

@@ -601,7 +601,21 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2461: the loss of one term's last holder takes the whole query's tolerance")
+  @ExpectedToFail("Bug 2461: the last holder of a term may add any value to a sum")
+  void aSumOfARecordFiresWithoutTheOnlyServerThatGaveItsName() {
+    run(
+        "dead giver in a sum",
+        threeServers("load=1 busy=1", "load=500")
+            + """
+            query high sum(sum(load) or busy) > 100 tolerate 1 missing allow no series
+            beat 4
+            cut a
+            beat 12
+            expect high: firing
+            """);
+  }
+
+  @Test
   void aReaderFiresWithoutTheOnlyServerThatGaveItsName() {
     run(
         "dead giver",
