@@ -684,10 +684,10 @@ public final class Certifier {
                   expression,
                   terms,
                   answeredBy,
-                  lack.isOfAll(),
+                  lack.terms().stream().anyMatch(term -> !terms.get(term).isBlank()),
                   new RestingHolders.Records(queryId, group.terms(), picksOf(group, asked), view));
       Evaluation evaluation = Evaluation.of(tolerant, doubted, members, agree, meter);
-      if (!isDiluted && lack.isOnlyOfFallbacks(expression)) {
+      if (!isDiluted && lack.sparesOtherTerms(expression, terms)) {
         evaluation = evaluation.toleratedAsIn(Evaluation.supposing(asked, lack.widening(doubted), members, agree));
       }
       evaluation = evaluation.notTolerating(lack.groups());

@@ -59,8 +59,9 @@ final class Holders {
       return !terms.isEmpty();
     }
 
-    boolean isOnlyOfFallbacks(Expression expression) {
-      return isOfAll() && terms.stream().allMatch(term -> expression.parts().stream().anyMatch(part -> part instanceof SetOperation or && or.fallsBackOn(term)));
+    /** Returns whether the other terms keep their tolerance, for what they decide alone. */
+    boolean sparesOtherTerms(Expression expression, List<TermResult> results) {
+      return isOfAll() && terms.size() < results.size() && terms.stream().allMatch(term -> results.get(term).isBlank() || expression.parts().stream().anyMatch(part -> part instanceof SetOperation or && or.fallsBackOn(term)));
     }
 
     /** Returns some results, in which the terms that lack too many allow for their missing. */
@@ -161,17 +162,17 @@ final class Holders {
 
   /** Takes the results of the query's terms. It remembers only the latest that await nobody. */
   Lack observe(Query query, List<TermResult> results, Sources sources) {
-    if (query.tolerance().isNone()
-        || query.expression().isOfGauges()
-        || (query.alert() != null && query.alert().countsSilence())) {
-      // A server that has none of a gauge is no member, and "or silent" looks up each silent one.
+    if (query.tolerance().isNone() || (query.alert() != null && query.alert().countsSilence())) {
+      // An "or silent" looks up each silent server.
       return Lack.NONE;
     }
     Map<Integer, Loss> present = new HashMap<>();
     boolean lacksAny = false;
     for (int index = 0; index < results.size(); index++) {
       TermResult result = results.get(index);
-      if (countsHolders(query, index) && !result.isBlank()) {
+      lacksAny |= wouldPassForEmpty(query, index, result);
+      // A server that has none of a gauge is no member.
+      if (!query.expression().isOfGauges() && countsHolders(query, index) && !result.isBlank()) {
         Seen seen = follow(query.expression(), index, result, sources.resting());
         present.put(index, lossOf(query, index, result, seen, sources));
         lacksAny |= result.missing() > 0;
@@ -246,6 +247,12 @@ final class Holders {
     boolean hasSeries = terms.values().stream().anyMatch(term -> term.seen().held().cells() > 0);
     Set<Integer> lacking = new HashSet<>();
     boolean isWarmingUp = true;
+    for (int index = 0; index < results.size(); index++) {
+      if (wouldPassForEmpty(query, index, results.get(index))) {
+        lacking.add(index);
+        isWarmingUp &= results.get(index).missingMembers().reason() == Reason.WARMING_UP;
+      }
+    }
     Map<Lineage, Boolean> groups = new HashMap<>();
     for (Map.Entry<Integer, Loss> term : terms.entrySet()) {
       Seen seen = term.getValue().seen();
@@ -311,6 +318,11 @@ final class Holders {
     return isSought || !hasSeries
         ? seen.unheard().within(Servers.ofParts(seen.missing(), isSuspect))
         : Servers.NONE;
+  }
+
+  /** Returns whether a term lacks all its members, and a tolerance would take it to be empty. */
+  private static boolean wouldPassForEmpty(Query query, int index, TermResult result) {
+    return result.isBlank() && countsHolders(query, index) && query.tolerance().allows(result.missing(), result.members()) && query.expression().formula().reads(index) && query.expression().formula().mayHaveResult(term -> term != index);
   }
 
   private static boolean isOfLateRelay(MissingMembers.Part part) {
