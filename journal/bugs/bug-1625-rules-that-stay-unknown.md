@@ -1,6 +1,6 @@
 # Bug 1625: some rules that fire in Prometheus stay unknown
 
-**Partly open.** Most exact ties of rates, `up == 0` of a server that died before the last failover, and an aggregate whose result is -Inf (or +Inf, for a `min`) raise only `LeewayAlertUnknown`. Route that alert, `clamp` such series, and page on `leeway_source_up == 0` too.
+**Partly open.** Most exact ties of rates, `up == 0` of a server that died before the last failover, and a sum over several servers that is -Inf raise only `LeewayAlertUnknown`. Route that alert, `clamp` such series, and page on `leeway_source_up == 0` too.
 
 Found by a review of the documents.
 
@@ -8,8 +8,10 @@ Found by a review of the documents.
 
 **Fix.** An infinity at the end that carries no NaN is reported as beyond 2^990, so `max(m) > 5` and `sum(m) > 5` fire. The opposite one is reported as beyond 2^990 on its own side, so `min(m)` is bounded beside a server at +Inf.
 
-**What was rejected.** A result at that end cannot be told from NaN unless it travels as a finite number. But a sum would then cancel it against huge numbers, or against other servers' +Inf, and give a false interval. Ties and targets were not tried.
+A `max`, a `min` or one server's sum that is fetched with exactly that range is known to be no NaN, so its alert is decided.
 
-**Tests.** `QueryScriptsTest.anInfiniteSeriesFiresAnAlert` and `aMaxOrAMinPassesOverAnInfinityThatLoses`. `aSumAtMinusInfinityFiresAnAlert` is expected to fail.
+**What was rejected.** In a sum over several servers, a NaN and a huge number can add up to that range too. The infinity could travel as a finite number, but a sum would then cancel it against huge numbers, or against other servers' +Inf, and give a false interval. Ties and targets were not tried.
+
+**Tests.** `losing-infinity.test`, `QueryScriptsTest.anInfiniteSeriesFiresAnAlert`, `aMaxOrAMinPassesOverAnInfinityThatLoses` and `aSumAtMinusInfinityFiresAnAlert`. `aSumOfSeveralServersAtMinusInfinityFiresAnAlert` is expected to fail.
 
 **Cost.** None is known. Older agents still report any value.

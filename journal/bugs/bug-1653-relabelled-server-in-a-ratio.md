@@ -6,4 +6,6 @@ Found in a replay; see [windows through changes](../windows-through-changes.md).
 
 **Cause.** The server keeps one term's window and must fill the other's. `reported` must be over one set of servers, and a tally cannot give one member back.
 
-**Test.** `RelabelledRatioTest`, which is expected to fail. A fix needs plans that tell relays which subjects belong together, and was not tried.
+**Rejected attempt.** Each side's expression was given the other's, made empty, so that a server is missing from both or neither. The test then passed. But every ratio of windows, such as errors over requests, became two new and larger expressions, which no other query could share. Stored rules that share a divisor would need more of their token's expressions than they were admitted with. Plans that tell relays which subjects belong together were not tried.
+
+**Test.** `RelabelledRatioTest`, which is expected to fail.

@@ -1,6 +1,6 @@
 # Bug 2030: a tolerance cannot see which servers had the series unless it saw them go
 
-**Partly open.** A tolerance is of all selected servers, and not of those with the series, in rankings, in a rule file's alerts on each series, and for servers that fell silent before both a query's coordinator and their relay restarted. Of those that fell silent before it was put, only the metrics' names are known, and not labels such as `job`, nor how many of a query's groups they had. Select the servers by a label of their own, as in `sum(rate(requests_total{pool="web"}[1m]))`.
+**Partly open.** A tolerance is of all selected servers, and not of those with the series, in a ranking with more series or groups than it fetches, in a rule file's alerts on each series, and for servers that fell silent before both a query's coordinator and their relay restarted. Of those that fell silent before it was put, only the metrics' names are known, and not labels such as `job`, nor how many of a query's groups they had. Select the servers by a label of their own, as in `sum(rate(requests_total{pool="web"}[1m]))`.
 
 Found by the author of the fix of bug 1743.
 
@@ -12,8 +12,12 @@ Found by the author of the fix of bug 1743.
 
 A relay has no record for a question that it never asked. So each agent tells its relay the hashes of its metrics' names, in a `MetricList`. A server with no record is a holder if it had the term's metrics, and the term takes all their series. It counts for the term as a whole, since its groups are not known.
 
+A ranking whose list is short and whole goes by records alone, so it can be usable for a beat before they come. A cut list does not count its holders.
+
+**Failed attempt.** A count of the first selector's series made an alert on each series unknown without its only holder. But one token's 788th rule of a thousand was then refused in `ThousandRulesTest`.
+
 **What is left.** Names say nothing of `errors{code="500"}` or `errors > 5`. To count every server with that metric would leave such a rule unknown beside any dead server. The lists are only in the memory of the relay that heard them. And an alert's listing has only the servers at fault.
 
-**Tests.** `tolerance-of-recorded-holders.test`, `tolerance-of-named-metrics.test` and `QueryScriptsTest.aToleranceIsOfTheHoldersAfterARestart`. `aToleranceIsOfHoldersOfOneJobThatDiedBeforeTheQuery` is expected to fail.
+**Tests.** `tolerance-of-recorded-holders.test`, `tolerance-of-named-metrics.test`, `tolerance-of-rankings.test` and `QueryScriptsTest.aToleranceIsOfTheHoldersAfterARestart`. `aToleranceIsOfHoldersOfOneJobThatDiedBeforeTheQuery` and `anAlertOnEachSeriesIsNotClearWithoutItsOnlyHolder` are expected to fail.
 
 **Cost.** While servers are missing, a query whose tolerance could depend on them is not usable at the first beat after a put or a restart of its coordinator, [longer if many ask](bug-2251-wait-for-a-turn-hides-holders.md), and for 5 s more if no reply comes. Each such server is asked about once for each term, and a relay gives up to a sixteenth of its cells to older records. An agent sends two datagrams for each 250 names, one a beat, to each new relay and whenever it gains a metric. A relay keeps four bytes for each, up to 4,000 a server. Processor time was not measured.

@@ -9,6 +9,6 @@ Found by two independent records of clients under faults.
 **Cause.** The members with partial windows are counted by a term of their own, which names nobody. So one that has reported that term, but
 is missing from another, is counted twice. That is shown in the simulation, and is only likely for the recorded answers.
 
-**Fix.** None has been tried.
+**Failed attempt.** Subtracting the members that are missing only from other terms mended that case. But if such a member was an old one, `partial` was 0 while a new server counted with a partial window, which is worse. The two cases have the same counts, so a fix needs the members' names.
 
-**Test.** `QueryScriptsTest.aMissingMemberIsNotCountedAsPartial` is expected to fail.
+**Test.** `QueryScriptsTest.aMissingMemberIsNotCountedAsPartial` is expected to fail. `partial-beside-a-missing-member.test` has the case that the attempt broke.

@@ -1,6 +1,6 @@
 # Bug 2461: applying again did not restart a reader that a dead server had stopped
 
-**Partly open.** If the only server that gave a recorded name dies, its readers have no tolerance, so an alert on a sum stays unknown. Apply the file again, and retire the server that the alert then names.
+**Partly open.** If the only server that gave a recorded name dies, an alert on an aggregate of that name stays unknown. Apply the file again, and retire the server that the alert then names.
 
 Shown on real processes by an independent test of the fix of [bug 1855](bug-1855-recorded-name-hides-series.md).
 
@@ -10,10 +10,10 @@ Shown on real processes by an independent test of the fix of [bug 1855](bug-1855
 
 **Fix.** If a server is missing from its question, `apply` reads one answer of each reader. The names of a stopped one count as given by servers, unless a living server's series explain it.
 
-The reader then names that server, and fires if its condition holds whatever that server has. But no tolerance covers the last holder of a term.
+The reader then names that server, and fires if its condition holds whatever that server has. The recorded expression keeps its tolerance, so its own groups fire and clear. But no tolerance covers the last holder of a term, which may add any value to a sum of them.
 
 **What was rejected.** Letting a tolerant reader forget the server. Nearly every rule has a tolerance, so that would undo the earlier fix.
 
-**Tests.** `ApplyRulesTest.aReaderThatADeadServersSeriesHaveStoppedComesToReadThem`. `QueryScriptsTest.aReaderFiresWithoutTheOnlyServerThatGaveItsName` is expected to fail.
+**Tests.** `ApplyRulesTest.aReaderThatADeadServersSeriesHaveStoppedComesToReadThem`, `tolerance-of-a-fallback.test` and `QueryScriptsTest.aReaderFiresWithoutTheOnlyServerThatGaveItsName`. `aSumOfARecordFiresWithoutTheOnlyServerThatGaveItsName` is expected to fail.
 
 **Cost.** One watch of up to 10 s for each `apply` while a server is missing. An answer does not say which name stopped it, so all the names of such a reader are then read from servers too, but for [those of running readers](bug-2530-unchanged-apply-ended-pages.md).

@@ -158,11 +158,15 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
         Range range = reported.range(cell);
         // A filter, or a sum of a NaN and a huge number, could have an infinity's range by chance.
         boolean isInfinite =
-            nan.mayBeIn(range) && nan.isLosingInfinity(range)
+            nan.mayBeIn(range)
+                && nan.isLosingInfinity(range)
                 && result.summary().isSharp()
                 && reported.surely(cell) == reported.possibly(cell)
                 && (reported.possibly(cell) == 1 || !term.reduction().combination().adds());
-        if (nan.mayBeIn(range) && !nan.isIn(range) && !isInfinite && (!isRanked || reported.surely(cell) > 0)) {
+        if (nan.mayBeIn(range)
+            && !nan.isIn(range)
+            && !isInfinite
+            && (!isRanked || reported.surely(cell) > 0)) {
           doubted.add(reported.key(cell));
         }
       }

@@ -46,7 +46,10 @@ record Value(Labels labels, Result result, @Nullable Condition condition) {
     if (tolerant.result.actOn() != null) {
       return tolerant;
     }
-    boolean isDecided = condition != null && tolerant.condition != null && tolerant.condition.overTolerated() != Truth.UNKNOWN;
+    boolean isDecided =
+        condition != null
+            && tolerant.condition != null
+            && tolerant.condition.overTolerated() != Truth.UNKNOWN;
     return isDecided ? new Value(labels, result, tolerant.condition) : this;
   }
 

@@ -688,7 +688,9 @@ public final class Certifier {
                   new RestingHolders.Records(queryId, group.terms(), picksOf(group, asked), view));
       Evaluation evaluation = Evaluation.of(tolerant, doubted, members, agree, meter);
       if (!isDiluted && lack.sparesOtherTerms(expression, terms)) {
-        evaluation = evaluation.toleratedAsIn(Evaluation.supposing(asked, lack.widening(doubted), members, agree));
+        evaluation =
+            evaluation.toleratedAsIn(
+                Evaluation.supposing(asked, lack.widening(doubted), members, agree));
       }
       evaluation = evaluation.notTolerating(lack.groups());
       for (List<TermResult> other : lack.alternatives()) {

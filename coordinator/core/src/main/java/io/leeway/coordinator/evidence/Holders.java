@@ -8,6 +8,7 @@ import io.leeway.coordinator.evidence.LostSeries.Held;
 import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Lineage;
+import io.leeway.model.formula.SetOperation;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
@@ -20,6 +21,7 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,8 +29,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.HashSet;
-import io.leeway.model.formula.SetOperation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,13 +61,22 @@ final class Holders {
 
     /** Returns whether the other terms keep their tolerance, for what they decide alone. */
     boolean sparesOtherTerms(Expression expression, List<TermResult> results) {
-      return isOfAll() && terms.size() < results.size() && terms.stream().allMatch(term -> results.get(term).isBlank() || expression.parts().stream().anyMatch(part -> part instanceof SetOperation or && or.fallsBackOn(term)));
+      return isOfAll()
+          && terms.size() < results.size()
+          && terms.stream()
+              .allMatch(
+                  term ->
+                      results.get(term).isBlank()
+                          || expression.parts().stream()
+                              .anyMatch(
+                                  part -> part instanceof SetOperation or && or.fallsBackOn(term)));
     }
 
     /** Returns some results, in which the terms that lack too many allow for their missing. */
     List<TermResult> widening(List<TermResult> results) {
       List<TermResult> widened = new ArrayList<>(results);
-      terms.forEach(term -> widened.set(term, results.get(term).withReported(results.get(term).overAll())));
+      terms.forEach(
+          term -> widened.set(term, results.get(term).withReported(results.get(term).overAll())));
       return widened;
     }
   }
@@ -136,7 +145,17 @@ final class Holders {
 
     /** Returns what is seen if nothing is known of the missing members but their records. */
     Seen withoutPast(Held now) {
-      return new Seen(firstUs, instantUs, missing, missingServers, now, LostSeries.NONE, missingServers, resting, rested, wasHeld);
+      return new Seen(
+          firstUs,
+          instantUs,
+          missing,
+          missingServers,
+          now,
+          LostSeries.NONE,
+          missingServers,
+          resting,
+          rested,
+          wasHeld);
     }
 
     private Servers restedBy(Held now, Servers missingNow, Servers restingNow) {
@@ -203,10 +222,13 @@ final class Holders {
     return earlier == null ? LostSeries.NONE : earlier.lost();
   }
 
-  /** A ranking's list is whole at some beats and cut at others, so a fall of its counts is no loss. */
+  /**
+   * A ranking's list is whole at some beats and cut at others, so a fall of its counts is no loss.
+   */
   private Loss lossOf(Query query, int index, TermResult result, Seen seen, Sources sources) {
     LostSeries lost = lostBy(query, index, result, seen, seen::uncounted, sources);
-    Held whole = result.missing() == 0 ? null : heldInWholeRanking(query.expression(), index, result);
+    Held whole =
+        result.missing() == 0 ? null : heldInWholeRanking(query.expression(), index, result);
     if (whole == null || !lost.isWithin(query.tolerance(), seen.held())) {
       return new Loss(seen, lost);
     }
@@ -219,7 +241,13 @@ final class Holders {
    *
    * @param feared those that count as holders while their records are awaited
    */
-  private LostSeries lostBy(Query query, int index, TermResult result, Seen seen, Supplier<Servers> feared, Sources sources) {
+  private LostSeries lostBy(
+      Query query,
+      int index,
+      TermResult result,
+      Seen seen,
+      Supplier<Servers> feared,
+      Sources sources) {
     Tolerance tolerance = query.tolerance();
     if (result.missing() == 0
         || !tolerance.allows(result.missing(), result.members())
@@ -240,7 +268,9 @@ final class Holders {
     records.fetch(uncounted, seen.lost().suspects(), areSmall, seen.instantUs(), sources);
     return records
         .correct(seen.lost(), seen.missingServers(), held, result.members() - result.missing())
-        .plus(LostSeries.atWorst(records.awaitedAt(seen.instantUs()).within(uncounted).within(feared.get()), held));
+        .plus(
+            LostSeries.atWorst(
+                records.awaitedAt(seen.instantUs()).within(uncounted).within(feared.get()), held));
   }
 
   private Lack lackOf(Query query, Map<Integer, Loss> terms, List<TermResult> results) {
@@ -272,7 +302,8 @@ final class Holders {
               key -> lineagesOf(query.expression(), term.getKey(), key))
           .forEach((group, mayGo) -> groups.merge(group, mayGo, Boolean::logicalAnd));
     }
-    return new Lack(lacking, !lacking.isEmpty() && isWarmingUp, groups, alternativesTo(results, query, terms));
+    return new Lack(
+        lacking, !lacking.isEmpty() && isWarmingUp, groups, alternativesTo(results, query, terms));
   }
 
   private List<List<TermResult>> alternativesTo(
@@ -322,7 +353,11 @@ final class Holders {
 
   /** Returns whether a term lacks all its members, and a tolerance would take it to be empty. */
   private static boolean wouldPassForEmpty(Query query, int index, TermResult result) {
-    return result.isBlank() && countsHolders(query, index) && query.tolerance().allows(result.missing(), result.members()) && query.expression().formula().reads(index) && query.expression().formula().mayHaveResult(term -> term != index);
+    return result.isBlank()
+        && countsHolders(query, index)
+        && query.tolerance().allows(result.missing(), result.members())
+        && query.expression().formula().reads(index)
+        && query.expression().formula().mayHaveResult(term -> term != index);
   }
 
   private static boolean isOfLateRelay(MissingMembers.Part part) {
@@ -338,15 +373,24 @@ final class Holders {
   }
 
   /** Returns null unless the term is ranked, and has a short list that leaves nothing out. */
-  private static @Nullable Held heldInWholeRanking(Expression expression, int index, TermResult result) {
+  private static @Nullable Held heldInWholeRanking(
+      Expression expression, int index, TermResult result) {
     Term term = expression.terms().get(index);
     KeyedSummary values = result.summary().values();
-    if (!expression.isRanking() || values.hasRest() || term.isOfHistogram() || term.reduction() instanceof Quantile) {
+    if (!expression.isRanking()
+        || values.hasRest()
+        || term.isOfHistogram()
+        || term.reduction() instanceof Quantile) {
       return null;
     }
     Held held = heldIn(expression, index, values);
     if (term.reduction() instanceof TopK) {
-      long servers = values.listed().stream().filter(one -> one.possibly() > 0).map(one -> one.key().values().get(0)).distinct().count();
+      long servers =
+          values.listed().stream()
+              .filter(one -> one.possibly() > 0)
+              .map(one -> one.key().values().get(0))
+              .distinct()
+              .count();
       held = new Held((int) servers, held.cells(), KeyedSummary.EMPTY, true);
     }
     return held.cells() > 0 && held.hasFewKeys() ? held : null;

@@ -185,6 +185,21 @@ class QueryScriptsTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 2030: an alert's listing has only the servers at fault")
+  void anAlertOnEachSeriesIsNotClearWithoutItsOnlyHolder() {
+    run(
+        "only holder of each series",
+        threeServers("lag=1", "other=1")
+            + """
+            query behind lag > 5 tolerate 1 missing allow no series
+            beat 6
+            cut a
+            beat 8
+            expect behind: unknown
+            """);
+  }
+
+  @Test
   @ExpectedToFail("Bug 2302: members are counted as partial without their names")
   void aMissingMemberIsNotCountedAsPartial() {
     run(
