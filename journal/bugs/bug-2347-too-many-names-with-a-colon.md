@@ -1,11 +1,15 @@
 # Bug 2347: a server with very many names with a colon stops no reader
 
-**Open.** Readers of a recorded name with a colon leave out its series on a server that has over 500 such names, as a federation page may. Give your recording rules names that no such page has, or names with no colon.
+**Partly open.** Readers of a recorded name leave out its series on a server that is over a limit for the watch of that name, as with over 5,000 series of a name with no colon, or an agent of an earlier build with over 500 names that have one. Give your recording rules names that no server has.
 
 Shown on real processes by an independent test of alerts.
 
-**Cause.** That server is over the limit in [the shared watch](bug-2231-watches-filled-the-coordinator.md), which counts as no sighting.
+**Cause.** A server with over 500 names with a colon, as a federation page may have, was over the limit in [the shared watch](bug-2231-watches-filled-the-coordinator.md), which counts as no sighting.
 
-**Fix.** None has been tried. To count it as a sighting would stop every such reader for good. The list would have to be asked for in parts.
+**Fix.** An agent no longer cuts that list. Beyond 250 names or 10,000 characters it gives their digests (`NameDigests`), which fit however many there are. Coordinators and `leeway apply` take a name whose digest is there as given. The digests are values of the same label, so no format changed.
 
-**Test.** `QueryScriptsTest.aReaderIsStoppedByAServerWithManyNames`, which is expected to fail.
+**Why the rest stays.** Coordinators tell each other only that a member is over some limit. To count that as a sighting would let one busy agent, or one token's excess, stop every reader in the fleet.
+
+**Test.** `QueryScriptsTest.aReaderIsStoppedByAServerWithManyNames` and `aServerWithManyNamesStopsNoReaderOfAnother`, `ApplyRulesTest.readersSeeTheSeriesOfAServerThatGivesOnlyDigestsOfItsNames`, and `NameDigestsTest`. `QueryScriptsTest.aReaderIsStoppedByAServerWithTooManySeriesOfItsName` is expected to fail.
+
+**Cost.** A name that only shares a digest stops its readers until their file is applied again. By calculation that is one name in 8,000 if a server has 2,000 such names, one in 100 at 2,700, and half or more beyond that.

@@ -5,6 +5,7 @@ import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.Metric;
 import io.leeway.client.Query;
+import io.leeway.protocol.expression.NameDigests;
 import io.leeway.protocol.expression.NameSeries;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -80,7 +81,7 @@ final class ClusterFacts {
     if (!exported.contains(metric) && unasked != null && unasked.contains(metric)) {
       exported.addAll(askEveryServer(takeQuestionOf(metric, unasked)));
     }
-    return exported.contains(metric);
+    return exported.contains(metric) || exported.stream().anyMatch(word -> NameDigests.mayInclude(word, metric));
   }
 
   /** Any server's series of a name that these read would stop them, so a sample is not enough. */

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leeway.cli.client.StubCoordinator.Reply;
 import io.leeway.cli.client.StubCoordinator.Run;
+import io.leeway.protocol.expression.NameDigests;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -404,6 +405,18 @@ class ApplyRulesTest {
 
     assertThat(apply(file).err()).doesNotContain("cannot tell");
     assertThat(textOf("Busy")).startsWith("sum(load or busy)");
+  }
+
+  @Test
+  void readersSeeTheSeriesOfAServerThatGivesOnlyDigestsOfItsNames() throws IOException {
+    apply(file("a.yml", "{record: 'job:a', expr: load}", "{alert: A, expr: 'sum(job:a) > 3'}",
+      "{record: 'job:b', expr: load}", "{alert: B, expr: 'sum(job:b) > 3'}"));
+
+    aServerBeyondTheSampleGives(NameDigests.wordsOf(List.of("job:a", "job:c")).get(0));
+    apply(dir.resolve("a.yml").toString());
+
+    assertThat(textOf("A")).startsWith("sum(load or job:a)");
+    assertThat(textOf("B")).endsWith(" recorded (job:b)");
   }
 
   @Test

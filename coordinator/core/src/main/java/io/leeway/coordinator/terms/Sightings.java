@@ -5,11 +5,14 @@ import io.leeway.coordinator.evidence.Servers;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.RecordedName;
 import io.leeway.model.query.Term;
+import io.leeway.protocol.expression.NameDigests;
 import io.leeway.protocol.expression.NameSeries;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Sightings {
   /** With more groups than this, a name stops its readers whatever they test. */
   private static final int MOST_TESTED = 128;
+
+  /** With more words of digests than this, any name may be among them. */
+  private static final int MOST_DIGESTS = 512;
 
   private static final class Sighting {
     /** Whether each reader may read the group, so that its patterns are tried only once. */
@@ -36,6 +42,12 @@ public final class Sightings {
 
   private final Map<String, Map<Labels, Sighting>> byWord = new HashMap<>();
 
+  /** The words that stand for many names. */
+  private final Set<String> digests = new HashSet<>(0);
+
+  /** Those of them that may include each reader's name, until another is seen. */
+  private final Map<RecordedName, List<String>> digestsByReader = new WeakHashMap<>(0);
+
   private long lifetimeUs;
   private boolean isWarm;
 
@@ -48,6 +60,7 @@ public final class Sightings {
     isWarm |= result.missing() == 0;
     byWord.values().forEach(seen -> seen.values().removeIf(one -> !isNear(one, instantUs)));
     byWord.values().removeIf(Map::isEmpty);
+    digests.retainAll(byWord.keySet());
     List<Labels> groups = result.reportedGroups(watch);
     if (groups.isEmpty() && byWord.isEmpty()) {
       return;
@@ -55,9 +68,13 @@ public final class Sightings {
     Servers missing = Servers.of(result.missingMembers(), any -> true);
     renewThoseOf(missing, instantUs);
     for (Labels group : groups) {
+      String word = group.get(NameSeries.WORD);
+      if (NameDigests.areIn(word) && digests.add(word)) {
+        digestsByReader.clear();
+      }
       Sighting sighting =
           byWord
-              .computeIfAbsent(group.get(NameSeries.WORD), first -> new HashMap<>())
+              .computeIfAbsent(word, first -> new HashMap<>())
               .computeIfAbsent(group, first -> new Sighting());
       sighting.instantUs = instantUs;
       sighting.wereMissing = missing;
@@ -71,7 +88,13 @@ public final class Sightings {
   }
 
   boolean include(RecordedName name, long instantUs) {
-    Map<Labels, Sighting> seen = byWord.getOrDefault(name.word(), Map.of());
+    return include(name, name.word(), instantUs)
+        || digests.size() > MOST_DIGESTS
+        || (!digests.isEmpty() && digestsByReader.computeIfAbsent(name, this::digestsOf).stream().anyMatch(word -> include(name, word, instantUs)));
+  }
+
+  private boolean include(RecordedName name, String word, long instantUs) {
+    Map<Labels, Sighting> seen = byWord.getOrDefault(word, Map.of());
     return seen.entrySet().stream()
         .filter(one -> isNear(one.getValue(), instantUs))
         .anyMatch(
@@ -80,6 +103,10 @@ public final class Sightings {
                     || one.getValue()
                         .readers
                         .computeIfAbsent(name, it -> it.mayRead(one.getKey())));
+  }
+
+  private List<String> digestsOf(RecordedName name) {
+    return digests.stream().filter(word -> NameDigests.mayInclude(word, name.word())).toList();
   }
 
   /** Renews those that a missing server may have. Most share their sets of servers. */

@@ -655,7 +655,33 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2347: a server with too many names with a colon lists none")
+  void aServerWithManyNamesStopsNoReaderOfAnother() {
+    String names = IntStream.range(0, 600).mapToObj(n -> "job:m" + n + "=1").collect(joining(" "));
+    run(
+        "many other names",
+        threeServers("temp=10", names)
+            + """
+            query reader sum(temp) within 1% recorded (job:other)
+            beat 8
+            expect reader: bounded, holds 10
+            """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2347: a server that is over a limit in the watch stops no reader")
+  void aReaderIsStoppedByAServerWithTooManySeriesOfItsName() {
+    String series = IntStream.rangeClosed(0, 5_000).mapToObj(n -> "busy{k=" + n + "}=1").collect(joining(" "));
+    run(
+        "many series",
+        threeServers("temp=10", series)
+            + """
+            query reader sum(temp) within 1% recorded (busy)
+            beat 8
+            expect reader: unavailable
+            """);
+  }
+
+  @Test
   void aReaderIsStoppedByAServerWithManyNames() {
     String names = IntStream.range(0, 600).mapToObj(n -> "job:m" + n + "=1").collect(joining(" "));
     run(
