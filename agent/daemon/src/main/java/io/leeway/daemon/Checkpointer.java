@@ -43,6 +43,7 @@ final class Checkpointer implements AutoCloseable {
 
   /** Gives a new store what the last run saved, if that can be believed. */
   static void restore(SeriesStore store, DaemonConfig config) {
+    config.stateDir().map(BootTimesFile::in).ifPresent(it -> restoreBootTimes(store, it));
     CheckpointFile file = fileOf(config);
     if (file != null && Files.isRegularFile(file.path())) {
       try {
@@ -54,6 +55,14 @@ final class Checkpointer implements AutoCloseable {
       } catch (IOException | RuntimeException e) {
         LOG.warn("Windows start again, without {}: {}", file.path(), e.getMessage());
       }
+    }
+  }
+
+  private static void restoreBootTimes(SeriesStore store, BootTimesFile file) {
+    try {
+      file.restore(store.bootTimes());
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Earlier boots are unknown, without {}: {}", file.path(), e.getMessage());
     }
   }
 
@@ -73,12 +82,16 @@ final class Checkpointer implements AutoCloseable {
   }
 
   private void save(boolean hasStopped) {
-    CheckpointFile file = fileOf(config.get());
+    DaemonConfig present = config.get();
+    CheckpointFile file = fileOf(present);
     try {
       if (file != null && hasStopped) {
         file.save(store);
       } else if (file != null) {
         file.saveNotes(store);
+      }
+      if (present.stateDir().isPresent()) {
+        BootTimesFile.in(present.stateDir().get()).save(store.bootTimes());
       }
       isFailing = false;
     } catch (IOException | RuntimeException e) {

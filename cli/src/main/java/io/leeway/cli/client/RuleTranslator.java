@@ -144,7 +144,7 @@ final class RuleTranslator {
     if (Liveness.looksForReboots(syntax)) {
       warnings.add(
           rule.remark(
-              "no window spans a reboot, which leaves it unknown; time() - node_boot_time_seconds < 600 would fire"));
+              "a reboot leaves it unknown, unless it takes changes of node_boot_time_seconds and agents have a state_dir; time() - node_boot_time_seconds < 600 would fire"));
     }
     boolean isOfUp =
         query.expression().metrics().equals(List.of(Liveness.UP))

@@ -105,6 +105,10 @@ final class Evaluator {
     this.graph = new Graph(clock, server, budget);
   }
 
+  BootTimes bootTimes() {
+    return graph.bootTimes();
+  }
+
   ClockSlips slips() {
     return slips;
   }

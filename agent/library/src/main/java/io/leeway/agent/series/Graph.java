@@ -17,6 +17,7 @@ import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -38,10 +39,16 @@ final class Graph {
   /** Beyond so many windows, a leaf gets one for a feed only once that may have its metric. */
   private static final int MOST_READY_WINDOWS = 12_000;
 
+  /** The key of the {@link RebootsNode} above a window. */
+  private record Reboots(ServerExpression window) {}
+
   private final Clock clock;
   private Labels server;
   private final WorkBudget budget;
-  private final Map<ServerExpression, Node> nodes = new HashMap<>();
+  private final BootTimes bootTimes = new BootTimes();
+
+  /** Each key is an expression, or its {@link Reboots}. */
+  private final Map<Object, Node> nodes = new HashMap<>();
   private final List<Feed> feeds = new CopyOnWriteArrayList<>();
 
   /** The closed feeds whose samples a new window could reach back to, and until when it could. */
@@ -150,6 +157,10 @@ final class Graph {
   void restoreLosses(WireReader index) {
     losses.read(index);
     leaves().forEach(losses::tell);
+  }
+
+  BootTimes bootTimes() {
+    return bootTimes;
   }
 
   Losses losses() {
@@ -265,7 +276,18 @@ final class Graph {
         expression instanceof WindowCall
             ? List.of()
             : expression.operands().stream().map(operand -> nodeOf(operand, parts)).toList();
-    Node node = nodes.computeIfAbsent(keyOf(expression), key -> create(key, operands));
+    ServerExpression key = keyOf(expression);
+    Node node = nodes.computeIfAbsent(key, first -> create(key, operands));
+    parts.add(node);
+    return expression instanceof WindowCall call && RebootsNode.isFor(call) && !isGauge(call.selector())
+        ? rebootsOf(call, node, parts)
+        : node;
+  }
+
+  private Node rebootsOf(WindowCall call, Node window, Set<Node> parts) {
+    SeriesSelector present = new SeriesSelector(BootTimes.METRIC, call.selector().matchers(), Duration.ZERO);
+    List<Node> operands = List.of(window, nodeOf(present, parts));
+    Node node = nodes.computeIfAbsent(new Reboots(keyOf(call)), key -> new RebootsNode(call, operands, bootTimes, clock));
     parts.add(node);
     return node;
   }
@@ -322,11 +344,13 @@ final class Graph {
     return new JoinNode(binary, left, right, budget);
   }
 
+  private boolean isGauge(SeriesSelector selector) {
+    return feeds.stream().anyMatch(feed -> feed.isOfGauges() && feed.mayHave(selector.metric()));
+  }
+
   private SelectorNode leafOf(ServerExpression expression, SeriesSelector selector) {
-    boolean isGauge =
-        feeds.stream().anyMatch(feed -> feed.isOfGauges() && feed.mayHave(selector.metric()));
     SelectorNode leaf =
-        new SelectorNode(new Selection(expression, selector, isGauge, server, budget));
+        new SelectorNode(new Selection(expression, selector, isGauge(selector), server, budget));
     losses.tell(leaf);
     return leaf;
   }

@@ -67,6 +67,11 @@ abstract class Node {
     throw new Trace.Refused();
   }
 
+  /** Whether it is unknown if this operand is. */
+  boolean needs(Node operand) {
+    return true;
+  }
+
   /** Whether its value may change although no operand and no metric of its expression has. */
   boolean followsTheClock() {
     return false;
@@ -180,7 +185,7 @@ abstract class Node {
     freshUntilUs = Long.MAX_VALUE;
     readsGauge = false;
     for (Node operand : operands) {
-      dependOn(operand.problem, operand.freshUntilUs);
+      dependOn(needs(operand) ? operand.problem : null, operand.freshUntilUs);
       readsGauge |= operand.readsGauge();
     }
     if (problem == null) {

@@ -151,6 +151,10 @@ public final class SeriesStore {
     return notes;
   }
 
+  public BootTimes bootTimes() {
+    return evaluator.bootTimes();
+  }
+
   public ClockSlips slips() {
     return slips;
   }

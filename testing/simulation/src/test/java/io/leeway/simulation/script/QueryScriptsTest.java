@@ -148,7 +148,7 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1751: no window spans a reboot")
+  @ExpectedToFail("Bug 1751: an agent without a state_dir knows of no earlier boot")
   void theUsualRuleForARebootFires() {
     run(
         "reboot",

@@ -1,0 +1,93 @@
+package io.leeway.daemon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.leeway.agent.series.BootTimes;
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.SeriesProbe;
+import io.leeway.protocol.expression.Constant;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BootTimesFileTest {
+  private static final ServerExpression REBOOTED =
+      SeriesProbe.eachAbove(
+          WindowCall.of(WindowCall.Function.CHANGES, SeriesSelector.of(BootTimes.METRIC), Duration.ofSeconds(600)),
+          new Constant(0));
+
+  /** One boot of a host, whose monotonic clock starts at zero. */
+  private static final class Boot extends SeriesProbe {
+    final Feed feed = store.addFeed(FeedConfig.of(Duration.ofSeconds(2)));
+    final long wallStartUs;
+
+    Boot(int wallStartS) {
+      wallStartUs = wallStartS * 1_000_000L;
+      want(REBOOTED);
+    }
+
+    @Override
+    public long wallUs() {
+      return wallStartUs + super.wallUs();
+    }
+
+    String show(int seconds, int bootTime) {
+      for (int second = 0; second < seconds; second++) {
+        nowUs += 1_000_000;
+        feed.publish(feed.newScrape().add(BootTimes.METRIC, Labels.NONE, bootTime).build(), nowUs);
+      }
+      return read(REBOOTED);
+    }
+  }
+
+  private final BootTimesFile file;
+
+  BootTimesFileTest(@TempDir Path folder) throws IOException {
+    file = BootTimesFile.in(folder);
+    Boot first = new Boot(0);
+    assertThat(first.show(700, 100)).isEmpty();
+    file.save(first.store.bootTimes());
+  }
+
+  @Test
+  void theUsualRuleForARebootHoldsWhileItsWindowReachesTheEarlierBoot() throws IOException {
+    Boot next = new Boot(760);
+    file.restore(next.store.bootTimes());
+
+    assertThat(next.show(1, 200)).isEqualTo("1.0..600000.0");
+    assertThat(next.show(520, 200)).isEqualTo("1.0..600000.0");
+    assertThat(next.show(19, 200)).isEqualTo("WINDOW_FILLING");
+    assertThat(next.show(65, 200)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"705, 100", "1400, 200", "0, 200"})
+  void aRestartALongAbsenceOrAClockThatWentBackShowsNoChange(int wallStartS, int bootTime) throws IOException {
+    Boot next = new Boot(wallStartS);
+    file.restore(next.store.bootTimes());
+
+    assertThat(next.show(5, bootTime)).isEqualTo("WINDOW_FILLING");
+  }
+
+  @Test
+  void aFileThatIsCutShortIsRefused() throws IOException {
+    byte[] whole = Files.readAllBytes(file.path());
+    for (int length = 0; length < whole.length; length++) {
+      Files.write(file.path(), Arrays.copyOf(whole, length));
+
+      assertThatIOException().isThrownBy(() -> file.restore(new Boot(760).store.bootTimes()));
+    }
+  }
+}
