@@ -285,6 +285,7 @@ public final class Feed implements AutoCloseable {
     if (recording == null && inherited != null && lastingName.equals(earlier.lastingName)) {
       recording = inherited;
       mayHaveLostScrapes = true;
+      readAtUs = earlier.readAtUs;
       metrics = Set.copyOf(earlier.metrics.stream().filter(inherited::has).toList());
       earlier.recording = null;
       earlier.metrics = Set.of();
@@ -353,7 +354,9 @@ public final class Feed implements AutoCloseable {
       kept = new Recording();
       recording = kept;
     }
-    kept.add(scrape, mayHaveLostScrapes ? context.afterLoss() : context);
+    // A restart between two reads has skipped none, if the second is only a little late.
+    boolean isOnTime = intervalUs != Long.MAX_VALUE && nowUs - readAtUs <= intervalUs * 3 / 2;
+    kept.add(scrape, mayHaveLostScrapes && !isOnTime ? context.afterLoss() : context);
     mayHaveLostScrapes = false;
     failed = false;
     if (scrapes++ == 0) {

@@ -286,6 +286,29 @@ class LostSamplesTest {
     assertThat(next.read(over(INCREASE, 100))).isEqualTo("[job, page]=0.0");
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 1.0", "17, 1.0", "25, WINDOW_FILLING"})
+  void aMeanOutlastsACleanRestartThatSkipsNoRead(int pauseS, String expected) {
+    ServerExpression mean = ofJob("page", WindowCall.Function.AVG_OVER_TIME, 300);
+    Consumer<Run> slowDown =
+        it -> {
+          it.feed.readEvery(Duration.ofSeconds(15));
+          it.feed.standFor(Duration.ofSeconds(30));
+        };
+    slowDown.accept(run);
+    for (int read = 0; read < 40; read++) {
+      run.nowUs += 14_000_000;
+      run.pass(1, "x 1");
+    }
+    run.nowUs += pauseS * 1_000_000L;
+    Run next = run.restart();
+    slowDown.accept(next);
+    next.want(mean);
+    next.pass(1, "x 1");
+
+    assertThat(next.read(mean)).isEqualTo(expected);
+  }
+
   @Test
   @ExpectedToFail("Bug 1822: only rates and offsets bridge a clean restart")
   void aServerIsSoonBackInAMeanAfterACleanRestart() {
