@@ -45,10 +45,18 @@ final class History {
       long number,
       long firstUs,
       long lastUs,
-      double min,
-      double max,
+      double minBeforeLast,
+      double maxBeforeLast,
       double last,
-      boolean allKnown) {}
+      boolean allKnown) {
+    double min() {
+      return Double.isFinite(last) ? Math.min(minBeforeLast, last) : minBeforeLast;
+    }
+
+    double max() {
+      return Double.isFinite(last) ? Math.max(maxBeforeLast, last) : maxBeforeLast;
+    }
+  }
 
   /** The least and greatest of some values. */
   record Hull(double lo, double hi) {}
@@ -95,16 +103,23 @@ final class History {
     long nowUs = clock.monotonicUs();
     if (newest < 0 || nowUs - ring[offset(newest) + FIRST_US] >= windowUs) {
       openSlot(nowUs);
+    } else {
+      keepLastAsEarlier(offset(newest));
     }
     int at = offset(newest);
     ring[at + LAST_US] = nowUs;
-    if (Double.isFinite(value)) {
-      store(at + MIN, Math.min(value, load(at + MIN)));
-      store(at + MAX, Math.max(value, load(at + MAX)));
-    } else {
+    if (!Double.isFinite(value)) {
       ring[at + ALL_KNOWN] = 0;
     }
     store(at + LAST, value);
+  }
+
+  private void keepLastAsEarlier(int at) {
+    double last = load(at + LAST);
+    if (Double.isFinite(last)) {
+      store(at + MIN, Math.min(last, load(at + MIN)));
+      store(at + MAX, Math.max(last, load(at + MAX)));
+    }
   }
 
   /** All values held between two times, or null if any was unknown, too old or is forgotten. */
@@ -121,8 +136,14 @@ final class History {
       if (!known || heldUntilUs - slot.lastUs() > maxAgeUs) {
         return null;
       }
-      lo = Math.min(lo, settledBefore ? slot.last() : slot.min());
-      hi = Math.max(hi, settledBefore ? slot.last() : slot.max());
+      if (!settledBefore) {
+        lo = Math.min(lo, slot.minBeforeLast());
+        hi = Math.max(hi, slot.maxBeforeLast());
+      }
+      if (slot.lastUs() <= untilUs) {
+        lo = Math.min(lo, slot.last());
+        hi = Math.max(hi, slot.last());
+      }
       if (slot.firstUs() < fromUs) {
         return new Hull(lo, hi);
       }

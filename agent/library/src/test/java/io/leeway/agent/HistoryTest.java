@@ -14,7 +14,6 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HistoryTest {
   private static final long HORIZON_US = 3_000_000;
@@ -118,7 +117,6 @@ class HistoryTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1655: a slot does not say when each of its values was set")
   void aShortHistoryLeavesOutAValueThatWasSetLater() {
     ManualClock clock = new ManualClock();
     History history = new History(clock, 16);
