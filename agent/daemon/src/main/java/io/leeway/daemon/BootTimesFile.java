@@ -37,6 +37,9 @@ record BootTimesFile(Path path) {
   private static byte[] withChecksum(byte[] saved) {
     CRC32C checksum = new CRC32C();
     checksum.update(saved);
-    return ByteBuffer.allocate(saved.length + Long.BYTES).put(saved).putLong(checksum.getValue()).array();
+    return ByteBuffer.allocate(saved.length + Long.BYTES)
+        .put(saved)
+        .putLong(checksum.getValue())
+        .array();
   }
 }

@@ -25,7 +25,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BootTimesFileTest {
   private static final ServerExpression REBOOTED =
       SeriesProbe.eachAbove(
-          WindowCall.of(WindowCall.Function.CHANGES, SeriesSelector.of(BootTimes.METRIC), Duration.ofSeconds(600)),
+          WindowCall.of(
+              WindowCall.Function.CHANGES,
+              SeriesSelector.of(BootTimes.METRIC),
+              Duration.ofSeconds(600)),
           new Constant(0));
 
   /** One boot of a host, whose monotonic clock starts at zero. */
@@ -74,7 +77,8 @@ class BootTimesFileTest {
 
   @ParameterizedTest
   @CsvSource({"705, 100", "1400, 200", "0, 200"})
-  void aRestartALongAbsenceOrAClockThatWentBackShowsNoChange(int wallStartS, int bootTime) throws IOException {
+  void aRestartALongAbsenceOrAClockThatWentBackShowsNoChange(int wallStartS, int bootTime)
+      throws IOException {
     Boot next = new Boot(wallStartS);
     file.restore(next.store.bootTimes());
 

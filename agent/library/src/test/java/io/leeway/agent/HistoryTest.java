@@ -14,6 +14,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HistoryTest {
   private static final long HORIZON_US = 3_000_000;
@@ -118,12 +119,24 @@ class HistoryTest {
 
   @Test
   void aShortHistoryLeavesOutAValueThatWasSetLater() {
+    assertAShortHistoryLeavesOutLaterValues(1);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1655: a slot dates only its first and last values")
+  void aShortHistoryLeavesOutSeveralValuesThatWereSetLater() {
+    assertAShortHistoryLeavesOutLaterValues(2);
+  }
+
+  private static void assertAShortHistoryLeavesOutLaterValues(int count) {
     ManualClock clock = new ManualClock();
     History history = new History(clock, 16);
     long setAtUs = clock.monotonicUs();
     history.add(1);
-    clock.pass(60_000);
-    history.add(9);
+    for (int i = 0; i < count; i++) {
+      clock.pass(60_000);
+      history.add(9);
+    }
 
     assertThat(history.between(setAtUs + 5_000, setAtUs + 25_000, FOR_EVER))
         .isEqualTo(new Hull(1, 1));

@@ -81,7 +81,8 @@ final class ClusterFacts {
     if (!exported.contains(metric) && unasked != null && unasked.contains(metric)) {
       exported.addAll(askEveryServer(takeQuestionOf(metric, unasked)));
     }
-    return exported.contains(metric) || exported.stream().anyMatch(word -> NameDigests.mayInclude(word, metric));
+    return exported.contains(metric)
+        || exported.stream().anyMatch(word -> NameDigests.mayInclude(word, metric));
   }
 
   /** Any server's series of a name that these read would stop them, so a sample is not enough. */

@@ -409,14 +409,20 @@ class ApplyRulesTest {
 
   @Test
   void readersSeeTheSeriesOfAServerThatGivesOnlyDigestsOfItsNames() throws IOException {
-    apply(file("a.yml", "{record: 'job:a', expr: load}", "{alert: A, expr: 'sum(job:a) > 3'}",
-      "{record: 'job:b', expr: load}", "{alert: B, expr: 'sum(job:b) > 3'}"));
+    coordinator.reply("PUT /v1/queries/job%3Ab", 200, "{}");
+    apply(
+        file(
+            "a.yml",
+            "{record: 'a:busy', expr: load}",
+            "{alert: Busy, expr: 'sum(a:busy) > 3'}",
+            "{record: 'job:b', expr: load}",
+            "{alert: Hot, expr: 'sum(job:b) > 3'}"));
 
-    aServerBeyondTheSampleGives(NameDigests.wordsOf(List.of("job:a", "job:c")).get(0));
+    aServerBeyondTheSampleGives(NameDigests.wordsOf(List.of("a:busy", "job:c")).get(0));
     apply(dir.resolve("a.yml").toString());
 
-    assertThat(textOf("A")).startsWith("sum(load or job:a)");
-    assertThat(textOf("B")).endsWith(" recorded (job:b)");
+    assertThat(textOf("Busy")).startsWith("sum(load or a:busy)");
+    assertThat(textOf("Hot")).endsWith(" recorded (job:b)");
   }
 
   @Test

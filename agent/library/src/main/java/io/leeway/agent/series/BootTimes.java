@@ -48,15 +48,21 @@ public final class BootTimes {
   synchronized void note(Labels series, double value, long wallUs) {
     long bits = Double.doubleToLongBits(value);
     Seen last = bySeries.getOrDefault(series, new Seen(bits, 0, 0));
-    bySeries.put(series, new Seen(bits, wallUs, last.valueBits() == bits ? last.differedAtUs() : last.atUs()));
+    bySeries.put(
+        series,
+        new Seen(bits, wallUs, last.valueBits() == bits ? last.differedAtUs() : last.atUs()));
     if (bySeries.size() > MOST_SERIES) {
-      bySeries.values().remove(Collections.min(bySeries.values(), Comparator.comparingLong(Seen::atUs)));
+      bySeries
+          .values()
+          .remove(Collections.min(bySeries.values(), Comparator.comparingLong(Seen::atUs)));
     }
   }
 
   /** Returns whether a series had a value other than its latest between two times. */
   synchronized boolean differedBetween(Labels series, long fromUs, long untilUs) {
     Seen seen = bySeries.get(series);
-    return seen != null && Math.max(0, fromUs) < seen.differedAtUs() && seen.differedAtUs() <= untilUs;
+    return seen != null
+        && Math.max(0, fromUs) < seen.differedAtUs()
+        && seen.differedAtUs() <= untilUs;
   }
 }

@@ -49,6 +49,7 @@ final class Graph {
 
   /** Each key is an expression, or its {@link Reboots}. */
   private final Map<Object, Node> nodes = new HashMap<>();
+
   private final List<Feed> feeds = new CopyOnWriteArrayList<>();
 
   /** The closed feeds whose samples a new window could reach back to, and until when it could. */
@@ -279,15 +280,20 @@ final class Graph {
     ServerExpression key = keyOf(expression);
     Node node = nodes.computeIfAbsent(key, first -> create(key, operands));
     parts.add(node);
-    return expression instanceof WindowCall call && RebootsNode.isFor(call) && !isGauge(call.selector())
+    return expression instanceof WindowCall call
+            && RebootsNode.isFor(call)
+            && !isGauge(call.selector())
         ? rebootsOf(call, node, parts)
         : node;
   }
 
   private Node rebootsOf(WindowCall call, Node window, Set<Node> parts) {
-    SeriesSelector present = new SeriesSelector(BootTimes.METRIC, call.selector().matchers(), Duration.ZERO);
+    SeriesSelector present =
+        new SeriesSelector(BootTimes.METRIC, call.selector().matchers(), Duration.ZERO);
     List<Node> operands = List.of(window, nodeOf(present, parts));
-    Node node = nodes.computeIfAbsent(new Reboots(keyOf(call)), key -> new RebootsNode(call, operands, bootTimes, clock));
+    Node node =
+        nodes.computeIfAbsent(
+            new Reboots(keyOf(call)), key -> new RebootsNode(call, operands, bootTimes, clock));
     parts.add(node);
     return node;
   }

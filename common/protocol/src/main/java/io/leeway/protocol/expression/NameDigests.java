@@ -25,7 +25,8 @@ public final class NameDigests {
 
   public static List<String> wordsOf(List<String> names) {
     int width = Math.max(2, Math.min(WIDEST, MOST_CHARACTERS / Math.max(1, names.size())));
-    List<String> digests = names.stream().map(name -> digestOf(name, width)).distinct().sorted().toList();
+    List<String> digests =
+        names.stream().map(name -> digestOf(name, width)).distinct().sorted().toList();
     List<String> words = new ArrayList<>();
     for (int from = 0; from < digests.size(); from += PER_WORD) {
       List<String> some = digests.subList(from, Math.min(from + PER_WORD, digests.size()));

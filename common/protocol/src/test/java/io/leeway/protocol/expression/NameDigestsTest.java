@@ -16,6 +16,7 @@ class NameDigestsTest {
     List<String> words = NameDigests.wordsOf(names);
 
     assertThat(String.join("", words).length()).isLessThan(10_000);
-    assertThat(names).allMatch(name -> words.stream().anyMatch(word -> NameDigests.mayInclude(word, name)));
+    assertThat(names)
+        .allMatch(name -> words.stream().anyMatch(word -> NameDigests.mayInclude(word, name)));
   }
 }

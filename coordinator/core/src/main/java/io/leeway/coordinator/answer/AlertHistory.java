@@ -251,7 +251,12 @@ final class AlertHistory {
     } else if (replayed == null) {
       replayed = beginReplayed(unseenBeats, first, beat);
     }
-    replayed.note(beat, requireNonNull(recent[slotOf(beat)]), first, this::mayPause);
+    replayed.note(
+        beat,
+        requireNonNull(recent[slotOf(beat)]),
+        first,
+        this::mayPause,
+        row != null && row.phase() == Page.Phase.OPEN);
     return replayed;
   }
 

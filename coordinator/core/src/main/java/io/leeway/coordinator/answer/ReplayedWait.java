@@ -38,8 +38,14 @@ final class ReplayedWait {
    * Takes a beat that has been evaluated, perhaps again.
    *
    * @param wasWaiting whether the catalog has had the wait since before a beat
+   * @param hasFired whether the group has an open page
    */
-  void note(long beat, AlertHistory.Verdict verdict, long firstOfWindow, LongPredicate wasWaiting) {
+  void note(
+      long beat,
+      AlertHistory.Verdict verdict,
+      long firstOfWindow,
+      LongPredicate wasWaiting,
+      boolean hasFired) {
     long oldest = Math.max(firstOfWindow, beat - BeatValues.MAX_BEATS + 1);
     if (notedBeat + 1 < oldest) {
       untoldBeat = oldest - 1;
@@ -58,7 +64,13 @@ final class ReplayedWait {
     notedBeat = Math.max(notedBeat, beat);
     takeOutcomes();
     while (!awaited.isEmpty() && awaited.firstKey() < oldest) {
-      leaveOut(awaited.pollFirstEntry().getKey());
+      long old = awaited.firstKey();
+      if (!hasFired && old >= firstOfWindow && isOneSilence(old, beat)) {
+        // Its agents may have read a failure, and have been out of reach until they forgot it.
+        brokenBeat = Math.max(brokenBeat, old);
+      }
+      awaited.remove(old);
+      leaveOut(old);
     }
     doubted.retainAll(awaited.keySet());
   }
@@ -92,6 +104,11 @@ final class ReplayedWait {
     } else {
       untoldBeat = Math.max(untoldBeat, beat);
     }
+  }
+
+  private boolean isOneSilence(long firstBeat, long lastBeat) {
+    return awaited.size() > lastBeat - firstBeat
+        && awaited.values().stream().allMatch(unseen -> unseen.lackedTheUnheard);
   }
 
   private void leaveOut(long beat) {

@@ -50,6 +50,9 @@ final class UnseenBeat {
   /** By term. It is empty if every member is to be asked. */
   List<Heard> heard = List.of();
 
+  /** Whether it lacked members that could not be heard, and so may have read a failure. */
+  boolean lackedTheUnheard;
+
   @Nullable Replay replay;
 
   /** By the labels of a group's series. */

@@ -85,6 +85,12 @@ final class UnseenBeats {
 
   private void keepHeard(UnseenBeat beat) {
     beat.heard = List.of();
+    beat.lackedTheUnheard =
+        present != null
+            && present.missing().stream()
+                .filter(missing -> missing.count() > 0)
+                .map(MissingMembers::reason)
+                .anyMatch(why -> why == Reason.SOURCE_SILENT || why == Reason.ZONE_SILENT);
     if (present != null
         && present.replayer() != null
         && present.missing().stream().allMatch(missing -> missing.count() <= Replay.MAX_QUESTIONS)

@@ -90,7 +90,9 @@ public final class Sightings {
   boolean include(RecordedName name, long instantUs) {
     return include(name, name.word(), instantUs)
         || digests.size() > MOST_DIGESTS
-        || (!digests.isEmpty() && digestsByReader.computeIfAbsent(name, this::digestsOf).stream().anyMatch(word -> include(name, word, instantUs)));
+        || (!digests.isEmpty()
+            && digestsByReader.computeIfAbsent(name, this::digestsOf).stream()
+                .anyMatch(word -> include(name, word, instantUs)));
   }
 
   private boolean include(RecordedName name, String word, long instantUs) {

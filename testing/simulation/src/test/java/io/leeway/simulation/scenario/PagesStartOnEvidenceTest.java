@@ -118,8 +118,42 @@ class PagesStartOnEvidenceTest {
     assertThat(pagesAfterAnUnseenDip("max(temp{instance='server'})")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {50, 160})
+  void aLongSilenceCostsAnAggregateOneWaitUnlessItHasFired(int beatsBefore) {
+    fleet.put("q", "max(temp{instance='server'}) > 80 for 270s tolerate 1 missing");
+    show(95);
+    fleet.runBeats(beatsBefore);
+    boolean hasFired = !fleet.activePages("q").isEmpty();
+    Runnable mend = cutOff(server);
+    fleet.runBeats(132);
+    mend.run();
+    fleet.runBeats(hasFired ? 12 : 155);
+
+    assertThat(hasFired).isEqualTo(beatsBefore > 150);
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.FIRING);
+  }
+
   @Test
   @ExpectedToFail("Bug 1620: a beat that agents no longer have is left out")
+  void anAggregateDoesNotFireAcrossADipBeforeALongFailureOfItsExporter() {
+    fleet.put("q", "max(temp{instance='server'}) > 80 for 270s tolerate 1 missing");
+    show(95);
+    fleet.runBeats(145);
+    Runnable mend = cutOff(server);
+    show(50);
+    fleet.runBeats(2);
+    fleet.stopShowing(server);
+    fleet.runBeats(3);
+    mend.run();
+    fleet.runBeats(127);
+    show(95);
+    fleet.runBeats(12);
+
+    assertThat(fleet.activePages("q")).isEmpty();
+  }
+
+  @Test
   void anAggregateDoesNotFireAcrossADipEarlyInALongSilence() {
     fleet.put("q", "max(temp{instance='server'}) > 80 for 270s tolerate 1 missing");
     show(95);

@@ -670,7 +670,8 @@ class QueryScriptsTest {
   @Test
   @ExpectedToFail("Bug 2347: a server that is over a limit in the watch stops no reader")
   void aReaderIsStoppedByAServerWithTooManySeriesOfItsName() {
-    String series = IntStream.rangeClosed(0, 5_000).mapToObj(n -> "busy{k=" + n + "}=1").collect(joining(" "));
+    String series =
+        IntStream.rangeClosed(0, 5_000).mapToObj(n -> "busy{k=" + n + "}=1").collect(joining(" "));
     run(
         "many series",
         threeServers("temp=10", series)

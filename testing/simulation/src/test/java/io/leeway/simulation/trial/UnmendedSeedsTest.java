@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Seeds whose values or bounds fail a check. One that starts to pass may only have a new run, since
@@ -17,7 +16,6 @@ class UnmendedSeedsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1655: a short history widens a read between beats")
   void aReadBetweenBeatsIsBounded() {
     assertPasses(4_002_625, ClusterSize.LARGE, Inputs.GAUGES);
   }
