@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.condition.OS.LINUX;
 
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.SeriesProbe;
@@ -16,6 +18,7 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,16 +34,7 @@ class StatsdInputTest {
   private final SeriesProbe probe = new SeriesProbe();
   private final DatagramSocket sender = new DatagramSocket();
   private final InetSocketAddress address = freeAddress();
-  private final StatsdInput input =
-      new StatsdInput(
-          address,
-          Labels.NONE,
-          MetricNames.ANY,
-          Map.of("depth", "depth"),
-          Map.of("hit_rate", "hits"),
-          Staleness.DEFAULT,
-          Sampling.DEFAULT,
-          probe);
+  private StatsdInput input = inputOf(MetricNames.ANY);
   private String problem = "";
 
   StatsdInputTest() throws IOException {}
@@ -101,12 +95,7 @@ class StatsdInputTest {
   @Test
   @EnabledOnOs(LINUX)
   void datagramsThatTheKernelDroppedLeaveRatesAndGaugesUnknown() throws IOException {
-    for (int i = 0; i < 200; i++) {
-      send("padding:1|c|" + "x".repeat(60_000));
-    }
-    for (int i = 0; i < 200; i++) {
-      send("padding:1|c");
-    }
+    overfillTheSocket();
     send("depth:+1|g");
     sendFor(1);
     InputSample sample = sample();
@@ -122,6 +111,44 @@ class StatsdInputTest {
       assertThat(probe.read("depth")).isIn("NOT_EVALUATED", "MALFORMED");
     }
     assertThatRatesRecover();
+  }
+
+  @Test
+  @EnabledOnOs(LINUX)
+  void aDropEmptiesTheWindowsOfTheInputsOwnGaugesThoughTheyAreNotListed() throws IOException {
+    input.close();
+    input.removeFeeds();
+    input = inputOf(new MetricNames(List.of("hits")));
+    input.addFeeds(probe.store);
+    input.bind();
+    ServerExpression peak =
+        WindowCall.of(WindowCall.Function.MAX_OVER_TIME, SeriesSelector.of("hit_rate"), Duration.ofSeconds(60));
+    Feed gauges = probe.store.addFeedOfGauges(FeedConfig.of(Duration.ofSeconds(2)).withOnly("hit_rate"::equals));
+    probe.want(peak);
+    for (int second = 0; second < 120; second++) {
+      if (second == 90) {
+        assertThat(probe.read(peak)).isEqualTo("5.0");
+        overfillTheSocket();
+      }
+      sendFor(1);
+      sample();
+      gauges.publish(gauges.newScrape().add("hit_rate", Labels.NONE, 5).build(), probe.nowUs);
+    }
+
+    assertThat(probe.read(peak)).isEqualTo("WINDOW_FILLING");
+  }
+
+  private StatsdInput inputOf(MetricNames listed) {
+    return new StatsdInput(address, Labels.NONE, listed, Map.of("depth", "depth"), Map.of("hit_rate", "hits"), Staleness.DEFAULT, Sampling.DEFAULT, probe);
+  }
+
+  private void overfillTheSocket() throws IOException {
+    for (int i = 0; i < 200; i++) {
+      send("padding:1|c|" + "x".repeat(60_000));
+    }
+    for (int i = 0; i < 200; i++) {
+      send("padding:1|c");
+    }
   }
 
   private void assertThatRatesRecover() throws IOException {
