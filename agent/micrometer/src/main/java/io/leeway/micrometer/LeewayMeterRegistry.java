@@ -11,11 +11,13 @@ import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.time.Clock;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
+import io.micrometer.core.instrument.LongTaskTimer;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
 import io.micrometer.core.instrument.distribution.pause.PauseDetector;
+import io.micrometer.core.instrument.internal.DefaultLongTaskTimer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -71,6 +73,11 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
   @Override
   protected Counter newCounter(Meter.Id id) {
     return new MeterSeries.RisingCounter(id);
+  }
+
+  @Override
+  protected LongTaskTimer newLongTaskTimer(Meter.Id id, DistributionStatisticConfig config) {
+    return new DefaultLongTaskTimer(id, clock, getBaseTimeUnit(), config, true);
   }
 
   @Override

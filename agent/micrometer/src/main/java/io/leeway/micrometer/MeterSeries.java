@@ -8,8 +8,10 @@ import io.leeway.agent.instrument.Instrument;
 import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
+import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.expression.Unknown;
 import io.micrometer.core.instrument.Clock;
+import io.micrometer.core.instrument.LongTaskTimer;
 import io.micrometer.core.instrument.Measurement;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Statistic;
@@ -17,8 +19,11 @@ import io.micrometer.core.instrument.Tag;
 import io.micrometer.core.instrument.cumulative.CumulativeCounter;
 import io.micrometer.core.instrument.cumulative.CumulativeDistributionSummary;
 import io.micrometer.core.instrument.cumulative.CumulativeTimer;
+import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
+import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import io.micrometer.core.instrument.distribution.pause.PauseDetector;
+import io.micrometer.core.instrument.internal.DefaultMeter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,10 +59,19 @@ final class MeterSeries implements Instrument {
    * throws, or whose object has been collected.
    */
   private static Instrument measuring(Meter meter) {
-    Labels labels = labelsOf(meter.getId());
     List<Instrument> parts = new ArrayList<>();
     for (Measurement measurement : meter.measure()) {
-      String metric = nameOf(meter.getId(), measurement.getStatistic());
+      Statistic statistic = measurement.getStatistic();
+      boolean isCustom = meter instanceof DefaultMeter;
+      String metric =
+          isCustom
+              ? nameOf(meter.getId()) + customSuffixOf(statistic)
+              : nameOf(meter.getId(), statistic);
+      Labels labels =
+          labelsOf(
+              isCustom
+                  ? meter.getId().withTag(Tag.of("statistic", statistic.name()))
+                  : meter.getId());
       parts.add(
           scrape -> {
             if (scrape.accepts(metric)) {
@@ -65,7 +79,43 @@ final class MeterSeries implements Instrument {
             }
           });
     }
+    if (meter instanceof LongTaskTimer tasks && tasks.takeSnapshot().histogramCounts().length > 0) {
+      parts.add(bucketsOf(tasks));
+    }
     return scrape -> parts.forEach(part -> part.collect(scrape));
+  }
+
+  /** The buckets count the tasks that are running, so they are gauges. */
+  private static Instrument bucketsOf(LongTaskTimer tasks) {
+    String name = nameOf(tasks.getId());
+    Labels labels = labelsOf(tasks.getId());
+    return scrape -> {
+      HistogramSnapshot running = tasks.takeSnapshot();
+      double all = (double) running.count();
+      for (CountAtBucket bucket : running.histogramCounts()) {
+        // Tasks may end while the snapshot is taken.
+        all = Math.max(all, bucket.count());
+        if (Double.isFinite(bucket.bucket())) {
+          scrape.add(
+              name + "_bucket",
+              labels.with(NumericLabels.EDGE, Double.toString(bucket.bucket(SECONDS))),
+              bucket.count());
+        }
+      }
+      scrape.add(name + "_bucket", labels.with(NumericLabels.EDGE, NumericLabels.INFINITY), all);
+      scrape.add(name + "_gcount", labels, all).add(name + "_gsum", labels, running.total(SECONDS));
+    };
+  }
+
+  private static String customSuffixOf(Statistic statistic) {
+    return switch (statistic) {
+      case COUNT -> "_total";
+      case TOTAL, TOTAL_TIME -> "_sum_total";
+      case MAX -> "_max";
+      case VALUE, UNKNOWN -> "_value";
+      case ACTIVE_TASKS -> "_active_count";
+      case DURATION -> "_duration_sum";
+    };
   }
 
   private static String nameOf(Meter.Id id, Statistic statistic) {
@@ -85,7 +135,7 @@ final class MeterSeries implements Instrument {
 
   /** The registry gives every timer the base unit "seconds". */
   private static String nameOf(Meter.Id id) {
-    String name = PrometheusNames.of(id.getName());
+    String name = PrometheusNames.of(id.getName().replaceFirst("^[0-9]", "_"));
     String unit = id.getBaseUnit();
     String whole = unit == null ? name : withSuffix(name, PrometheusNames.of("_" + unit));
     return RESERVED_SUFFIXES.matcher(whole).replaceFirst("");

@@ -14,8 +14,11 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.LongTaskTimer;
+import io.micrometer.core.instrument.Measurement;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Statistic;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -28,6 +31,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MeterSeriesTest {
@@ -104,6 +108,7 @@ class MeterSeriesTest {
         "a.bytes.total",
         "a.seconds",
         "total",
+        "5xx.errors",
         "aTotal"
       })
   void metersHaveTheNamesThatThePrometheusRegistryGivesThem(String name) {
@@ -128,15 +133,53 @@ class MeterSeriesTest {
 
         assertThat(scrape.build().metrics().keySet())
             .as("a %s in '%s'", meter.getId().getType(), unit)
-            .containsAll(
-                scraped
-                    .scrape()
-                    .lines()
-                    .filter(it -> !it.startsWith("#"))
-                    .map(it -> it.substring(0, it.indexOf(' ')))
-                    .toList());
+            .containsAll(namesIn(scraped));
       }
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Statistic.class)
+  void aCustomMeterHasTheSeriesThatThePrometheusRegistryGivesIt(Statistic statistic) {
+    PrometheusMeterRegistry scraped = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    series.add(
+        Meter.builder("custom", Meter.Type.OTHER, List.of(new Measurement(() -> 2, statistic)))
+            .register(scraped));
+    String name = namesIn(scraped).get(0);
+    probe.want(name);
+    sample();
+
+    assertThat(scraped.scrape()).contains(name + "{statistic=\"" + statistic + "\"} 2");
+    assertThat(probe.read(name)).isEqualTo("[statistic, " + statistic + "]=2.0");
+  }
+
+  @Test
+  void runningTasksHaveTheBucketsThatThePrometheusRegistryGivesThem() {
+    PrometheusMeterRegistry scraped = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    LongTaskTimer tasks =
+        LongTaskTimer.builder("batch")
+            .serviceLevelObjectives(Duration.ofHours(1))
+            .register(scraped);
+    series.add(tasks);
+    tasks.start();
+    probe.want(namesIn(scraped).toArray(String[]::new));
+    sample();
+
+    assertThat(namesIn(scraped))
+        .contains("batch_seconds_gsum")
+        .allMatch(name -> probe.read(name).contains("."));
+    assertThat(probe.read("batch_seconds_bucket"))
+        .matches("\\[le, 3600(.0)?]=1.0 \\[le, \\+Inf]=1.0");
+    assertThat(probe.read("batch_seconds_gcount")).isEqualTo("1.0");
+  }
+
+  private static List<String> namesIn(PrometheusMeterRegistry scraped) {
+    return scraped
+        .scrape()
+        .lines()
+        .filter(it -> !it.startsWith("#"))
+        .map(it -> it.replaceFirst("[ {].*", ""))
+        .toList();
   }
 
   private void sample() {

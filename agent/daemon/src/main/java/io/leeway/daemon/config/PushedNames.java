@@ -23,6 +23,7 @@ final class PushedNames {
     String stem = PrometheusNames.of(pattern.replace("*", ""));
     // OTLP's names have one underscore for a run of separators.
     return Stream.of(stem, stem.replaceAll("_+", "_"))
-        .flatMap(name -> pattern.endsWith("*") ? Stream.of(name + "*") : Stream.of(name, name + "_*"));
+        .flatMap(
+            name -> pattern.endsWith("*") ? Stream.of(name + "*") : Stream.of(name, name + "_*"));
   }
 }

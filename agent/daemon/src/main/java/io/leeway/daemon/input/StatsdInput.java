@@ -148,7 +148,8 @@ public final class StatsdInput implements Input {
     series.onLoss();
     totals.clear();
     rates.clear();
-    List<String> withOwnGauges = Stream.concat(expected.patterns().stream(), metrics().stream()).toList();
+    List<String> withOwnGauges =
+        Stream.concat(expected.patterns().stream(), metrics().stream()).toList();
     requireNonNull(feed).forgetHistory(new MetricNames(withOwnGauges));
   }
 

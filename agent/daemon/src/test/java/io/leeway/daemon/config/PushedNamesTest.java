@@ -10,7 +10,8 @@ class PushedNamesTest {
   @Test
   void aNameMayBeSpeltAsItIsSentAndCoversItsSuffixes() {
     assertThat(PushedNames.of(List.of("queue.depth", "req_duration_seconds", "jobs.do*")))
-        .accepts("queue_depth", "queue_depth_bytes", "req_duration_seconds_count", "jobs_done_total")
+        .accepts(
+            "queue_depth", "queue_depth_bytes", "req_duration_seconds_count", "jobs_done_total")
         .rejects("queue_depths", "req_duration", "node_load1");
   }
 

@@ -122,8 +122,13 @@ class StatsdInputTest {
     input.addFeeds(probe.store);
     input.bind();
     ServerExpression peak =
-        WindowCall.of(WindowCall.Function.MAX_OVER_TIME, SeriesSelector.of("hit_rate"), Duration.ofSeconds(60));
-    Feed gauges = probe.store.addFeedOfGauges(FeedConfig.of(Duration.ofSeconds(2)).withOnly("hit_rate"::equals));
+        WindowCall.of(
+            WindowCall.Function.MAX_OVER_TIME,
+            SeriesSelector.of("hit_rate"),
+            Duration.ofSeconds(60));
+    Feed gauges =
+        probe.store.addFeedOfGauges(
+            FeedConfig.of(Duration.ofSeconds(2)).withOnly("hit_rate"::equals));
     probe.want(peak);
     for (int second = 0; second < 120; second++) {
       if (second == 90) {
@@ -139,7 +144,15 @@ class StatsdInputTest {
   }
 
   private StatsdInput inputOf(MetricNames listed) {
-    return new StatsdInput(address, Labels.NONE, listed, Map.of("depth", "depth"), Map.of("hit_rate", "hits"), Staleness.DEFAULT, Sampling.DEFAULT, probe);
+    return new StatsdInput(
+        address,
+        Labels.NONE,
+        listed,
+        Map.of("depth", "depth"),
+        Map.of("hit_rate", "hits"),
+        Staleness.DEFAULT,
+        Sampling.DEFAULT,
+        probe);
   }
 
   private void overfillTheSocket() throws IOException {
