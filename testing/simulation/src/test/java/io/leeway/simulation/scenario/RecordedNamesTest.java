@@ -1,5 +1,10 @@
 package io.leeway.simulation.scenario;
 
+import java.util.TreeMap;
+import java.util.List;
+import io.leeway.catalog.state.FleetChange;
+import io.leeway.model.membership.Pins;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
@@ -7,7 +12,6 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Query;
 import io.leeway.simulation.world.Conditions;
-import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,14 +104,14 @@ class RecordedNamesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"warmth", "job:warmth"})
-  void anOldReaderWaitsForAFarZoneThatIsInTime(String name) {
+  @CsvSource({"warmth, 100000", "job:warmth, 100000"})
+  void anOldReaderWaitsForASlowServerThatIsInTime(String name, long delayUs) {
     SourceHost third = fleet.addServer("c", "nyc");
-    Host relay = fleet.world.relaysOf("nyc").get(0);
-    fleet
-        .world
-        .network()
-        .impair((from, to) -> from == relay && to != third, Conditions.delayed(100_000, 0));
+    fleet.world.network().impair((from, to) -> from == third, Conditions.delayed(delayUs, 0));
+    // Without pins, the reader would wait for these zones' lists of servers anyway.
+    for (String zone : List.of("nyc", "syd")) {
+      fleet.submit(new FleetChange.PinZone(zone, new Pins(new TreeMap<>(Map.of("site", List.of(zone))))));
+    }
     fleet.runBeats(4);
     putReaderOf(name);
     fleet.runBeats(6);
