@@ -59,6 +59,13 @@ record Rule(
     return source != null && wording().equals(source.toRule(query, fileName()).wording());
   }
 
+  /** Returns whether a query's rule reads just the series that this one does. */
+  boolean readsTheSameAs(Query query) {
+    RuleSource source = RuleSource.of(query);
+    return source != null
+        && RuleTranslator.selectorsOf(expression).equals(RuleTranslator.selectorsOf(source.expr()));
+  }
+
   private List<Object> wording() {
     return List.of(
         name,

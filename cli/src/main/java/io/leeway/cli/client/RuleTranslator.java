@@ -215,6 +215,19 @@ final class RuleTranslator {
     }
   }
 
+  static List<String> selectorsOf(String expression) {
+    try {
+      return Syntax.parse(expression)
+          .parts()
+          .flatMap(part -> part instanceof Syntax.Series it ? Stream.of(it.metric() + it.selector()) : Stream.<String>empty())
+          .distinct()
+          .sorted()
+          .toList();
+    } catch (QuerySyntaxException refusedWithItsRule) {
+      return List.of(expression);
+    }
+  }
+
   private Metadata metadataOf(Rule rule) {
 
     Map<String, String> annotations = new TreeMap<>(rule.annotations());

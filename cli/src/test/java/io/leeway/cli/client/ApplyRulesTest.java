@@ -646,7 +646,18 @@ class ApplyRulesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2003: a file with a new path and new rules may be another team's")
+  @ExpectedToFail("Bug 2003: a file with a new path and new selectors may be another team's")
+  void aFileThatIsRenamedAndMovedWithNewSelectorsDoesNotDoubleItsRules() throws IOException {
+    String first = file("one/a.yml", HOT);
+    apply(first);
+    Files.delete(Path.of(first));
+
+    apply(file("two/b.yml", HOT.replace("t > 90", "heat > 90")));
+
+    assertThat(registered).containsOnlyKeys("Hot");
+  }
+
+  @Test
   void aFileThatIsRenamedMovedAndWhollyEditedDoesNotDoubleItsRules() throws IOException {
     String first = file("one/a.yml", HOT);
     apply(first);
