@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
@@ -171,6 +172,34 @@ class PagesEndOnEvidenceTest {
     fleet.runBeats(15);
 
     assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  void aRelaysOldValueEndsNoPageOfAServerThatItsPartnerHeardLater() {
+    SourceHost culprit = serverAt("culprit", "fra", 95);
+    var first = fleet.world.addRelay("ams", OptionalLong.empty());
+    var second = fleet.world.addRelay("ams", OptionalLong.empty());
+    first.start();
+    SourceHost other = fleet.addServer("other", "ams", config -> config.relay(second.address()));
+    show(other, 50);
+    fleet.put("q", "max(temp) > 80 tolerate 1 missing");
+    second.start();
+    fleet.runBeats(4);
+    Runnable mend =
+        fleet.world.network().impair((from, to) -> from == first || to == first, Conditions.CUT);
+    show(other, 99);
+    fleet.runBeats(8);
+    assertThat(fleet.latest("q").missing()).isZero();
+
+    other.kill();
+    second.kill();
+    mend.run();
+    fleet.world.coordinators().forEach(Host::kill);
+    fleet.world.coordinators().forEach(Host::start);
+    show(culprit, 50);
+    fleet.runBeats(15);
+
+    assertThat(pages()).hasSize(1);
   }
 
   @Test
