@@ -370,6 +370,33 @@ class ApplyRulesTest {
     assertThat(textOf("Busy")).startsWith("sum(load or busy) > sum(t)");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          max by (job) (t{job="b"})                     ; false
+          max by (job) (t{job=~"b|c"} / size)           ; false
+          max by (job) (t{job="b"} or size)             ; true
+          max by (job) (size unless t{job="b"})         ; true
+          max by (job) (size) * scalar(sum(t{job="b"})) ; true
+          """)
+  void anotherFilesRecordChangesOnlyTheReadersThatCanSelectIt(String theirs, boolean isRead)
+      throws IOException {
+    apply(
+        file(
+            "a.yml",
+            "{record: busy, expr: 'max by (job) (t{job=\"a\"})'}",
+            "{alert: Busy, expr: 'busy{job=\"a\"} > 90'}"));
+    String before = textOf("Busy");
+    coordinator.reply("PUT /v1/queries/busy-2", 200, "{}");
+
+    Run run = apply(file("b.yml", "{record: busy, expr: '" + theirs + "'}"));
+
+    assertThat(run.exit()).as(run.err()).isZero();
+    assertThat(!textOf("Busy").equals(before)).isEqualTo(isRead);
+  }
+
   private void answerWithoutAServer(Map<String, String> reasonsByQuery) {
     coordinator.reply(
         "POST /v1/ask",

@@ -224,8 +224,10 @@ public final class RecordedRules {
       if (sources.isEmpty() && isExported.test(reader.metric())) {
         return reader;
       }
+      // Another team's rule of the same name must not change a reader that cannot select it.
+      List<Syntax> selected = sources.stream().filter(source -> !isEmpty(source)).toList();
       Syntax written =
-          sources.stream()
+          (selected.isEmpty() ? sources : selected).stream()
               .reduce(RecordedRules::either)
               .orElseThrow(() -> reader.refusal("no series can pass " + reader.selector()));
       if (written.parts().count() > MAX_PARTS) {
@@ -260,6 +262,28 @@ public final class RecordedRules {
     return written == null
         ? null
         : shifted(withLabels(keepingIds(written, rule.expression()), rule.labels()), reader);
+  }
+
+  /** Returns whether tests that contradict each other leave an expression no series. */
+  private static boolean isEmpty(Syntax syntax) {
+    if (syntax instanceof Series series) {
+      List<Matcher> tests = series.selector().matchers();
+      return tests.stream().anyMatch(one -> tests.stream().anyMatch(it -> rulesOut(one, it)));
+    } else if (syntax instanceof Infix infix && infix.operator() == Operator.OR) {
+      return isEmpty(infix.left()) && isEmpty(infix.right());
+    } else if (syntax instanceof Infix infix && infix.operator() == Operator.UNLESS) {
+      return isEmpty(infix.left());
+    }
+    boolean mayMakeSeries =
+        Shapes.isScalar(syntax)
+            || (syntax instanceof Apply call && ABSENCES.contains(call.function()))
+            || (syntax instanceof Reduce reduce && reduce.by().equals(LabelChoice.NONE));
+    return !mayMakeSeries && syntax.operands().stream().anyMatch(RecordedRules::isEmpty);
+  }
+
+  private static boolean rulesOut(Matcher one, Matcher other) {
+    String value = one.onlyValue();
+    return value != null && one.label().equals(other.label()) && !other.accepts(value);
   }
 
   /** Gives an expression the reader's window and offset. */
