@@ -10,6 +10,8 @@ Found by the test of the fix for bug 117.
 
 **Fix.** So does a prune of several queries, rules or metrics, if the file has no more than it loses. A file that loses less cannot be told from an ordinary edit, and is pruned as asked.
 
+**Failed attempt.** Asking for `--force` at any loss passed this bug's test, but refused two tests' ordinary prunes. Deleting a file's last rule gives the same bytes as cutting it off, so no rule can tell them apart.
+
 **Test.** `ApplyRulesTest.aFileThatWasCutShortPrunesNothingUnlessForced`. `aFileThatWasCutShortByOneRulePrunesNothing` is expected to fail.
 
 **Cost.** A large clean-up needs `--force`.
