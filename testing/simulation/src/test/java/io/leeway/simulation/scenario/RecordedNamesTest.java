@@ -104,11 +104,11 @@ class RecordedNamesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"warmth, 100000", "job:warmth, 100000"})
+  @CsvSource({"warmth, 150000", "job:warmth, 150000", "job:warmth, 200000"})
   void anOldReaderWaitsForASlowServerThatIsInTime(String name, long delayUs) {
     SourceHost third = fleet.addServer("c", "nyc");
     fleet.world.network().impair((from, to) -> from == third, Conditions.delayed(delayUs, 0));
-    // Without pins, the reader would wait for these zones' lists of servers anyway.
+    // The pins spare the reader any wait for these zones' lists of servers.
     for (String zone : List.of("nyc", "syd")) {
       fleet.submit(new FleetChange.PinZone(zone, new Pins(new TreeMap<>(Map.of("site", List.of(zone))))));
     }
