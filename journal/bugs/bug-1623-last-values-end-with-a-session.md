@@ -12,6 +12,8 @@ Found by a review of what the manual admits.
 
 **Why the rest stays.** Any other coordinator misses a beat when the owner dies. The owner may have heard the server at fault in that beat, and told a client so, without any write. A copy would then end a page that must stay.
 
+**Failed attempt.** Using the relay's value of an earlier session passed the marked test. But it ended the page of a server that the relay's partner had since heard at fault (`aRelaysOldValueEndsNoPageOfAServerThatItsPartnerHeardLater`), and failed `PageOverflowTest.aGroupWithoutRoomIsAwaitedAfterARestart`.
+
 **Test.** `PagesEndOnEvidenceTest.anInnocentDeathHoldsNoPageOpenThroughARestartOfItsRelay` and `PagesEndOnEvidenceTest.aDeadServerCountsAsItWasLastHeardThroughARestartOfItsRelay`. `PagesEndOnEvidenceTest.anInnocentDeathHoldsNoPageOpenThroughARestartOfItsCoordinator` is expected to fail.
 
 **Cost.** Each coordinator recalls at most one more server a beat for each tolerant alert that pages.

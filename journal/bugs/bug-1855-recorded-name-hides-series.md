@@ -13,6 +13,8 @@ Any other reader ends in `recorded (NAME)`. Coordinators watch `group(NAME)` ove
 Series that go just as some servers go missing count until those servers report or leave. An agent renews its list of names as soon as it has a new one.
 A new reader waits up to 4 s for every server to answer the watch. Each later beat's answer waits for the watch until the beat's evidence is due. It is then given anyway, or a rule for one site would fail with every other. That is what stays open, with the servers that were [never heard](bug-2030-holders-that-were-never-seen.md).
 
+In the simulation, the wait covers a server whose reports take 200 ms to reach its relay, but not 250 ms.
+
 **What failed.** Adding the name always was tried on 117 pairs of a rule and a reader in the simulation. It refused every `histogram_quantile` of recorded buckets, and doubled the terms of a reader of an aggregate, of which a query may have 16. The added name also lacks its rule's selector, so an alert on one rack came to have the whole fleet as members, and a tolerance to match. Adding it for names with no colon caused bugs 2074 and 2076, and was undone.
 
 **Test.** `recorded-names.test`, `RecordedNamesTest`, of which two are expected to fail, `RandomRecordsTest`, and in `ApplyRulesTest` `readersOfARecordedNameAlsoSeeTheSeriesThatServersGiveUnderIt` and `readersOfARecordedNameWouldSeeSeriesThatComeLater`.

@@ -79,7 +79,9 @@ final class MovedFiles {
     boolean mayBeRenamed =
         isBeside
             ? sharesMostNames || unchanged > 0
-            : sharesMostNames && (unchanged > 0 || 2 * count(queries, Rule::readsTheSameAs) > queries.size()) && Files.notExists(path);
+            : sharesMostNames
+                && (unchanged > 0 || 2 * count(queries, Rule::readsTheSameAs) > queries.size())
+                && Files.notExists(path);
     boolean mayHaveMoved =
         2 * count(queries, (rule, query) -> other.endsWith("/" + rule.file().getFileName()))
             > queries.size();

@@ -219,7 +219,11 @@ final class RuleTranslator {
     try {
       return Syntax.parse(expression)
           .parts()
-          .flatMap(part -> part instanceof Syntax.Series it ? Stream.of(it.metric() + it.selector()) : Stream.<String>empty())
+          .flatMap(
+              part ->
+                  part instanceof Syntax.Series it
+                      ? Stream.of(it.metric() + it.selector())
+                      : Stream.<String>empty())
           .distinct()
           .sorted()
           .toList();

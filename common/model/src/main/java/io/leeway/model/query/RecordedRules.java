@@ -227,9 +227,10 @@ public final class RecordedRules {
       // Another team's rule of the same name must not change a reader that cannot select it.
       List<Syntax> selected = sources.stream().filter(source -> !isEmpty(source)).toList();
       Syntax written =
-          (selected.isEmpty() ? sources : selected).stream()
-              .reduce(RecordedRules::either)
-              .orElseThrow(() -> reader.refusal("no series can pass " + reader.selector()));
+          (selected.isEmpty() ? sources : selected)
+              .stream()
+                  .reduce(RecordedRules::either)
+                  .orElseThrow(() -> reader.refusal("no series can pass " + reader.selector()));
       if (written.parts().count() > MAX_PARTS) {
         throw reader.refusal("written out, it is too long");
       }

@@ -1,20 +1,23 @@
 package io.leeway.simulation.scenario;
 
-import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Member;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -323,6 +326,25 @@ class PagesEndOnEvidenceTest {
     fleet.runBeats(8);
 
     assertThat(pagedServers()).isNotEmpty().isEqualTo(paged);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2535: a retired server that the inventory lists is still a missing member")
+  void retiringAServerEndsItsPageThoughTheInventoryListsIt() {
+    SourceHost dead = fleet.addServer("dead", "ams");
+    for (SourceHost server : List.of(dead, fleet.addServer("alive", "ams"))) {
+      fleet.show(server, "up", "job", Map.of("node", 1.0));
+    }
+    fleet.put("q", "up == 0 for 0s or silent tolerate 1 missing");
+    fleet.submit(new FleetChange.Expect(List.of(Member.unheard("dead", new TreeMap<>()))));
+    fleet.runBeats(4);
+    dead.kill();
+    fleet.runBeats(4);
+
+    fleet.submit(new Command.Retire(List.of("dead")));
+    fleet.runBeats(10);
+
+    assertThat(pages()).isEmpty();
   }
 
   private void retireOneOfTwoDeadCulprits(String rule) {

@@ -1,22 +1,22 @@
 package io.leeway.simulation.scenario;
 
-import java.util.TreeMap;
-import java.util.List;
-import io.leeway.catalog.state.FleetChange;
-import io.leeway.model.membership.Pins;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.membership.Pins;
 import io.leeway.model.query.Query;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.SourceHost;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -110,7 +110,8 @@ class RecordedNamesTest {
     fleet.world.network().impair((from, to) -> from == third, Conditions.delayed(delayUs, 0));
     // The pins spare the reader any wait for these zones' lists of servers.
     for (String zone : List.of("nyc", "syd")) {
-      fleet.submit(new FleetChange.PinZone(zone, new Pins(new TreeMap<>(Map.of("site", List.of(zone))))));
+      fleet.submit(
+          new FleetChange.PinZone(zone, new Pins(new TreeMap<>(Map.of("site", List.of(zone))))));
     }
     fleet.runBeats(4);
     putReaderOf(name);
