@@ -1,17 +1,18 @@
 # Bug 2322: an alert was charged for good to another token that once had the same aggregate
 
-**Partly open.** While two tokens need the same aggregate, servers charge it to the first, whose excess can make it `over_limit` for both. A server that is cut off, or changes relay, just as the first gives it up goes on doing so. Add a matcher on a label that no server or series has, such as `{only_for!="me"}`, to have an aggregate of your own.
-
 Found by an independent test of teams that share a cluster.
 
 **How it showed.** One token put a query, another put the same, and the first deleted its own. The first then overfilled the server's report, and the second's only alert was `over_limit`.
 
 **Cause.** `ZonePlan` kept the token that first needed a subject, and a relay ordered an expression again only if its agent took it for a question.
 
-**Fix.** Each full plan passes the subjects that their tokens have left to a token that needs them. The relay orders an expression whose token has changed in reply to each of the agent's next four reports (`TokenChanges`).
+**Fix.** An expression is charged to the set of tokens that need it, and each set has a share of its own (`ExpressionOrder.tokenOfBoth`). That share holds only what all of them need, so none can overfill it alone.
+An agent takes a set's number for one more token, so no message has changed. A token joins a set when its query is put, and leaves at the next full plan.
 
-**Not chosen.** To charge a shared aggregate to the token with the fewest members would let a token with a few huge queries adopt others' aggregates, and blind them. A whole fix would give each set of tokens that share an expression a share of its own, and have reports confirm the charges. It has not been tried.
+The relay orders an expression whose token has changed in reply to each of the agent's next four reports. Where tokens compete, it also reminds the agent of every charge after five reports, and then at doubling intervals (`TokenChanges`). That covers lost orders and a change of relay.
 
-**Test.** `SharedAggregateTest.itPassesToTheTokenThatStillNeedsIt`. `itPassesThoughSeveralOrdersInARowAreLost` and `itIsNotChargedToTheFirstAloneWhileBothNeedIt` are expected to fail.
+**Not chosen.** To charge a shared aggregate to the token with the fewest members would let a token with a few huge queries adopt others' aggregates, and blind them. To have reports confirm their charges would cost bytes in every report, and do nothing for agents that are already installed.
 
-**Cost.** A pass over the subjects every sixth beat, and four datagrams to each server for a change. Agents before version 11 keep the first token.
+**Test.** `SharedAggregateTest`.
+
+**Cost.** A pass over the subjects every sixth beat, and four datagrams to each server for a change. A reminder orders 16 expressions for each report, and there are about 15 in the day after a change. Tokens that share aggregates have more shares together than they had, which makes each share of a full report smaller. Numbers are hashes, so two pairs with a token in common have one share about once in 3,000 times, and larger sets more often. Agents before version 11 keep the first token.

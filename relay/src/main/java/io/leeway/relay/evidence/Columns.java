@@ -1,6 +1,5 @@
 package io.leeway.relay.evidence;
 
-import static io.leeway.protocol.datagram.ExpressionOrder.TOKEN_OF_QUESTIONS;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
@@ -62,7 +61,7 @@ public final class Columns {
 
     private final BitSet fresh = new BitSet();
 
-    void add(BitSet members, Choice[] choices) {
+    void add(BitSet members, Choice[] choices, int token) {
       BitSet left = choices.length == 1 ? members : (BitSet) members.clone();
       for (int index = 0; index < choices.length; index++) {
         Choice choice = choices[index];
@@ -72,15 +71,16 @@ public final class Columns {
           chosen.and(left);
           left.andNot(chosen);
         }
-        want(chosen, choice.column, choice.standsForGauge);
-        want(chosen, choice.countColumn, choice.standsForGauge);
+        want(chosen, choice.column, choice.standsForGauge, token);
+        want(chosen, choice.countColumn, choice.standsForGauge, token);
       }
     }
 
-    private void want(BitSet chosen, int index, boolean standsForGauge) {
+    private void want(BitSet chosen, int index, boolean standsForGauge, int token) {
       if (index == NONE || !columns.get(index).isEvaluatedByAgents()) {
         return;
       }
+      charges.add(columns.get(index).encoded().id(), token, chosen);
       boolean defers = standsForGauge || columns.get(index).screen() != null;
       BitSet dealtWith =
           defers
@@ -110,8 +110,7 @@ public final class Columns {
   /** By subject: its variants, and last what its other sources are asked. */
   private final Choice[][] choicesBySubject;
 
-  /** By an expression's id, the token of the oldest subject that needs it. Questions come last. */
-  private final Map<Long, Integer> tokenById = new HashMap<>();
+  private final Charges charges = new Charges();
 
   /** By column, the sources whose agents are to evaluate it. */
   private final List<BitSet> orderedByColumn = new ArrayList<>();
@@ -173,7 +172,7 @@ public final class Columns {
       orderDeferred(source, wishes.deferredBySource[source], earlier);
     }
     for (Plan.Warmup warmup : layout.warmups()) {
-      int index = indexOf(warmup.expression(), tokenOf(warmup.expression().id()), earlier);
+      int index = indexOf(warmup.expression(), earlier);
       warmup.sources().stream().forEach(source -> order(source, index));
     }
     if (earlier != null) {
@@ -183,6 +182,7 @@ public final class Columns {
       orderShards(earlier);
     }
     orderExtremes(asked, earlier);
+    charges.compact();
   }
 
   /** Orders the extremes on which the first so many columns rely, in the room that is left. */
@@ -191,7 +191,7 @@ public final class Columns {
     for (int index = 0; index < asked; index++) {
       Column column = columns.get(index);
       for (End end : column.reliesOn()) {
-        int extreme = indexOf(Extreme.expressionFor(end), tokenOf(column.encoded().id()), earlier);
+        int extreme = indexFor(Extreme.expressionFor(end), column.encoded().id(), earlier);
         byEnd
             .computeIfAbsent(end, first -> new Extreme(end, extreme, new BitSet()))
             .relying()
@@ -236,7 +236,7 @@ public final class Columns {
     overflowing.forEach(
         (id, sources) -> {
           for (Shard shard : shards.computeIfAbsent(indexOf(id), this::divide)) {
-            int index = indexOf(shard.expression(), tokenOf(id), earlier);
+            int index = indexFor(shard.expression(), id, earlier);
             sources.stream().forEach(source -> order(source, index));
           }
         });
@@ -274,14 +274,8 @@ public final class Columns {
     return columns.get(indexOf(id)).encoded();
   }
 
-  /** Returns the number of the token that an expression is charged to. */
-  public int tokenOf(long expression) {
-    return tokenById.getOrDefault(expression, 0);
-  }
-
-  /** Returns those numbers by the expressions' ids, always in the same object. */
-  public Map<Long, Integer> tokens() {
-    return tokenById;
+  public Charges charges() {
+    return charges;
   }
 
   /** Returns about how much of the heap the members of the layout's subjects take. */
@@ -358,8 +352,8 @@ public final class Columns {
       Subject subject = requireNonNull(layout.subject(number));
       boolean isUsual = subject.variants().isEmpty();
       Choice[] choices = isUsual ? byQuestion[layout.questionNumber(number)] : null;
-      if (choices == null || isPromotedBy(layout.token(number), subject)) {
-        choices = choicesOf(subject, layout.token(number), earlier);
+      if (choices == null) {
+        choices = choicesOf(subject, earlier);
       }
       if (isUsual) {
         byQuestion[layout.questionNumber(number)] = choices;
@@ -373,15 +367,10 @@ public final class Columns {
       if (!isOfGauge || !isUsual) {
         int group = layout.groupNumber(number);
         groups[group] = groups[group] == null ? setOf(subject.sources()) : groups[group];
-        wishes.add(groups[group], choices);
+        wishes.add(groups[group], choices, layout.token(number));
       }
     }
     return wishes;
-  }
-
-  private boolean isPromotedBy(int token, Subject usual) {
-    EncodedExpression expression = usual.question().expression();
-    return token != TOKEN_OF_QUESTIONS && tokenOf(expression.id()) == TOKEN_OF_QUESTIONS;
   }
 
   private static BitSet setOf(Positions group) {
@@ -406,18 +395,18 @@ public final class Columns {
     return whole == null ? List.of() : Shard.allOf(whole, wanted);
   }
 
-  private Choice[] choicesOf(Subject subject, int token, @Nullable Columns earlier) {
+  private Choice[] choicesOf(Subject subject, @Nullable Columns earlier) {
     List<Choice> choices = new ArrayList<>(1);
     for (Variant variant : subject.variants()) {
       Variant.Asked asked = variant.asked();
       choices.add(
           new Choice(
               variant.sources(),
-              indexOf(asked.expression(), token, earlier),
+              indexOf(asked.expression(), earlier),
               asked.standsForGauge(),
-              indexOf(asked.count(), token, earlier)));
+              indexOf(asked.count(), earlier)));
     }
-    int usual = indexOf(subject.question().expression(), token, earlier);
+    int usual = indexOf(subject.question().expression(), earlier);
     choices.add(new Choice(Positions.NONE, usual, false, NONE));
     return choices.toArray(Choice[]::new);
   }
@@ -437,7 +426,7 @@ public final class Columns {
     for (int index : deferred.stream().toArray()) {
       Column column = columns.get(index);
       if (column.screen() != null && sharers.merge(column.screen(), 1, Integer::sum) == 2) {
-        order(source, indexOf(column.screen(), tokenOf(column.encoded().id()), earlier));
+        order(source, indexFor(column.screen(), column.encoded().id(), earlier));
       }
     }
     deferred.stream()
@@ -454,13 +443,16 @@ public final class Columns {
     }
   }
 
-  private int indexOf(
-      @Nullable EncodedExpression expression, int token, @Nullable Columns earlier) {
+  /** Returns the column of an expression that is evaluated for the sake of another. */
+  private int indexFor(EncodedExpression expression, long served, @Nullable Columns earlier) {
+    charges.addFor(expression.id(), served);
+    return indexOf(expression, earlier);
+  }
+
+  private int indexOf(@Nullable EncodedExpression expression, @Nullable Columns earlier) {
     if (expression == null) {
       return NONE;
     }
-    tokenById.merge(
-        expression.id(), token, (first, next) -> first == TOKEN_OF_QUESTIONS ? next : first);
     int column = indexById.computeIfAbsent(expression.id(), (long first) -> columns.size());
     if (column == columns.size()) {
       Column known = earlier == null ? null : earlier.find(expression);

@@ -6,7 +6,6 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.relay.evidence.Columns;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,7 @@ public final class ExpressionOrderer {
   private final IntFunction<@Nullable RunningAgent> agents;
   private final DatagramPort port;
   private @Nullable Columns columns;
-  private TokenChanges.Charges charges = new TokenChanges.Charges(Map.of());
+  private TokenChanges.@Nullable Comparisons charges;
 
   /** By source, the list of expressions that was last found to be just what the columns need. */
   private final @Nullable Object[] settled;
@@ -42,7 +41,7 @@ public final class ExpressionOrderer {
   public void follow(Columns next, long nowUs) {
     Columns previous = columns;
     columns = next;
-    charges = next == previous ? charges : new TokenChanges.Charges(next.tokens());
+    charges = next == previous ? charges : new TokenChanges.Comparisons(next);
     for (int source = 0; source < sources && next != previous; source++) {
       if (previous == null || previous.fingerprintOf(source) != next.fingerprintOf(source)) {
         settled[source] = null;
@@ -84,8 +83,8 @@ public final class ExpressionOrderer {
 
   private void recharge(int source) {
     RunningAgent agent = agents.apply(source);
-    if (columns != null && agent != null && !agent.expressions().isOldAgent()) {
-      List<Long> due = agent.expressions().tokenChanges().takeDue(charges);
+    if (columns != null && charges != null && agent != null && !agent.expressions().isOldAgent()) {
+      List<Long> due = agent.expressions().tokenChanges().takeDue(charges, source);
       if (!due.isEmpty()) {
         ExpressionOrders.promoting(agent, due, columns)
             .forEach(order -> port.send(agent.address(), order));

@@ -19,19 +19,19 @@ final class ExpressionOrders {
   /** An addition also has its length and its token. */
   private static final int BYTES_BESIDE_AN_EXPRESSION = 2 + 5;
 
-  private final String source;
-  private final long incarnation;
+  private final RunningAgent agent;
+  private final Columns plan;
   private final List<ExpressionOrder> orders = new ArrayList<>();
   private int bytesInLast = BYTES_PER_ORDER;
 
-  private ExpressionOrders(String source, long incarnation) {
-    this.source = source;
-    this.incarnation = incarnation;
+  private ExpressionOrders(RunningAgent agent, Columns plan) {
+    this.agent = agent;
+    this.plan = plan;
   }
 
   /** Each fits a datagram and stands alone. Drops come first, since they make room. */
   static List<ExpressionOrder> of(RunningAgent agent, List<Long> held, Columns plan) {
-    ExpressionOrders batch = new ExpressionOrders(agent.source(), agent.incarnation());
+    ExpressionOrders batch = new ExpressionOrders(agent, plan);
     IntSet withheld = agent.expressions().withheldTokens();
     int room = agent.expressions().capacity() - held.size();
     if (withheld.isEmpty()
@@ -40,7 +40,7 @@ final class ExpressionOrders {
       return List.of();
     }
     for (Long id : held) {
-      if (!plan.isOrderedOf(agent.position(), id) || withheld.contains(plan.tokenOf(id))) {
+      if (!plan.isOrderedOf(agent.position(), id) || withheld.contains(batch.tokenOf(id))) {
         batch.withRoomFor(Long.BYTES).dropped().add(id);
         room++;
       }
@@ -49,9 +49,9 @@ final class ExpressionOrders {
     for (EncodedExpression expression : plan.orderedOf(agent.position())) {
       if (room > 0
           && !ids.contains(expression.id())
-          && !withheld.contains(plan.tokenOf(expression.id()))) {
+          && !withheld.contains(batch.tokenOf(expression.id()))) {
         room--;
-        batch.add(expression, plan);
+        batch.add(expression);
       }
     }
     return batch.orders;
@@ -62,25 +62,30 @@ final class ExpressionOrders {
    * it.
    */
   static List<ExpressionOrder> promoting(RunningAgent agent, List<Long> ids, Columns plan) {
-    ExpressionOrders batch = new ExpressionOrders(agent.source(), agent.incarnation());
+    ExpressionOrders batch = new ExpressionOrders(agent, plan);
     for (long id : new LinkedHashSet<>(ids)) {
-      if (plan.tokenOf(id) != ExpressionOrder.TOKEN_OF_QUESTIONS
+      if (batch.tokenOf(id) != ExpressionOrder.TOKEN_OF_QUESTIONS
+          && !agent.expressions().withheldTokens().contains(batch.tokenOf(id))
           && plan.isOrderedOf(agent.position(), id)) {
-        batch.add(plan.expressionOf(id), plan);
+        batch.add(plan.expressionOf(id));
       }
     }
     return batch.orders;
   }
 
-  private void add(EncodedExpression expression, Columns plan) {
+  private int tokenOf(long expression) {
+    return plan.charges().tokenOf(agent.position(), expression);
+  }
+
+  private void add(EncodedExpression expression) {
     withRoomFor(BYTES_BESIDE_AN_EXPRESSION + expression.length())
         .added()
-        .add(new ExpressionOrder.Addition(expression, plan.tokenOf(expression.id())));
+        .add(new ExpressionOrder.Addition(expression, tokenOf(expression.id())));
   }
 
   private ExpressionOrder withRoomFor(int bytes) {
     if (bytesInLast + bytes > BYTES_PER_ORDER) {
-      orders.add(new ExpressionOrder(source, incarnation, new ArrayList<>(), new ArrayList<>()));
+      orders.add(new ExpressionOrder(agent.source(), agent.incarnation(), new ArrayList<>(), new ArrayList<>()));
       bytesInLast = 0;
     }
     bytesInLast += bytes;

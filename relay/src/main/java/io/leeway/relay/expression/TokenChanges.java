@@ -2,64 +2,98 @@ package io.leeway.relay.expression;
 
 import static io.leeway.protocol.datagram.ExpressionOrder.TOKEN_OF_QUESTIONS;
 
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.relay.evidence.Charges;
+import io.leeway.relay.evidence.Columns;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
  * The expressions that an agent may still charge to their former tokens. No report shows that, so
- * each change is ordered several times.
+ * each change is ordered several times. All those orders may be lost, or have been another relay's
+ * to send, so where tokens compete the agent is also reminded of every charge, ever more rarely.
  */
 final class TokenChanges {
   private static final int TIMES_ORDERED = 4;
+  private static final int REPORTS_BEFORE_A_REMINDER = 5;
+  private static final int REMINDED_PER_REPORT = 16;
 
-  /** A layout's tokens by the expressions' ids. A zone's agents share its comparisons. */
-  static final class Charges {
-    private final Map<Long, Integer> tokens;
-    private final IdentityHashMap<Map<Long, Integer>, List<Long>> changes = new IdentityHashMap<>();
+  /** Compares a layout's charges with earlier ones, once for all of a zone's agents. */
+  static final class Comparisons {
+    private final Columns columns;
+    private final IdentityHashMap<Charges, List<Long>> differences = new IdentityHashMap<>();
 
-    Charges(Map<Long, Integer> tokens) {
-      this.tokens = tokens;
-      changes.put(tokens, List.of());
+    Comparisons(Columns columns) {
+      this.columns = columns;
+      differences.put(columns.charges(), List.of());
     }
 
-    private List<Long> changedSince(Map<Long, Integer> earlier) {
-      return changes.computeIfAbsent(
-          earlier,
-          first ->
-              first.entrySet().stream().filter(this::hasChanged).map(Map.Entry::getKey).toList());
-    }
-
-    /** Reports name what their agents take for questions, so that needs no tracking. */
-    private boolean hasChanged(Map.Entry<Long, Integer> earlier) {
-      int former = earlier.getValue();
-      int present = tokens.getOrDefault(earlier.getKey(), former);
-      return present != former && present != TOKEN_OF_QUESTIONS && former != TOKEN_OF_QUESTIONS;
+    private List<Long> differencesFrom(Charges earlier) {
+      return differences.computeIfAbsent(earlier, columns.charges()::differencesFrom);
     }
   }
 
-  private final Set<Long> pending = new LinkedHashSet<>(0);
-  private Map<Long, Integer> known = Map.of();
-  private int ordersLeft;
+  private static final Charges UNKNOWN = new Charges();
 
-  /** Returns the expressions to order again in reply to a report. */
-  List<Long> takeDue(Charges present) {
-    List<Long> changed = present.changedSince(known);
-    known = present.tokens;
-    if (!changed.isEmpty()) {
-      pending.addAll(changed);
-      pending.retainAll(known.keySet());
-      ordersLeft = TIMES_ORDERED;
-    }
-    if (ordersLeft == 0) {
-      return List.of();
-    }
-    List<Long> due = List.copyOf(pending);
-    if (--ordersLeft == 0) {
+  private final Set<Long> pending = new LinkedHashSet<>(0);
+  private Charges known = UNKNOWN;
+  private int knownPosition;
+  private int ordersLeft;
+  private boolean hasEverChanged;
+
+  /** The reports since the last change. Each reminder waits as long again. */
+  private long quietReports;
+
+  private long reportsUntilReminder = REPORTS_BEFORE_A_REMINDER;
+  private int reminded;
+
+  /** Returns the expressions to order again in reply to a report of the source at a position. */
+  List<Long> takeDue(Comparisons present, int source) {
+    noteChanges(present, source);
+    List<Long> due = new ArrayList<>(pending);
+    if (ordersLeft > 0 && --ordersLeft == 0) {
       pending.clear();
     }
+    if (hasEverChanged || known.hasSeveralTokens()) {
+      quietReports++;
+      if (--reportsUntilReminder <= 0) {
+        remind(present.columns.orderedOf(source), due);
+      }
+    }
     return due;
+  }
+
+  private void noteChanges(Comparisons present, int source) {
+    Charges charges = present.columns.charges();
+    for (long id : present.differencesFrom(known)) {
+      int former = known.tokenOf(knownPosition, id);
+      int token = charges.tokenOf(source, id);
+      // Reports name what their agents take for questions, so that needs no tracking.
+      if (token != former
+          && token != TOKEN_OF_QUESTIONS
+          && former != TOKEN_OF_QUESTIONS
+          && present.columns.isOrderedOf(source, id)) {
+        pending.add(id);
+        ordersLeft = TIMES_ORDERED;
+        hasEverChanged = true;
+        quietReports = 0;
+        reportsUntilReminder = Math.min(reportsUntilReminder, REPORTS_BEFORE_A_REMINDER);
+      }
+    }
+    pending.removeIf(id -> !charges.has(id));
+    known = charges;
+    knownPosition = source;
+  }
+
+  private void remind(List<EncodedExpression> all, List<Long> due) {
+    all.stream().skip(reminded).limit(REMINDED_PER_REPORT).forEach(one -> due.add(one.id()));
+    reminded += REMINDED_PER_REPORT;
+    if (reminded >= all.size()) {
+      reminded = 0;
+      reportsUntilReminder = Math.max(quietReports, REPORTS_BEFORE_A_REMINDER);
+    }
   }
 }

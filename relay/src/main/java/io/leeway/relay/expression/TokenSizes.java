@@ -40,7 +40,7 @@ final class TokenSizes implements ReadingsDecoder.Sink {
 
   @Override
   public boolean begin(long expression) {
-    token = plan.tokenOf(expression);
+    token = plan.charges().tokenOf(source, expression);
     return plan.isOrderedOf(source, expression);
   }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param sinceUs the first instant for which the added subjects are wanted
  * @param moves what to follow between beats, if that has been planned again
  * @param warmups replace all the earlier ones, unless they are null
- * @param promoted the subjects that pass to a token, from questions or from one that has left them
+ * @param promoted the subjects that other tokens need than before
  */
 public record Plan(
     long serial,

@@ -103,7 +103,7 @@ public final class Planner {
     plans.send(zone);
     zone.dropUnused();
     if (isFull) {
-      zone.passOnAbandoned();
+      zone.recharge();
     }
     plans.send(zone);
   }

@@ -20,6 +20,8 @@ import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.seal.Sha256;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -75,8 +77,8 @@ public final class ZonePlan {
   private long members;
 
   /**
-   * A subject is charged to the first token that still needs it, and to questions only if none
-   * does.
+   * A subject's members are charged to the first token that still needs it, and to questions only
+   * if none does.
    */
   private final Map<PlannedSubject, String> owners = new HashMap<>();
 
@@ -87,6 +89,9 @@ public final class ZonePlan {
 
   /** A relay shares its budget out by token, and knows them only by these numbers. */
   private final Map<String, Integer> tokens = new HashMap<>();
+
+  /** By a subject's number, the tokens that the relay has been told need it. */
+  private final Int2IntMap sharers = new Int2IntOpenHashMap();
 
   private BitSet removed = new BitSet();
   private List<Plan.Regrouping> regrouped = new ArrayList<>();
@@ -209,9 +214,8 @@ public final class ZonePlan {
         byNumber.add(null);
       }
       byNumber.set(number, planned);
-      added.add(
-          new Plan.Addition(
-              number, subject, tokens.computeIfAbsent(owner, ZonePlan::numberOfToken)));
+      sharers.put(number, tokenOf(term));
+      added.add(new Plan.Addition(number, subject, sharers.get(number)));
       addedSinceUs = Math.min(addedSinceUs, term.sinceUs());
     } else if (planned != null) {
       promote(planned, term);
@@ -219,8 +223,17 @@ public final class ZonePlan {
     return planned;
   }
 
-  /** Takes from questions each subject whose term a standing query has come to share. */
-  void promoteShared() {
+  /**
+   * Charges the subjects of some terms to the tokens that have come to share them. It also takes
+   * from questions each subject that a standing query now needs.
+   */
+  void promoteShared(List<LiveTerm> shared) {
+    for (LiveTerm term : shared) {
+      PlannedSubject planned = byTerm.get(term);
+      if (planned != null) {
+        promote(planned, term);
+      }
+    }
     for (int number : ofQuestions.stream().toArray()) {
       PlannedSubject planned = requireNonNull(byNumber.get(number));
       planned.terms().forEach(term -> promote(planned, term));
@@ -229,6 +242,7 @@ public final class ZonePlan {
 
   /** The relay has the subject already, so it is promoted even if its token has no room left. */
   private void promote(PlannedSubject planned, LiveTerm term) {
+    shareAmong(planned, ExpressionOrder.tokenOfBoth(sharers.get(planned.number()), tokenOf(term)));
     if (!ofQuestions.get(planned.number())) {
       return;
     }
@@ -241,13 +255,34 @@ public final class ZonePlan {
     }
   }
 
-  /** Passes each subject that its token no longer needs to a token that does. */
-  void passOnAbandoned() {
+  /** Charges each subject to the tokens that need it now. */
+  void recharge() {
     for (PlannedSubject planned : byNumber) {
-      String heir = planned == null ? null : heirOf(planned);
-      if (planned != null && heir != null) {
-        chargeTo(planned, heir);
+      if (planned != null) {
+        String heir = heirOf(planned);
+        if (heir != null) {
+          chargeTo(planned, heir);
+        }
+        int token = ExpressionOrder.TOKEN_OF_QUESTIONS;
+        for (LiveTerm term : planned.terms()) {
+          token = ExpressionOrder.tokenOfBoth(token, tokenOf(term));
+        }
+        shareAmong(planned, token);
       }
+    }
+  }
+
+  /** Returns the number that stands for all the tokens whose queries need a term. */
+  private int tokenOf(LiveTerm term) {
+    return term.queries()
+        .mapToInt(it -> tokens.computeIfAbsent(it.standing().owner(), ZonePlan::numberOfToken))
+        .reduce(ExpressionOrder.TOKEN_OF_QUESTIONS, ExpressionOrder::tokenOfBoth);
+  }
+
+  private void shareAmong(PlannedSubject planned, int token) {
+    if (token != ExpressionOrder.TOKEN_OF_QUESTIONS
+        && sharers.put(planned.number(), token) != token) {
+      promoted.add(new Plan.Promotion(planned.number(), token));
     }
   }
 
@@ -273,7 +308,6 @@ public final class ZonePlan {
     charge(requireNonNull(owners.put(planned, owner)), -size);
     charge(owner, size);
     ofQuestions.clear(planned.number());
-    promoted.add(new Plan.Promotion(planned.number(), numberOfToken(owner)));
   }
 
   /**

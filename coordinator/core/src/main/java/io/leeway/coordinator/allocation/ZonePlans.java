@@ -192,7 +192,8 @@ public final class ZonePlans implements SubjectNumbers {
           }
         });
     addNewTerms(roster);
-    byZone.values().forEach(ZonePlan::promoteShared);
+    List<LiveTerm> shared = registry.takeNewlyShared();
+    byZone.values().forEach(zone -> zone.promoteShared(shared));
     // A warmup ends only now, when the subjects that take over its expression have been added.
     byZone.values().forEach(zone -> zone.planWarmups(this::queriesLookingBack));
   }

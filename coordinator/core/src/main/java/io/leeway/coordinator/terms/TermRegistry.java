@@ -43,6 +43,7 @@ public final class TermRegistry {
   private final List<@Nullable LiveQuery> byNumber = new ArrayList<>();
   private final BitSet numbers = new BitSet();
   private final TermIndex<LiveTerm> index;
+  private final Set<LiveTerm> newlyShared = new LinkedHashSet<>();
   private final Set<LiveQuery> grouped = new LinkedHashSet<>();
   private final SortedMap<String, StandingQuery> frequent = new TreeMap<>();
 
@@ -214,7 +215,18 @@ public final class TermRegistry {
 
   LiveTerm open(Term term) {
     groupChanges++;
+    LiveTerm known = terms.get(term);
+    if (known != null) {
+      newlyShared.add(known);
+    }
     return terms.computeIfAbsent(term, this::create);
+  }
+
+  /** Returns the terms that were in use already when a query took them up, since the last call. */
+  public List<LiveTerm> takeNewlyShared() {
+    List<LiveTerm> taken = List.copyOf(newlyShared);
+    newlyShared.clear();
+    return taken;
   }
 
   void release(LiveTerm term, LiveGroup user) {
@@ -246,6 +258,7 @@ public final class TermRegistry {
     if (term.groups().isEmpty() && term.watchers().isEmpty()) {
       terms.remove(term.term());
       byKey.remove(term.key());
+      newlyShared.remove(term);
       index.remove(term);
       scanner.release(term.membership());
       version++;

@@ -1,24 +1,30 @@
 package io.leeway.simulation.scenario;
 
+import static io.leeway.coordinator.answer.Reason.OVER_LIMIT;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.simulation.world.SourceHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which token a server charges for an expression that two have needed. */
 class SharedAggregateTest {
@@ -48,9 +54,6 @@ class SharedAggregateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 2322: no report says which token an agent charges",
-      withExceptions = AssertionError.class)
   void itPassesThoughSeveralOrdersInARowAreLost() {
     loseOrders(5);
 
@@ -61,9 +64,6 @@ class SharedAggregateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 2322: what two tokens need shares the fate of the first one's excess",
-      withExceptions = AssertionError.class)
   void itIsNotChargedToTheFirstAloneWhileBothNeedIt() {
     put("first", "large", "max(excess) > 100");
 
@@ -71,9 +71,6 @@ class SharedAggregateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 2481: a relay has one token for an expression, whichever servers each needs",
-      withExceptions = AssertionError.class)
   void itIsNotChargedToATokenThatNeedsItOnlyOfOtherServers() {
     fleet.addServer("cache", "a", config -> config.label("role", "cache"));
     fleet.runBeats(8);
@@ -82,6 +79,39 @@ class SharedAggregateTest {
     put("second", "of-proxies", "max(lag{role=\"proxy\"}) > 100");
 
     assertThat(tokensOf("lag")).isEqualTo(tokensOf("own"));
+  }
+
+  @Test
+  void itPassesThoughItsRelayRestartsMeanwhile() {
+    fleet.world.relaysOf("a").get(0).kill();
+    assertThat(fleet.submit(new Command.DeleteQuery("draft"))).isTrue();
+    put("first", "large", "max(excess) > 100");
+    fleet.world.relaysOf("a").get(0).start();
+    fleet.runBeats(12);
+
+    assertThat(tokensOf("depth")).isEqualTo(tokensOf("own"));
+  }
+
+  @Test
+  void anAlertFiresThoughTheTokenThatHadItFirstOverfillsTheReport() {
+    Scrape.Builder page = new Scrape.Builder(name -> true);
+    Random random = new Random(1);
+    for (int metric = 0; metric < 12; metric++) {
+      for (int key = 0; key < (metric == 0 ? 120 : 100); key++) {
+        String name = new UUID(random.nextLong(), random.nextLong()).toString();
+        page.add("m" + metric, Labels.of("i", name), key + random.nextDouble());
+      }
+      put("first", "q" + metric, "sum by (i) (m" + metric + ") > 118");
+    }
+    fleet.show(server, page.build());
+    assertThat(fleet.answers("q0", 3)).last().extracting(Answer::reason).isEqualTo(OVER_LIMIT);
+
+    put("second", "same", "sum by (i) (m0) > 118");
+    fleet.runBeats(2);
+
+    assertThat(fleet.answers("same", 15))
+        .extracting(answer -> answer.result().alert())
+        .containsOnly(AlertState.FIRING);
   }
 
   private void loseOrders(int count) {

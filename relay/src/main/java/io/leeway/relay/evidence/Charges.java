@@ -1,0 +1,90 @@
+package io.leeway.relay.evidence;
+
+import static io.leeway.protocol.datagram.ExpressionOrder.TOKEN_OF_QUESTIONS;
+import static io.leeway.protocol.datagram.ExpressionOrder.tokenOfBoth;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The tokens that need each of a layout's expressions, and the sources of which each needs it. */
+public final class Charges {
+  private record Need(int token, BitSet sources) {}
+
+  private final Map<Long, List<Need>> byExpression = new HashMap<>();
+  private int firstToken = TOKEN_OF_QUESTIONS;
+  private boolean hasSeveralTokens;
+
+  /**
+   * Returns the number that stands for the tokens that need an expression of a source. If none
+   * does, as in maintenance, it stands for those that need it of any.
+   */
+  public int tokenOf(int source, long expression) {
+    int ofAny = TOKEN_OF_QUESTIONS;
+    int ofSource = TOKEN_OF_QUESTIONS;
+    boolean isNeeded = false;
+    List<Need> needs = needsOf(expression);
+    for (Need need : needs) {
+      ofAny = tokenOfBoth(ofAny, need.token);
+      if (source >= 0 && need.sources.get(source)) {
+        ofSource = tokenOfBoth(ofSource, need.token);
+        isNeeded = true;
+      }
+    }
+    if (needs.isEmpty()) {
+      return 0;
+    }
+    return isNeeded ? ofSource : ofAny;
+  }
+
+  /** Returns whether standing queries use more than one share. */
+  public boolean hasSeveralTokens() {
+    return hasSeveralTokens;
+  }
+
+  public boolean has(long expression) {
+    return byExpression.containsKey(expression);
+  }
+
+  /** Returns the expressions of both layouts whose tokens may have changed for some source. */
+  public List<Long> differencesFrom(Charges earlier) {
+    return earlier.byExpression.keySet().stream()
+        .filter(id -> has(id) && !needsOf(id).equals(earlier.needsOf(id)))
+        .toList();
+  }
+
+  void add(long expression, int token, BitSet sources) {
+    List<Need> needs = byExpression.computeIfAbsent(expression, first -> new ArrayList<>(1));
+    for (Need need : needs) {
+      if (need.token == token) {
+        need.sources.or(sources);
+        return;
+      }
+    }
+    needs.add(new Need(token, (BitSet) sources.clone()));
+    firstToken = firstToken == TOKEN_OF_QUESTIONS ? token : firstToken;
+    hasSeveralTokens |= token != firstToken && token != TOKEN_OF_QUESTIONS;
+  }
+
+  /** Charges an expression to the tokens of another, for whose sake it is evaluated. */
+  void addFor(long expression, long served) {
+    for (Need need : needsOf(served)) {
+      add(expression, need.token, need.sources);
+    }
+  }
+
+  /** Frees the sources that decide nothing, since a silent agent keeps its last layout's charges. */
+  void compact() {
+    for (List<Need> needs : byExpression.values()) {
+      if (needs.size() == 1) {
+        needs.set(0, new Need(needs.get(0).token, new BitSet(0)));
+      }
+    }
+  }
+
+  private List<Need> needsOf(long expression) {
+    return byExpression.getOrDefault(expression, List.of());
+  }
+}
