@@ -75,7 +75,9 @@ public final class Charges {
     }
   }
 
-  /** Frees the sources that decide nothing, since a silent agent keeps its last layout's charges. */
+  /**
+   * Frees the sources that decide nothing, since a silent agent keeps its last layout's charges.
+   */
   void compact() {
     for (List<Need> needs : byExpression.values()) {
       if (needs.size() == 1) {

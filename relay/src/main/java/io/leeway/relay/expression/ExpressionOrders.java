@@ -85,7 +85,9 @@ final class ExpressionOrders {
 
   private ExpressionOrder withRoomFor(int bytes) {
     if (bytesInLast + bytes > BYTES_PER_ORDER) {
-      orders.add(new ExpressionOrder(agent.source(), agent.incarnation(), new ArrayList<>(), new ArrayList<>()));
+      orders.add(
+          new ExpressionOrder(
+              agent.source(), agent.incarnation(), new ArrayList<>(), new ArrayList<>()));
       bytesInLast = 0;
     }
     bytesInLast += bytes;

@@ -152,6 +152,12 @@ public final class Expression {
     return by;
   }
 
+  /** Returns whether each result depends only on the series that have its value of a label. */
+  public boolean keepsApart(String label) {
+    return by.contains(label)
+        || (Shapes.isPerServer(syntax, schema) && !replacedLabels().contains(label));
+  }
+
   public boolean isOfGauges() {
     return terms.get(0).isOfGauge();
   }

@@ -4,6 +4,7 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.model.membership.Pins;
+import io.leeway.model.query.Expression;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
@@ -52,11 +53,18 @@ final class UnheardZones {
     return !late.isEmpty() && lateFor(query, catalog).findAny().isPresent();
   }
 
-  /** Returns the same test for one of a query's groups. The group of one server gains no other. */
+  /**
+   * Returns the same test for one of a query's groups, by those of its labels that the whole query
+   * keeps apart. The group of one server gains no other.
+   */
   Predicate<Map<String, String>> lateGroupsOf(LiveQuery query, Catalog catalog) {
     List<Zone> zones = lateFor(query, catalog).mapToObj(roster.zones()::get).toList();
     Map<String, Pins> pins = catalog.fleet().runs().pins();
-    return labels -> {
+    Expression expression = query.standing().query().expression();
+    Map<String, Boolean> keptApart = new HashMap<>();
+    return ofResult -> {
+      Map<String, String> labels = new HashMap<>(ofResult);
+      labels.keySet().removeIf(name -> !keptApart.computeIfAbsent(name, expression::keepsApart));
       if (labels.keySet().stream().anyMatch(Member::isIdLabel)) {
         return false;
       }

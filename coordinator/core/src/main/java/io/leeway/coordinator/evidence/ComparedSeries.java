@@ -2,12 +2,14 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.Subject;
+import io.leeway.model.formula.GaugeExpressions;
 import io.leeway.model.keyed.RangeBasis;
 import io.leeway.model.keyed.RangeBasis.End;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.number.Range;
 import java.util.BitSet;
@@ -31,7 +33,7 @@ final class ComparedSeries {
   private Map<End, BitSet> asked = Map.of();
   private long askedAtChange = -1;
 
-  private final Map<String, BitSet> holders = new HashMap<>();
+  private BitSet holders = new BitSet();
   private long holdersInVersion = -1;
 
   ComparedSeries(ZoneTerms terms, List<Metric> metrics) {
@@ -39,24 +41,20 @@ final class ComparedSeries {
     metrics.forEach(metric -> declared.put(metric.name(), new Range(metric.min(), metric.max())));
   }
 
-  /** Returns a new set of the sources that count, and may have a metric only as series. */
-  BitSet holdersOf(Zone zone, String metric) {
+  /** Returns a new set of the sources that count, and may have series. */
+  BitSet holdersOf(Zone zone) {
     if (holdersInVersion != zone.version()) {
       holdersInVersion = zone.version();
-      holders.clear();
+      holders = findHolders(zone);
     }
-    return (BitSet) holders.computeIfAbsent(metric, first -> findHolders(zone, metric)).clone();
+    return (BitSet) holders.clone();
   }
 
-  private static BitSet findHolders(Zone zone, String metric) {
+  private static BitSet findHolders(Zone zone) {
     BitSet found = new BitSet();
     for (int source : zone.occupied().stream().toArray()) {
       Member member = zone.member(source);
-      found.set(
-          source,
-          member.metrics().inputs()
-              && !member.metrics().includes(metric)
-              && !zone.maintenance().containsKey(member.id()));
+      found.set(source, member.metrics().inputs() && !zone.maintenance().containsKey(member.id()));
     }
     return found;
   }
@@ -106,7 +104,11 @@ final class ComparedSeries {
     }
   }
 
-  private List<End> endsUnder(EncodedExpression expression) {
-    return RangeBasis.of(expression.decode(), declared).ends();
+  /** A gauge reaches the relay by itself, and so shows nothing of the series of its name. */
+  private List<End> endsUnder(EncodedExpression encoded) {
+    ServerExpression expression = encoded.decode();
+    return GaugeExpressions.gaugeIn(expression) == null
+        ? RangeBasis.of(expression, declared).ends()
+        : List.of();
   }
 }

@@ -136,7 +136,7 @@ public final class OutlierRegistry {
     // A poll between beats covers only some subjects, and so shows nothing of the others.
     boolean isBeat = recorded.isBeat(evidence.instantUs());
     Supplier<BitSet> heard = isBeat ? () -> heard(evidence, declared, check) : BitSet::new;
-    BitSet ofSeries = isBeat ? reportingSeries(evidence, declared) : new BitSet();
+    BitSet ofSeries = isBeat ? reportingSeries(evidence) : new BitSet();
     ComparedSeries series = evidence.relaySession().comparedSeries();
     Outliers uncompared = check.uncompared().within(ofSeries);
     recorded.onChecked(
@@ -149,10 +149,9 @@ public final class OutlierRegistry {
             () -> series.untallied(ofSeries, index, declared.name(), evidence).and(uncompared)));
   }
 
-  /** Returns the sources that count, have reported, and may have a metric only as series. */
-  private static BitSet reportingSeries(ZoneEvidence evidence, Metric metric) {
-    BitSet sources =
-        evidence.relaySession().comparedSeries().holdersOf(evidence.zone(), metric.name());
+  /** Returns the sources that count, have reported, and may have series of any metric. */
+  private static BitSet reportingSeries(ZoneEvidence evidence) {
+    BitSet sources = evidence.relaySession().comparedSeries().holdersOf(evidence.zone());
     sources.and(evidence.present());
     return sources;
   }

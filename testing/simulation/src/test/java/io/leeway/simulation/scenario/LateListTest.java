@@ -179,6 +179,24 @@ class LateListTest {
         .containsOnly(Status.BOUNDED);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum by (site) (load{run='r1'}) / scalar(sum(load{run='r1'}))",
+        "sum by (site) (load{run='r1'}) / on () group_left sum(load{run='r1'})",
+        "sum by (instance) (load{run='r1'}) / scalar(sum(load{run='r1'}))",
+        "label_replace(sum(load{run='r1'}), 'site', 'a', 'site', '')"
+      })
+  void noGroupIsBoundedWhoseValueDependsOnOtherPlaces(String expression) {
+    scene.startRun("a3", "a", 1);
+    scene.put("q", expression + " within 1");
+
+    assertThat(answersAsItJoins("q", 5_000_000))
+        .flatExtracting(Answer::groups)
+        .extracting(group -> group.result().status())
+        .containsOnly(Status.WIDENED);
+  }
+
   @Test
   void anEmptyZoneWidensNoQueryOfAnotherSite() {
     scene.put("q", "sum(load{site='a'}) within 1%");

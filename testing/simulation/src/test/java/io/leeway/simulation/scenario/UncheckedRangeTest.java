@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
+import io.leeway.model.metric.Metric;
 import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
+import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +69,29 @@ class UncheckedRangeTest {
     scene.run(4 * BEAT_US);
 
     assertThat(highestOf("q")).isInfinite();
+  }
+
+  @Test
+  void aGaugeDoesNotVouchForTheSeriesOfItsName() {
+    ExporterFleet fleet = new ExporterFleet(1);
+    fleet.declare(new Metric("m", "", 0, 1_000, 1));
+    List<SourceHost> servers =
+        Stream.of("ok", "hot")
+            .map(id -> fleet.addServer(id, "a", config -> config.gauges("m")))
+            .toList();
+    servers.forEach(server -> server.set(0, 100));
+    fleet.show(servers.get(0), "m", "disk", Map.of("y", 100.0));
+    fleet.show(servers.get(1), "m", "disk", Map.of("y", BEYOND_RANGE));
+    fleet.put("gauges", "max(m) within 1");
+    fleet.runBeats(4);
+    fleet.stopShowing(servers.get(1));
+    servers.get(1).kill();
+
+    fleet.put("series", "max(m{disk='y'}) within 1");
+    fleet.runBeats(4);
+
+    assertThat(fleet.latest("series").range()).extracting(Range::hi).isEqualTo(Range.ALL.hi());
+    assertThat(fleet.latest("gauges").range()).extracting(Range::hi).isEqualTo(1_000.0);
   }
 
   /** A server may have any number of series, so their sum is above no maximum. */
