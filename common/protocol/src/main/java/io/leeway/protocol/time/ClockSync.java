@@ -224,8 +224,8 @@ public final class ClockSync {
 
   /**
    * A path that recovers from a slow spell looks like a lag in its messages one way. But a lag
-   * would also move both ends of every later round trip, so one that has moved neither ends the
-   * suspicion.
+   * would also move the middle and the later end of every later round trip, so one that has moved
+   * neither ends the suspicion. The middle alone would be moved back by one slow reply.
    */
   private void reviewSuspicion(TimeInterval fresh, long askedAtUs, long nowUs) {
     TimeInterval own = wall.wallClockOnly().at(nowUs);
@@ -234,9 +234,9 @@ public final class ClockSync {
     if (nowUs >= wallSuspectUntilUs) {
       bestLead = best == null || !lead.overlaps(best) ? lead : lead.intersect(best);
     } else if (best != null && askedAtUs + ClockTimes.TIME_SERVICE_POLL_US >= wallSuspectUntilUs) {
-      long lagUs =
-          Math.max(lead.earliestUs() - best.earliestUs(), lead.latestUs() - best.latestUs());
-      if (!mayBeAPause(lagUs, own)) {
+      long endMovedUs = lead.latestUs() - best.latestUs();
+      long middleMovedUs = (lead.earliestUs() - best.earliestUs() + endMovedUs) / 2;
+      if (!mayBeAPause(Math.max(middleMovedUs, endMovedUs), own)) {
         wallSuspectUntilUs = Long.MIN_VALUE;
       }
     }

@@ -14,6 +14,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClockSyncTest {
   private static final long DECLARED_ERROR_US = 1_000;
@@ -58,6 +60,44 @@ class ClockSyncTest {
   void aPauseWhileThePathWasSlowEndsTheBelief(
       @ForAll @LongRange(min = 6_000, max = 200_000) long pauseUs) {
     assertThat(new ClockSyncTest().isBelievedAfterASlowMinute(pauseUs)).isFalse();
+  }
+
+  /** Bug 2512. */
+  @Example
+  void soIsThatOfARelayWhichStartedWhileItWasSlow() {
+    assertThat(isBelievedAfterASlowStart(15_000, 0)).isTrue();
+  }
+
+  @Property(tries = 50)
+  void aPauseOfSuchARelayEndsTheBeliefToo(
+      @ForAll @LongRange(min = 6_000, max = 200_000) long pauseUs) {
+    assertThat(new ClockSyncTest().isBelievedAfterASlowStart(15_000, pauseUs)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 2512: a path that becomes faster than ever only inwards looks like a pause",
+      withExceptions = AssertionError.class)
+  void aDeclaredClockIsBelievedAfterOnlyItsRepliesWereSlowSinceItsStart() {
+    assertThat(isBelievedAfterASlowStart(0, 0)).isTrue();
+  }
+
+  private boolean isBelievedAfterASlowStart(long slowerOutUs, long pauseUs) {
+    ClockSync sync = new ClockSync(clock, new ClockError.Declared(DECLARED_ERROR_US));
+    for (int second = 0; second < 80; second++) {
+      roundTrip(sync, 80_000 + slowerOutUs, 95_000);
+      keepReading(sync, 1);
+    }
+    clock.sleep(pauseUs);
+    clock.wallErrorUs -= pauseUs;
+    TimeInterval sent = new TimeInterval(clock.trueUs(), clock.trueUs());
+    clock.pass(80_000);
+    sync.onStamp(sent, 160_000);
+    for (int second = 0; second < 10; second++) {
+      roundTrip(sync, 160_000);
+      keepReading(sync, 1);
+    }
+    return sync.believesWall();
   }
 
   private boolean isBelievedAfterASlowMinute(long pauseUs) {
@@ -302,10 +342,14 @@ class ClockSyncTest {
   }
 
   private void roundTrip(ClockSync sync, long lengthUs) {
+    roundTrip(sync, lengthUs / 2, lengthUs / 2);
+  }
+
+  private void roundTrip(ClockSync sync, long outUs, long backUs) {
     long askedAtUs = clock.monotonicUs();
-    clock.pass(lengthUs / 2);
+    clock.pass(outUs);
     Echo echo = new Echo(askedAtUs, 0, new TimeInterval(clock.trueUs(), clock.trueUs()));
-    clock.pass(lengthUs / 2);
+    clock.pass(backUs);
     sync.onEcho(echo);
   }
 
