@@ -89,7 +89,8 @@ def _age(held: Held) -> tuple[int, int, int, int, float]:
 
 def _unknowns(answer: Answer) -> int:
     """How much it leaves open. A later answer for the same instant may settle some of it."""
-    return answer.missing + sum(map(_unknowns_of_one, (answer, *answer.groups)))
+    of_parts = sum(map(_unknowns_of_one, (answer, *answer.groups)))
+    return answer.missing + len(answer.unheard_zones) + of_parts
 
 
 def _unknowns_of_one(part: Estimate) -> int:

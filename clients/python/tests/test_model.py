@@ -76,3 +76,10 @@ class UnheardZonesTest(unittest.TestCase):
     def test_an_answer_names_them(self):
         body = {"query": "q", "revision": 1, "status": "widened", "unheard_zones": ["z1"]}
         self.assertEqual(Answer.from_json(body).unheard_zones, ("z1",))
+
+    def test_one_that_has_heard_more_is_not_replaced_by_a_replay(self):
+        body = {"query": "q", "revision": 1, "status": "widened", "timestamp_us": 5}
+        latest = LatestAnswers()
+        for zones in (["z1", "z2"], ["z1"], ["z1", "z2"]):
+            latest.admit(Held(Answer.from_json(body | {"unheard_zones": zones}), float("inf")))
+        self.assertEqual(latest.current("q").answer.unheard_zones, ("z1",))
