@@ -33,12 +33,14 @@ def _says_it_heard_nobody(answer: dict[str, Any]) -> bool:
 
 def _may_have_heard_nobody(record: Record, answer: dict[str, Any]) -> bool:
     """It must name every zone that it selects, and its coordinator must just have restarted."""
-    put = record.put_of(answer)
-    where = put["query"].get("where", []) if put else []
     sites = {labels["site"] for labels in map(record.truth.labels.get, record.begin["founders"])}
-    zones = {site for site in sites if selects_site(where, site)}
+    unnamed = sites.difference(answer["data"].get("unheard_zones", ()))
+    names_all = any(
+        not any(selects_site(where, site) for site in unnamed)
+        for where in record.selectors_of(answer)
+    )
     asked = {answer["to"]} if "to" in answer else set(record.end["coordinators"])
-    return zones <= set(answer["data"].get("unheard_zones", ())) and any(
+    return names_all and any(
         fault["from_us"] < answer["at_us"] < fault["at_us"] + RECOVERY_US
         for fault in record.faults
         if fault["name"] == "kill" and not asked.isdisjoint(fault["hosts"])

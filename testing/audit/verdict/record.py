@@ -65,6 +65,13 @@ class Record:
         """The write that made the revision which an answer names, if there is one."""
         return self.puts.get((answer["data"]["query"], answer["data"]["revision"]))
 
+    def selectors_of(self, answer: dict) -> list[list]:
+        """Those that it can be of. A coordinator's own query has that of a revision of its alert."""
+        id = answer["data"]["query"]
+        is_own = id.startswith(_OWN_PREFIX)
+        puts = self.writes.get(id.removeprefix(_OWN_PREFIX), []) if is_own else [self.put_of(answer)]
+        return [put["query"].get("where", []) for put in puts if put and put["query"]] or [[]]
+
     def steady_members(self):
         """By id, the founders that each steady query selects."""
         wheres = {id: self.writes[id][0]["query"]["where"] for id in self.end["steady"]}

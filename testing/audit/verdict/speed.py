@@ -69,8 +69,9 @@ class Watches:
 
 
 def _flagged(record, watches, fault):
+    """The answer itself must show it, since a client need not read every group."""
     due_us = fault["began_us"] + targets(record).flagged_us
-    return watches.show(lambda answer: not is_whole(answer), fault, due_us)
+    return watches.show(lambda a: not is_whole({"data": a["data"] | {"groups": ()}}), fault, due_us)
 
 
 def _recovered(record, watches, fault):

@@ -5,6 +5,7 @@ Here and in the other checks, a check yields (kept, evidence) for each thing tha
 
 from .record import Record
 from .results import Result, allowed_width, results, rosters_of
+from .timing import is_whole
 from .truth import BEAT_US, LEASE_US
 
 # The fine print: a silence that outlasts the lease by less than this need not be shown.
@@ -87,7 +88,7 @@ def lapsed_leases_show(record):
                 if from_us < r.at_us and until_us - max(from_us, r.at_us - BEAT_US) > longest_us
             }
             if lapsed and r.rosters and not any(map(lapsed.isdisjoint, r.rosters)):
-                yield r.said["status"] != "bounded", r.evidence
+                yield r.said["status"] != "bounded" and not is_whole(r.answer), r.evidence
 
 
 def no_lease_hides_a_lapse(record):

@@ -295,7 +295,7 @@ class ReportedSeriesTest {
     clock.wallErrorUs -= pauseUs;
     passBeats(5);
 
-    assertThat(reportOf(RATE)).matches("100.0|99\\..*\\.\\.100\\..*|WINDOW_FILLING");
+    assertThat(reportOf(RATE)).matches("100.0|99\\..*\\.\\.100\\..*");
   }
 
   @Test
@@ -307,7 +307,7 @@ class ReportedSeriesTest {
     clock.wallErrorUs -= 15 * MS;
     passBeats(5);
 
-    assertThat(reportOf(slope)).matches(HOLDS_100 + "|WINDOW_FILLING");
+    assertThat(reportOf(slope)).matches(HOLDS_100);
   }
 
   @ParameterizedTest
@@ -350,9 +350,8 @@ class ReportedSeriesTest {
       truths.forEach(
           (expression, truth) -> {
             String[] ends = reportOf(expression).split("\\.\\.", -1);
-            assertThat(truth)
-                .as("%s", expression)
-                .isBetween(Double.valueOf(ends[0]), Double.valueOf(ends[ends.length - 1]));
+            assertThat(Double.valueOf(ends[0])).as("%s", expression).isBetween(0.95 * truth, truth);
+            assertThat(Double.valueOf(ends[ends.length - 1])).as("%s", expression).isBetween(truth, 1.05 * truth);
           });
     }
     assertThat(reportOf(over(WindowCall.Function.DERIV, "x", 80))).isEqualTo("100.0");

@@ -31,7 +31,11 @@ final class OwnRanges implements Invariant {
   /** The zones whose values this run of a coordinator has counted. */
   private final Set<String> counted = new HashSet<>();
 
+  /** A coordinator that started before every server has had nothing to forget. */
+  private final boolean startedAfterServers;
+
   OwnRanges(Truth truth) {
+    this.startedAfterServers = !truth.fleet().isEmpty();
     this.truth = truth;
     this.narrowed = truth.catalogHistory().narrowedRanges();
   }
@@ -120,6 +124,7 @@ final class OwnRanges implements Invariant {
     }
     if (part.reason() == Reason.ZONE_SILENT
         && assumed.equals(Range.ALL)
+        && startedAfterServers
         && !counted.contains(part.zone().name())) {
       // Those that last heard the zone may have died with what they knew.
       return true;

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * it failed at one. With no members it is neither. That is judged by what was so, and not by what
  * any coordinator saw. One that says it was decided over the members that reported is judged by
  * those, and must tolerate the rest. Its window may leave out beats for which the coordinator had
- * no evidence, but must then reach back over as many more.
+ * no evidence and some agent has no record, but must then reach back over as many more.
  */
 final class TrueAlerts implements Invariant {
   private static final long UNBROKEN_US = 10_000_000;
@@ -87,7 +87,7 @@ final class TrueAlerts implements Invariant {
                     claim.revision().standing().sinceUs(),
                     timestampUs,
                     bearsOut,
-                    atUs -> beats.getOrDefault(atUs, false))),
+                    atUs -> beats.getOrDefault(atUs, false) || canBeRecalled(claim, atUs))),
         "it is wrongly " + state,
         claim);
   }
@@ -145,6 +145,12 @@ final class TrueAlerts implements Invariant {
       }
     }
     return false;
+  }
+
+  private boolean canBeRecalled(Claim claim, long beatUs) {
+    return truth.fleet().canAllRecall(
+        run -> claim.query().expression().terms().stream().anyMatch(run::isSelectedBy),
+        beatUs, claim.answer().timestampUs());
   }
 
   /** A condition fails of a group that does not exist, as it does of an absent series. */

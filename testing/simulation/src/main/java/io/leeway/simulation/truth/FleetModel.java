@@ -32,6 +32,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +67,9 @@ public final class FleetModel implements Wiretap {
   private final Map<Long, Biography> byIncarnation = new HashMap<>();
   private final Map<String, List<Request>> retirements = new HashMap<>();
   private final Map<Request, FleetChange.StartMaintenance> maintenance = new HashMap<>();
-  private final Set<String> everExpected = new HashSet<>();
+
+  /** By id, all the labels that an inventory has given a server. */
+  private final Map<String, Set<Map<String, String>>> everExpected = new HashMap<>();
 
   /** By instant, the relays whose digests of it have reached a coordinator. */
   private final NavigableMap<Long, Set<RelayLife>> digested = new TreeMap<>();
@@ -87,7 +90,7 @@ public final class FleetModel implements Wiretap {
     if (command instanceof Command.Retire retire) {
       return onRetirement(retire.sources());
     } else if (command instanceof FleetChange.Expect expect) {
-      expect.sources().forEach(member -> everExpected.add(member.id()));
+      expect.sources().forEach(member -> everExpected.computeIfAbsent(member.id(), first -> new HashSet<>()).add(member.labels()));
     } else if (command instanceof FleetChange.StartMaintenance start) {
       Request request = new Request(timeline.nowUs());
       maintenance.put(request, start);
@@ -205,7 +208,7 @@ public final class FleetModel implements Wiretap {
 
   /** Returns whether an answer for an instant may have a member with this id and these labels. */
   public boolean allows(String id, Map<String, String> labels, long instantUs) {
-    return everExpected.contains(id)
+    return everExpected.getOrDefault(id, Set.of()).contains(labels)
         || runsOf(id).stream()
             .anyMatch(run -> run.labels().equals(labels) && !isOver(run, instantUs));
   }
@@ -226,6 +229,21 @@ public final class FleetModel implements Wiretap {
                                 && one.lastNamedUs <= other.run.startedUs()
                                 && other.readyUs.lower(instantUs) != null))
         .map(one -> one.run.config());
+  }
+
+  /**
+   * Returns whether each of some servers can tell what it read at a beat, since one run of it has
+   * lived from before then, and has been heard since a later instant.
+   */
+  public boolean canAllRecall(Predicate<Biography> isAsked, long beatUs, long laterUs) {
+    return byId.values().stream()
+        .flatMap(List::stream)
+        .filter(one -> isAsked.test(one) && one.run.endedUs() >= beatUs)
+        .allMatch(one -> one.startedUs() < beatUs && one.heardUs.ceiling(laterUs) != null);
+  }
+
+  public boolean isEmpty() {
+    return byId.isEmpty();
   }
 
   public List<Biography> runsOf(String id) {

@@ -19,6 +19,24 @@ class LatePartialsTest {
 
   @Test
   void onlyAQueryThatTheyCanMakeUsableIsAnsweredAgain() {
+    List<Told> told = answersWithPeersLateBy(1_150_000);
+
+    assertThat(answersTo("tolerant", told))
+        .hasSizeGreaterThan(1)
+        .last()
+        .matches(Answer::mayBeActedOn);
+    assertThat(answersTo("all", told)).singleElement().matches(answer -> answer.missing() > 32);
+  }
+
+  @Test
+  void thoseThatComeBeforeTheDeadlineAreInEveryFirstAnswer() {
+    List<Told> told = answersWithPeersLateBy(700_000);
+
+    assertThat(answersTo("tolerant", told)).isNotEmpty().allMatch(Answer::mayBeActedOn);
+    assertThat(answersTo("all", told)).singleElement().matches(answer -> answer.missing() == 32);
+  }
+
+  private List<Told> answersWithPeersLateBy(long delayUs) {
     IntStream.range(3, 33).forEach(number -> scene.startRun("a" + number, "a", 1));
     scene.put("tolerant", "sum(load) within 1% tolerate 32 missing");
     scene.run(5 * BEAT_US);
@@ -30,14 +48,7 @@ class LatePartialsTest {
         .network()
         .impair(
             (from, to) -> from instanceof CoordinatorHost && to == late,
-            Conditions.delayed(1_150_000, 0));
-
-    List<Told> told = scene.run(BEAT_US).stream().filter(one -> one.by() == late).toList();
-
-    assertThat(answersTo("tolerant", told))
-        .hasSizeGreaterThan(1)
-        .last()
-        .matches(Answer::mayBeActedOn);
-    assertThat(answersTo("all", told)).singleElement().matches(answer -> answer.missing() > 32);
+            Conditions.delayed(delayUs, 0));
+    return scene.run(BEAT_US).stream().filter(one -> one.by() == late).toList();
   }
 }

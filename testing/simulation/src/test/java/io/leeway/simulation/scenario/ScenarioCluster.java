@@ -181,6 +181,11 @@ final class ScenarioCluster {
     return answer;
   }
 
+  /** Checks an answer as if it were the first of a coordinator that has just started. */
+  void check(Answer answer) {
+    new InvariantChecker(truth, world.coordinators().get(0)).onAnswers(List.of(answer));
+  }
+
   void put(String id, String query) {
     submit(new Command.PutQuery(id, Query.parse(query)));
   }
