@@ -126,7 +126,7 @@ Each of these was read independently, and held to 149041e4.
 | `MembershipTest` | The same assertions. Its idle servers' zone now has a relay, and a new case demands that nobody is retired from a zone without one. |
 | `RelayLearnsTest` | Its new test cleared only one relay, where the old one cleared every other host. It does again. |
 
-Nobody else has read these changes of the audit. [Its runs](audit-with-restored-checks.md#a-whole-audit) prompted them.
+[The audit's runs](audit-with-restored-checks.md#a-whole-audit) prompted these changes of it. [They were read later](#a-reading-of-what-was-left).
 
 | check | change |
 | --- | --- |
@@ -136,3 +136,34 @@ Nobody else has read these changes of the audit. [Its runs](audit-with-restored-
 | `a_new_lease_waits` | If both leases give an answer's expiry, its instant decides. Such an answer counted as old, and was not judged. |
 | `is_whole` | Each group must be whole too. That is stricter for bystanders and recovery, and lets one group's `source_late` flag a silence. |
 | `a_restore_gives_all_back` | The marks of ranges must be those of the backup, and exactly those of the unheard for a dead server. |
+
+## A reading of what was left
+
+This reading is independent of the changes. It asked of each check whether it is as strict as the promise, and takes its truth from outside the product.
+
+| check | verdict |
+| --- | --- |
+| the audit's `reasons_are_possible`, in `reasons.py` | Stricter for a coordinator that has heard nobody, by the audit's own record of kills. It was wrong for a coordinator's own queries, of which it wanted every zone named. **Mended:** it goes by their alert's selector. `source_late` must now come with `late`. |
+| `results.py` | **Still looser.** `lacks_a_list` takes an answer's word that a selected zone was unheard. That excuses only a widened answer with no `act_on`, which the checks of bystanders and of recovery count as a loss. |
+| `trespassers_are_refused` | Stands. The request is still refused, the kill is the audit's own, and a coordinator that never serves fails the check of recovery. |
+| `a_new_lease_waits` | Stricter. An answer that fits both leases was passed over, and is now judged, by the time at which the audit's write was acknowledged. |
+| `is_whole` | Stricter for bystanders, but looser for flags, since one group's reason was enough. **Tightened:** the answer itself must flag a silence, as at 149041e4. One with `late` is not whole. `lapsed_leases_show` no longer takes `too_wide` to show a lapse. |
+| `a_restore_gives_all_back` | Stands. It demands exactly the documented marks, and knows the dead from its own record. |
+| the time of an automatic retirement | Stands. Both ends follow from the manual's 6 s and the audit's own time of death, and the window is a beat shorter than it was. |
+| `MirrorTest` | Stands. It lost no assertion, and its one changed case checks both sides of the minute. |
+| the tests of 1804 | Looser than the fix. After a pause of 15 ms a rate or a slope could be unknown, and a formula could be of any width. **Tightened:** each must hold the truth, and be within 5% of it. A first guess of 3% failed for a slope, which a slip of 0.6% widens by 3.8%. |
+| `infinite-gauge.test` | Stands. A bound of 1% promises no exact answer, and the two new queries demand one to within 0.0000001. |
+| `OwnRanges` | Looser than the fix of 1617. **Tightened:** only a coordinator that started after some server may leave a silent zone's ranges open. It may still do so when a peer could have told it them, which `aSilentZoneKeepsItsRangesThroughARollingRestart` forbids. |
+| `TrueGroups`, `ClaimedMembers`, `Truth` | Stand. They only hand on the model of the fleet and the unheard zones, or lost a parameter. |
+| `Attendance` | Stricter. All three excuses are gone, and it goes by the wire alone. |
+| `WhoCounts` | Stricter. A bounded answer has no excuse. A widened one may leave out a server that is not yet ready only by naming its zone, as the manual says. |
+| `Usable` | **Still looser,** just as `results.py` is. `Recovery` limits it once faults stop. `ForgedAnswersTest.anAnswerMayNotBlameAZoneThatWasHeard` is expected to fail. |
+| `FleetModel` | Stricter, but a server that had ever been in the inventory could have any labels. **Tightened:** they must be those of an inventory or of a run. |
+| `TrueValue` | It reads a member's labels from the roster, and `WhoCounts` holds those to the model. But a record that matched none of its server's runs was taken to have any series. **Tightened:** it has none, unless it is open. |
+| `anAlertmanagerThatIsSlowerThanAnAnswerLastsIsWaitedForTheNextTime` | Narrower, and rightly. The test that it replaced wanted a first post waited for after its answers had expired, which is bug 1030. This is the test of 5f83fb2f, with a reply after 4 s in place of 1, and another has the first post while its answers are current. |
+| the guarantees, on a rate across a clean restart | The argument holds, now that no crash is bridged. It said that no other function bridges the step, but any does for a metric that is absent on both sides. **Corrected.** To bridge is also a choice, so it now says how to do without. |
+| `TrueAlerts` and `StrictAlerts` | **Restored.** A wait may leave out a beat at which its condition failed only if a server has started since, or has not been heard since the answer's instant. That holds with a tolerance too. `ForgedAnswersTest` has a firing that it must reject. No seeded trial has a `for` of over 6 s, so only scripts reach this. |
+| `LatePartialsTest` | **Restored** in its delay: 0.7 s runs beside 1.15 s. The first form, which stood for four minutes, wanted a useless answer before the usable one. At 0.7 s every first answer must now have all the late partials. |
+| the audit's gap drill | It now says so if the member that it wants never leads. |
+
+Nobody else has read the changes that are in bold.

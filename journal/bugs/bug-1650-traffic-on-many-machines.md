@@ -13,4 +13,4 @@ Found by a review of the documents and the journal. [a-thousand-small-machines](
 
 What zones send did not grow, but their ceiling does not cover what coordinators send each other. Heartbeats would be a twentieth of that share at 60,000 servers, so this does not prove the cause there.
 
-**Test.** No small test can show it. `testing/tools/machines` showed it with `--series --living --planet --sources 60000 --queries 5000` and seed 51005.
+**Test.** No short test can show it. A small replay misses 10% by its heartbeats, which are not the cause at full size, so it would fail for the wrong reason. `testing/tools/machines` showed it with `--series --living --planet --sources 60000 --queries 5000` and seed 51005.

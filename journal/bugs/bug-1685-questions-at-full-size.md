@@ -4,4 +4,5 @@
 
 Found by a review of the documents and the journal. [questions](../questions.md) has what is known of it.
 
-**Test.** It is a gap in the evidence, which no small test can show. No command here asks questions at that size.
+**Test.** It is a gap in the evidence, which no small test can show. No command here asks real processes questions at that size.
+The journal has no command or seed for the run with 300 servers, so its 60 answers cannot be repeated either.

@@ -4,4 +4,4 @@
 
 Found by a review of the documents and the journal. [audit](../../docs/audit.md) has what is known of it.
 
-**Test.** It is a gap in the evidence, which no small test can show. `BackupUnderWritesTest` takes backups while a client writes, on one coordinator and with no fault.
+**Test.** It is a gap in the evidence, which no small test can show: no fault of those operations is known, so a test of one would pass. `BackupUnderWritesTest` takes backups while a client writes, on one coordinator and with no fault.

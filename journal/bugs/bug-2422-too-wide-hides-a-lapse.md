@@ -11,5 +11,6 @@ Found by the audit's `silences_are_flagged_soon` (drills, seeds 24201 and 24203)
 **Rejected.** To give `source_late` first would hide why the answer cannot be acted on, and would mislead a program that takes that reason to mean usable, as the manual says it does.
 
 **Tests.** `ResultTest.anAnswerThatIsTooWideStillShowsALapse` and `BusyRelayTest.aLapseIsToldAtOnceByAnAnswerThatIsAlsoTooWide`. Both failed before, and the second also with the field alone.
+The drills then passed with seed 25901, in which watchers got four answers that were `clock_uncertain` and `late`.
 
 **Cost.** If a lapse and a jump of a value meet at one beat, clients may have no usable answer until the retry's comes. A lapse still waits for a probe that is on its way, at most until the beat's deadline. No frame or stored format changed.

@@ -14,5 +14,6 @@ Found by an independent test of the fix of [2471](bug-2471-slow-link-ends-belief
 but would miss a pause of up to 20 ms in such a slow spell, and that makes answers wrong.
 
 **Tests.** `ClockSyncTest.soIsThatOfARelayWhichStartedWhileItWasSlow` failed before, and `aPauseOfSuchARelayEndsTheBeliefToo` guards it. `aDeclaredClockIsBelievedAfterOnlyItsRepliesWereSlowSinceItsStart` is expected to fail.
+On real processes the case that showed it, in two runs of three, stayed bounded in one run with the fix.
 
 **Cost.** A pause is missed if the way out at once becomes faster than ever by twice its length, less 10 ms. Before, the way back had to become slower too.

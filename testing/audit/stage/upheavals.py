@@ -289,7 +289,7 @@ class GapInTheLog(Upheaval):
                 time.sleep(3 + self._election_s)
                 self._resume_leader(leader, [m for m in running if m != leader])
         if not self.cluster.leads(wanted):
-            print(f"{self.name}: {wanted} never led, so this drill proves less\n", end="", flush=True)
+            print(f"{self.name}: {wanted} never led, so this proves less\n", end="", flush=True)
 
     def _resume_leader(self, leader: str, others: list[str]) -> None:
         """It rejoins, or else the others have elected nobody and all come back to it."""

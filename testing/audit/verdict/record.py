@@ -66,10 +66,10 @@ class Record:
         return self.puts.get((answer["data"]["query"], answer["data"]["revision"]))
 
     def selectors_of(self, answer: dict) -> list[list]:
-        """Those that it can be of. A coordinator's own query has that of a revision of its alert."""
-        id = answer["data"]["query"]
-        is_own = id.startswith(_OWN_PREFIX)
-        puts = self.writes.get(id.removeprefix(_OWN_PREFIX), []) if is_own else [self.put_of(answer)]
+        """Those that it can be of. A coordinator's own query has one that its alert has had."""
+        id, puts = answer["data"]["query"], [self.put_of(answer)]
+        if id.startswith(_OWN_PREFIX):
+            puts = self.writes.get(id.removeprefix(_OWN_PREFIX), [])
         return [put["query"].get("where", []) for put in puts if put and put["query"]] or [[]]
 
     def steady_members(self):
