@@ -95,3 +95,19 @@ That at 4113317a showed 2420, and failed two checks that did not yet follow the 
 | text | the audit's | The restored check of claimants could not read a query that is given as text. |
 | marks | the audit's | After a restore no range is assumed of the dead server, as the manual says. The check wanted both backups equal. |
 | pins | the audit's | The new check of 2420 wanted zones named that their pins rule out. |
+
+## The parts that had failed
+
+Each ran once, alone on four cores, with seed 25901. Builds and tests shared those cores at a lower priority, and for three minutes a small cluster ran beside the upheavals. No run lost a write or gave a wrong interval.
+
+| build | links | part | checks passed | then | causes |
+| --- | --- | --- | --- | --- | --- |
+| 0414671e | near | relapses | 28 of 28 | | |
+| the same, with the fix of 2422 | near | drills | 74 of 74 | | |
+| | near | storm | 72 of 74 | 73 | own queries; late withdrawals |
+| | lossy | upheavals | 24 of 24 | | It took 19 minutes with its judging. The member with the gap never led, so that drill proved less. |
+
+| cause | whose | what happened |
+| --- | --- | --- |
+| own queries | the audit's | A coordinator that had heard nobody answered seven of the queries that name an alert's servers. The check knew no selector for those, and wanted every zone named. Each had named all that its alert selects. |
+| late withdrawals | not proved, perhaps 976 | The Python client replaced two answers 118 ms after their expiry, where 100 are allowed. Both were widened, with no `act_on`. It had begun on time, and withdrawn 62 others within 40 ms, and then recorded nothing for over 40 ms. The cores were 10% idle in that second. |

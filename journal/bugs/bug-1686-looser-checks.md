@@ -1,10 +1,10 @@
 # Bug 1686: some checks are looser than they were
 
-**Open.** Some checks of the simulation, the bench and the audit were eased after failed runs, and not all have been restored and reviewed. Runs that passed under them prove less.
+**Partly open.** The simulation, the bench and the audit take a widened answer's word that a zone was unheard, so they can miss an answer that is needlessly unusable during a fault. Some published runs passed under checks that were looser still, and prove less.
 
 Found by a review of the documents and the journal. [changed-checks](../changed-checks.md) has what is known of it.
 
-**Test.** It is a gap in the evidence, which no small test can show. 
+**Test.** `ForgedAnswersTest.anAnswerMayNotBlameAZoneThatWasHeard` is expected to fail.
 
 **Restored.** `UnlabelledServerTest` has two coordinators, values in 255 queries and a report that is too large. `RelayLearnsTest` no longer demands bug 518.
 The bench fails for lag at any step. The audit gives 900 s to all parts but lossy upheavals, allows the declared range only to a claimant, and demands that bystanders lack only claimants.
@@ -12,9 +12,11 @@ Its `doubt_recovers` subtracts the least cover of 1 ms and not 15, since no clie
 
 The tests of 1030, the simulation's checks of late lists, attendance and clocks, the hostile zone without pins, and the audit's splitting senders are restored too.
 
-**Not restored.** [A second reading](../changed-checks.md#since-149041e4) has the details.
+The simulation no longer lets the wait of an aggregate of gauges leave out a failure that its agents can recall. `LatePartialsTest` has both delays, and the lossy upheavals have passed on a new seed.
 
-- The simulation still lets an alert with no tolerance fire over a gap, of at most one window.
+**Not restored.** [A second reading](../changed-checks.md#a-reading-of-what-was-left) has the details.
+
+- The wait of a formula or of series may still leave out one window of gaps.
+- No check knows for itself which zones a coordinator has heard.
 - The bench's judge is restored, but its run of seed 44012 is not known to have been judged again.
-- Lossy upheavals have not passed on a new seed.
-- `LatePartialsTest` keeps its longer delay, [for a reason](../sweeping-seeds.md#checks-that-had-been-eased).
+- Over lossy links, the audit's gap drill has not got the member with the gap to lead.

@@ -351,7 +351,9 @@ class ReportedSeriesTest {
           (expression, truth) -> {
             String[] ends = reportOf(expression).split("\\.\\.", -1);
             assertThat(Double.valueOf(ends[0])).as("%s", expression).isBetween(0.95 * truth, truth);
-            assertThat(Double.valueOf(ends[ends.length - 1])).as("%s", expression).isBetween(truth, 1.05 * truth);
+            assertThat(Double.valueOf(ends[ends.length - 1]))
+                .as("%s", expression)
+                .isBetween(truth, 1.05 * truth);
           });
     }
     assertThat(reportOf(over(WindowCall.Function.DERIV, "x", 80))).isEqualTo("100.0");

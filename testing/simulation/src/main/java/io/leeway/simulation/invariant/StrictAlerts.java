@@ -15,8 +15,7 @@ import java.util.function.LongPredicate;
 
 /**
  * Judges one coordinator's alerts that tolerate nobody. Each is decided over all the members,
- * unless it fires after a wait that left out beats for which the coordinator had no bounded answer,
- * and of which some agent has no record.
+ * unless it fires after a wait that left out beats for which the coordinator had no bounded answer.
  */
 final class StrictAlerts {
   private static final long LONGEST_TRIAL_US = 600_000_000;
@@ -43,6 +42,6 @@ final class StrictAlerts {
     return decision.state() == AlertState.FIRING
         && alert.forUs() > 0
         && TrueAlerts.hasHeldAroundGaps(
-            truth, alert, timestampUs - LONGEST_TRIAL_US, timestampUs, bearsOut, atUs -> seen.contains(atUs) || truth.fleet().canAllRecall(run -> true, atUs, timestampUs));
+            truth, alert, timestampUs - LONGEST_TRIAL_US, timestampUs, bearsOut, seen::contains);
   }
 }

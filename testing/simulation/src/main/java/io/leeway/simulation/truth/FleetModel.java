@@ -90,7 +90,13 @@ public final class FleetModel implements Wiretap {
     if (command instanceof Command.Retire retire) {
       return onRetirement(retire.sources());
     } else if (command instanceof FleetChange.Expect expect) {
-      expect.sources().forEach(member -> everExpected.computeIfAbsent(member.id(), first -> new HashSet<>()).add(member.labels()));
+      expect
+          .sources()
+          .forEach(
+              member ->
+                  everExpected
+                      .computeIfAbsent(member.id(), first -> new HashSet<>())
+                      .add(member.labels()));
     } else if (command instanceof FleetChange.StartMaintenance start) {
       Request request = new Request(timeline.nowUs());
       maintenance.put(request, start);

@@ -79,7 +79,8 @@ public final class TrueValue {
 
   /**
    * Such a server has inputs, lacks a gauge or a label, and fails no test of a label that it has.
-   * Its inputs, gauges and labels must be those of one of its runs in the model. One for which no run has spoken may have anything.
+   * Its inputs, gauges and labels must be those of one of its runs in the model. One for which no
+   * run has spoken may have anything.
    */
   public static boolean mayHaveSeries(Member member, Query query, FleetModel fleet) {
     List<Biography> runs = fleet.runsNamedBy(member);

@@ -38,7 +38,9 @@ class ForgedAnswersTest {
       withExceptions = AssertionError.class)
   void anAnswerMayNotBlameAZoneThatWasHeard() {
     Answer forged =
-        nextAnswerTo("all").withUnheardZones(List.of("a")).withLateZone(Tolerance.NONE, labels -> true);
+        nextAnswerTo("all")
+            .withUnheardZones(List.of("a"))
+            .withLateZone(Tolerance.NONE, labels -> true);
 
     assertThatThrownBy(() -> scene.check(forged)).hasMessageContaining("may be acted on");
   }
