@@ -14,6 +14,8 @@ A slip of under 1% of a window widens it, since to make it unknown would empty a
 
 **Why it is partly open.** A pause that is shorter than a round trip's doubt, or a drift of under 200 ppm, leaves no trace. Only widening every rate on every server could cover those. A formula that was worked out just before a slip of under 0.1% came to light stands until the next read, and an offset repeats it.
 
+**What failed.** Every window's length was widened by 200 ppm and the agent's doubt about the time. The marked test passed, but healthy rates lost their precision: five cases of `ReportedSeriesTest` failed, and so did `series.test`, where a fleet with no fault must bound a 5 to within 0.001. It was undone.
+
 **Test.** `ReportedSeriesTest.aRateIsUnknownWhileItsWindowSpansASleepOrAPause` and `aSlewMakesARateUnknownAndLeavesPresentValues`. For the widening, `aSlopeHoldsTheTruthAfterAVeryShortPause` and `aSlipOfUnderAHundredthOfItsWindowWidensEveryFunctionOfTime`. `aRateHoldsTheTruthAfterAPauseThatNoRoundTripShows` is expected to fail.
 
 **Cost.** Windows are unknown during a slew of over about 1%. Any slip that is seen widens a window's length by that and about 25 ms each way. An agent whose clock has ever slipped reads its reports by the slower path.

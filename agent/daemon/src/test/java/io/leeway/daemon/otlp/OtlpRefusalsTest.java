@@ -258,6 +258,20 @@ class OtlpRefusalsTest extends OtlpFixture {
     assertThat(probe.read(DEPTH)).isEqualTo("4.0");
   }
 
+  @Test
+  void aSenderThatHasSplitIsNotBelievedForChangingItsConnection() throws IOException {
+    splitOnceAndThenSendFourWhole();
+    connection++;
+    closeOtherConnections();
+    for (int timeS = 165; timeS <= 220; timeS += 5) {
+      pushAfter(5, "a", gauges(timeS, 4));
+    }
+
+    // This collection has a fifth series, in a part that has yet to come.
+    pushAfter(5, "a", gauges(225, 4));
+    assertThat(probe.read(DEPTH)).matches(UNKNOWN);
+  }
+
   private void splitOnceAndThenSendFourWhole() throws IOException {
     begin(10, "a", gauges(100, 1));
     pushAfter(4, "a", gauges(105, 2));
