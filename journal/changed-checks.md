@@ -161,7 +161,7 @@ This reading is independent of the changes. It asked of each check whether it is
 | `FleetModel` | Stricter, but a server that had ever been in the inventory could have any labels. **Tightened:** they must be those of an inventory or of a run. |
 | `TrueValue` | It reads a member's labels from the roster, and `WhoCounts` holds those to the model. But a record that matched none of its server's runs was taken to have any series. **Tightened:** it has none, unless it is open. |
 | `anAlertmanagerThatIsSlowerThanAnAnswerLastsIsWaitedForTheNextTime` | Narrower, and rightly. The test that it replaced wanted a first post waited for after its answers had expired, which is bug 1030. This is the test of 5f83fb2f, with a reply after 4 s in place of 1, and another has the first post while its answers are current. |
-| the guarantees, on a rate across a clean restart | The argument holds, now that no crash is bridged. To bridge is still a choice, which an agent without `state_dir` does not make. Its last sentence changed with the fix of 1822, after this reading. |
+| the guarantees, on a rate across a clean restart | The argument holds, now that no crash is bridged. To bridge is still a choice, which an agent without `state_dir` does not make. **Corrected:** it left out that any function bridges the step for a metric that is absent on both sides. |
 | `StrictAlerts`, for formulas and series | **Still looser.** It allows one window of gaps, since it is not told whether an input was unread at a beat. |
 | `TrueAlerts` | **Restored.** A wait may leave out a beat at which its condition failed only if a server had no value then, has started since, or has not been heard since the answer's instant. That holds with a tolerance too. `ForgedAnswersTest` has a firing that it must reject. No seeded trial has a `for` of over 6 s, so only scripts reach this. |
 | `LatePartialsTest` | **Restored** in its delay: 0.7 s runs beside 1.15 s. The first form, which stood for four minutes, wanted a useless answer before the usable one. At 0.7 s every first answer must now have all the late partials. |
