@@ -9,6 +9,9 @@ against the promise that a missing member costs its own range and no more.
 
 The promise cannot be kept for late zones alone either: every zone of a coordinator that dies is late for up to three beats, so each failover would open every sum.
 
+**An attempt that was not kept.** An answer that already missed a late zone's members had both its ends opened, and kept `reported`. `noIntervalLeavesItOut` then passed, and so did `MissingMembersTest`, `ScenariosTest` and ten seeds of the simulation.
+It did not cover groups, answers that miss nobody, or a zone that is known to have no relay. It breaks the promise above at each failover, and the audit, which checks that promise, was not run on it. It is the place to start if that promise may be given up.
+
 **The bench's judge** had been eased for this bug, and excused a new server wherever an answer's unnamed missing might have covered its site. It now excuses only the zones that a widened answer names
 (`ZoneSites`, `LivingJudgeTest.aNewServerMayBeLeftOutOnlyIfItsZoneIsNamedAsUnheard`). A second reader saw that this had dropped the demand that the rest of the site be missing, and restored it with its `UnnamedZonesTest`. The run of seed 44012 cannot be judged again, since its answers named no zones.
 

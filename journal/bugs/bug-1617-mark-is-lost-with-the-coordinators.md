@@ -11,6 +11,8 @@ A relay hands the outliers of series on to its next session, and tells of them w
 
 **Failed attempt.** To hand outliers from each session only to the next lost them, since a coordinator that has just started can first open a session that lacks the metric. They are now kept by id.
 
+Another had a new coordinator take every server for an outlier that the first digest of its zone neither heard nor remembered. `OutlierTest` then failed, since a dead server lost both ends of its range in a restart of everything, and `anOutlierOutlastsItsRelaysToo` still did.
+
 **Tests.** `UncheckedRangeTest.anOutlierOutlastsAllThatKnewOfItWhileTheCatalogStalled`, `soDoesOneOfSeriesThatOnlyItsRelayRemembers` and `aSilentZoneKeepsItsRangesThroughARollingRestart`.
 `anOutlierOutlastsItsRelaysToo` is expected to fail.
 

@@ -70,6 +70,16 @@ class HeardRunsTest {
   }
 
   @Test
+  void madeUpIdsHideNoRealServerWhoseTokenHasExpired() {
+    for (int id = 0; id < UndescribedRuns.MAX_NAMED; id++) {
+      runs.onKeyRequest(new Member("made-up" + id, new TreeMap<>()), RunState.TOKEN_EXPIRED, nowUs);
+    }
+    runs.onKeyRequest(inPool("p", 0), RunState.TOKEN_EXPIRED, nowUs);
+
+    assertThat(list().named().size() + list().unnamed()).isEqualTo(UndescribedRuns.MAX_NAMED + 1);
+  }
+
+  @Test
   void aSuccessorIsListedAtTheInstantsOfTheUnrecordedRunThatItEnds() {
     greet(1, inPool("p", 7), false, 0);
     pass(6);

@@ -182,14 +182,17 @@ class LateListTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "sum by (site) (load{run='r1'}) / scalar(sum(load{run='r1'}))",
-        "sum by (site) (load{run='r1'}) / on () group_left sum(load{run='r1'})",
-        "sum by (instance) (load{run='r1'}) / scalar(sum(load{run='r1'}))",
-        "label_replace(sum(load{run='r1'}), 'site', 'a', 'site', '')"
+        "sum by (site) (load{instance=~'.3'}) / scalar(sum(load{instance=~'.3'}))",
+        "sum by (site) (load{instance=~'.3'}) / on () group_left sum(load{instance=~'.3'})",
+        "sum by (instance) (load{instance=~'.3'}) / scalar(sum(load{instance=~'.3'}))",
+        "label_replace(sum(load{instance=~'.3'}), 'site', 'a', 'site', '')"
       })
   void noGroupIsBoundedWhoseValueDependsOnOtherPlaces(String expression) {
     scene.startRun("a3", "a", 1);
     scene.put("q", expression + " within 1");
+    assertThat(answersTo("q", scene.run(4 * BEAT_US)))
+        .last()
+        .returns(Status.BOUNDED, Answer::status);
 
     assertThat(answersAsItJoins("q", 5_000_000))
         .flatExtracting(Answer::groups)
