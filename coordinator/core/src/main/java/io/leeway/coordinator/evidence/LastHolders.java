@@ -26,12 +26,17 @@ final class LastHolders {
   /** One server, for as long as it is in maintenance. */
   private static final class Inquiry {
     final int zone;
+
+    /** It is a holder if it had the series at this instant or after it. */
+    final long heldUs;
+
     final Set<Recall.Item> unanswered;
     long askAtUs = Long.MIN_VALUE;
     boolean isHolder;
 
-    Inquiry(int zone, Recall.Item item) {
+    Inquiry(int zone, long heldUs, Recall.Item item) {
       this.zone = zone;
+      this.heldUs = heldUs;
       this.unanswered = new LinkedHashSet<>(List.of(item.inAnySession(), item.beforeLoss()));
     }
   }
@@ -44,13 +49,17 @@ final class LastHolders {
   /** At least so many servers had them then. */
   private final int holders;
 
+  /** Stands for {@link #heldUs} for the servers that are in maintenance from the start. */
+  private final long heldAtStartUs;
+
   /** Until then, the term is in doubt while a relay has not replied. */
   private final long awaitedUntilUs;
 
   private @Nullable Roster known;
 
-  private LastHolders(long heldUs, int holders, long awaitedUntilUs) {
+  private LastHolders(long heldUs, int holders, long heldAtStartUs, long awaitedUntilUs) {
     this.heldUs = heldUs;
+    this.heldAtStartUs = heldAtStartUs;
     this.holders = holders;
     this.awaitedUntilUs = awaitedUntilUs;
   }
@@ -59,17 +68,21 @@ final class LastHolders {
   static LastHolders of(TermResult result) {
     KeyedSummary values = result.summary().values();
     int holders = IntStream.range(0, values.size()).map(values::possibly).max().orElse(1);
-    return new LastHolders(result.instantUs(), holders, Long.MIN_VALUE);
+    return new LastHolders(result.instantUs(), holders, result.instantUs(), Long.MIN_VALUE);
   }
 
   /** Starts without having seen the series, which are known to have lasted until an instant. */
   static LastHolders since(long heldUs) {
-    return new LastHolders(heldUs, 1, Long.MIN_VALUE);
+    return new LastHolders(heldUs, 1, heldUs, Long.MIN_VALUE);
   }
 
-  /** Starts with nothing known of the series. */
-  static LastHolders unknownAt(long instantUs) {
-    return new LastHolders(Long.MIN_VALUE, 1, instantUs + AnswerTimes.FIRST_REPORTS_US);
+  /**
+   * Starts with nothing known of the series. A server whose maintenance begins later counts only if
+   * it had them until about this instant, or each former holder in turn would hold back a page.
+   */
+  static LastHolders unknownAt(long instantUs, long lagUs) {
+    return new LastHolders(
+        instantUs - lagUs, 1, Long.MIN_VALUE, instantUs + AnswerTimes.FIRST_REPORTS_US);
   }
 
   /** Turns to those of the term's servers that a roster has in maintenance. */
@@ -77,6 +90,7 @@ final class LastHolders {
     if (roster == known) {
       return;
     }
+    long fromUs = known == null ? heldAtStartUs : heldUs;
     known = roster;
     Set<String> resting = roster.inMaintenance(List.of(term.term()));
     byServer.keySet().retainAll(resting);
@@ -89,7 +103,7 @@ final class LastHolders {
       for (String id : ids) {
         if (byServer.size() < MOST_SERVERS) {
           byServer.computeIfAbsent(
-              id, first -> new Inquiry(zone.number(), new Recall.Item(id, question)));
+              id, first -> new Inquiry(zone.number(), fromUs, new Recall.Item(id, question)));
         }
       }
     }
@@ -111,7 +125,8 @@ final class LastHolders {
                 /* isSmall= */ true,
                 reply -> {
                   inquiry.unanswered.remove(item);
-                  inquiry.isHolder |= reply.filter(last -> isOfHolder(last, pick)).isPresent();
+                  inquiry.isHolder |=
+                      reply.filter(last -> isOfHolder(last, inquiry.heldUs, pick)).isPresent();
                 });
         if (isAsked) {
           inquiry.askAtUs = instantUs + AnswerTimes.RECALL_US;
@@ -138,7 +153,7 @@ final class LastHolders {
   }
 
   /** A reply that only names the metrics has no instant, so it counts only if nothing is known. */
-  private boolean isOfHolder(Recalled.LastValue last, @Nullable Pick pick) {
+  private static boolean isOfHolder(Recalled.LastValue last, long heldUs, @Nullable Pick pick) {
     return last.instantUs() >= heldUs
         && last.values().stream().anyMatch(value -> pick == null || value.key().equals(pick.key()));
   }

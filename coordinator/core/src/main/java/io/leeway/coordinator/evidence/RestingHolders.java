@@ -109,7 +109,7 @@ final class RestingHolders {
         .map(row -> row.sinceUs() - lagUs)
         .min(Long::compare)
         .map(LastHolders::since)
-        .orElseGet(() -> LastHolders.unknownAt(instantUs));
+        .orElseGet(() -> LastHolders.unknownAt(instantUs, lagUs));
   }
 
   private Set<String> follow(

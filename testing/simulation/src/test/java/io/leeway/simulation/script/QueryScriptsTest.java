@@ -561,6 +561,29 @@ class QueryScriptsTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 2630: only the servers in maintenance are asked when they lost the series")
+  void aNewAbsentFiresThoughAFormerHolderIsAlreadyInMaintenance() {
+    run(
+        "former holder",
+        """
+        page a db_up=1
+        page b db_up=1
+        source a site=ams
+        source b site=ams
+        query kept absent(db_up) for 10m
+        beat 8
+        page a other=1
+        beat 6
+        page b other=1
+        rest a
+        beat 6
+        query db absent(db_up)
+        beat 20
+        expect db: firing
+        """);
+  }
+
+  @Test
   void aMaxIsNotClearOverAFlappingExporter() {
     assertUnknownOverAFlappingExporter("max");
     assertUnknownOverAFlappingExporter("max by (job) ");
