@@ -514,7 +514,7 @@ final class ReportCollector {
     }
     BitSet unusable = new BitSet();
     filed.expected().stream()
-        .filter(position -> !filed.isPresent(position) && sourceAt(position).hasArrived(instantUs))
+        .filter(position -> !filed.isPresent(position) && isExcused(sourceAt(position)))
         .forEach(unusable::set);
     // A relay that was cut off cannot say that the crowd which it has not heard is silent.
     boolean wasDeaf =
@@ -532,6 +532,11 @@ final class ReportCollector {
     if (complete && givenUp.isEmpty()) {
       askAtUs = NEVER;
     }
+  }
+
+  /** Returns whether the lack of a source's report is no evidence that it is silent. */
+  private boolean isExcused(SourceState source) {
+    return source.hasArrived(instantUs) || source.mayBeMisled(instantUs, atUs);
   }
 
   private SourceState sourceAt(int position) {

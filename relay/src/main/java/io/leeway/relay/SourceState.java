@@ -74,6 +74,7 @@ final class SourceState {
 
   private final NamedMetrics metrics = new NamedMetrics();
   private final StandbyAsks standbyAsks = new StandbyAsks();
+  private final ToldTime toldTime = new ToldTime();
   private final SourceLimits limits;
   private @Nullable InetSocketAddress address;
   private @Nullable Incarnation current;
@@ -321,7 +322,16 @@ final class SourceState {
   boolean renew(Report report, TimeFix now, long stalledUs, Timetable timetable) {
     noteLeaving(report.leaving());
     await(now.monotonicUs(), timetable);
-    return lease.renew(report, now, stalledUs, timetable);
+    boolean isTimely = lease.renew(report, now, stalledUs, timetable);
+    if (isTimely) {
+      toldTime.onTimelyReport();
+    }
+    return isTimely;
+  }
+
+  /** Returns whether it was lately heard, and may be late only by the time that it was told. */
+  boolean mayBeMisled(long instantUs, long atUs) {
+    return isAwaited(atUs) && toldTime.delays(instantUs, atUs);
   }
 
   /**
@@ -470,6 +480,7 @@ final class SourceState {
         position < 0
             ? Collections.nCopies(incarnation.gauges().size(), MoveRule.OPEN)
             : tracked.rules(incarnation.gauges());
+    toldTime.onOrder(now);
     Echo echo = new Echo(agentClockUs, now.monotonicUs() - heardAtUs, now.time());
     return new Order(
         id,

@@ -13,7 +13,8 @@ import java.util.List;
  * @param late those of the present whose leases had run out, so that no answer may be bounded
  * @param twins the sources that are left out because two agents claim them
  * @param unasked the sources that no poll has asked for yet; none at a beat
- * @param unusable the absent sources whose reports have come, but could not be dated or read
+ * @param unusable the absent sources whose reports have come, but could not be dated or read, or
+ *     may be late by the time that the relay told them
  * @param complete whether no more reports are expected from those that were asked
  */
 public record Presence(

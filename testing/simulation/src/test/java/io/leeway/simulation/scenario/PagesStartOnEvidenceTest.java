@@ -69,6 +69,49 @@ class PagesStartOnEvidenceTest {
     }
   }
 
+  /** Its agents report by the time that it told them while it was unsure (bug 2501). */
+  @ParameterizedTest
+  @CsvSource({"400, 7000", "600, 6000", "600, 7000", "600, 8000", "600, 12000", "800, 9000"})
+  void nobodyIsPagedAsDeadWhenARelayStartsOnASlowLink(long delayMs, long slowForMs) {
+    fleet.put("q", "leeway_source_up == 0 tolerate 1 missing");
+    fleet.runBeats(4);
+    restartRelayOnASlowLink(delayMs, slowForMs);
+
+    for (int step = 0; step < 300; step++) {
+      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 50_000);
+      assertThat(fleet.activePages("q")).isEmpty();
+    }
+    assertThat(fleet.latest("q").result().missingSources()).isEmpty();
+  }
+
+  @Test
+  void aServerThatDiesUnsureOfTheTimeIsPaged() {
+    fleet.put("q", "leeway_source_up == 0 tolerate 1 missing");
+    fleet.runBeats(4);
+    restartRelayOnASlowLink(600, 8_000);
+    server.kill();
+    fleet.runBeats(3);
+
+    assertThat(fleet.activePages("q"))
+        .extracting(page -> page.group().get("instance"))
+        .containsExactly("server");
+  }
+
+  private void restartRelayOnASlowLink(long delayMs, long slowForMs) {
+    RelayHost relay = fleet.world.relaysOf("ams").get(0);
+    relay.kill();
+    Runnable mend =
+        fleet
+            .world
+            .network()
+            .impair(
+                (from, to) -> to == relay && !(from instanceof SourceHost),
+                Conditions.delayed(delayMs * 1_000, 0));
+    relay.start();
+    fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + slowForMs * 1_000);
+    mend.run();
+  }
+
   /** Relays that hear nobody take turns, and each awaits the dead anew for a beat (bug 2192). */
   @ParameterizedTest
   @ValueSource(strings = {"0s", "1s", "20s"})
