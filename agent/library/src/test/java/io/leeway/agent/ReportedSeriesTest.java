@@ -218,6 +218,29 @@ class ReportedSeriesTest {
   }
 
   @Test
+  void oversizedMetricsThatAlternateCostAnotherTokenNothing() {
+    List<String> modest = List.of("a", "b", "c", "d", "e");
+    List<String> huge = List.of("rpc", "rpc_sum", "rpc_count", "rpc_created");
+    exporter =
+        scrape -> {
+          modest.forEach(it -> addSeries(scrape, it, 3_900));
+          for (int i = 0; i < 6_000; i++) {
+            Labels labels = Labels.of("k", "v" + i);
+            huge.forEach(it -> scrape.add(it, labels, 1));
+          }
+        };
+    modest.forEach(it -> order(sumOf(SeriesSelector.of(it)), 11));
+    huge.forEach(it -> order(sumOf(SeriesSelector.of(it)), 22));
+
+    passBeats(2);
+
+    assertThat(huge)
+        .map(it -> reportOf(sumOf(SeriesSelector.of(it))))
+        .containsOnly("TOO_MANY_SERIES");
+    assertThat(reported.values()).filteredOn("TOO_MANY_SERIES"::equals).hasSameSizeAs(huge);
+  }
+
+  @Test
   void aTokenThatTakesAllTheWorkLeavesAnothersNewExpressionItsValue() {
     AtomicInteger names = new AtomicInteger(10_000_000);
     exporter =

@@ -201,8 +201,9 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       } else if (family.isSpare && !hasSpareRoom()) {
         unknown(metric, Unknown.NOT_EVALUATED);
       }
-      // This metric may yet pass its own limit, and leave the others room enough.
-      keepAtMost(SeriesLimits.SERIES_PER_INPUT + SeriesLimits.SERIES_PER_METRIC);
+      // Metrics may yet pass their own limits, and leave the others room enough. At twice the limit,
+      // a token whose metrics fit no longer holds most of the series.
+      keepAtMost(2 * SeriesLimits.SERIES_PER_INPUT);
       while (seriesBytes > maxBytes) {
         unknown(metricToGiveUp(it -> it.bytes), Unknown.TOO_MANY_SERIES);
       }
