@@ -201,7 +201,8 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       } else if (family.isSpare && !hasSpareRoom()) {
         unknown(metric, Unknown.NOT_EVALUATED);
       }
-      // Metrics may yet pass their own limits, and leave the others room enough. At twice the limit,
+      // Metrics may yet pass their own limits, and leave the others room enough. At twice the
+      // limit,
       // a token whose metrics fit no longer holds most of the series.
       keepAtMost(2 * SeriesLimits.SERIES_PER_INPUT);
       while (seriesBytes > maxBytes) {

@@ -6,7 +6,6 @@ import io.leeway.model.formula.GaugeExpressions;
 import io.leeway.model.keyed.RangeBasis;
 import io.leeway.model.keyed.RangeBasis.End;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.ServerExpression;
@@ -41,7 +40,7 @@ final class ComparedSeries {
     metrics.forEach(metric -> declared.put(metric.name(), new Range(metric.min(), metric.max())));
   }
 
-  /** Returns a new set of the sources that count, and may have series. */
+  /** Returns a new set of the sources that may have series, even those in maintenance. */
   BitSet holdersOf(Zone zone) {
     if (holdersInVersion != zone.version()) {
       holdersInVersion = zone.version();
@@ -53,8 +52,7 @@ final class ComparedSeries {
   private static BitSet findHolders(Zone zone) {
     BitSet found = new BitSet();
     for (int source : zone.occupied().stream().toArray()) {
-      Member member = zone.member(source);
-      found.set(source, member.metrics().inputs() && !zone.maintenance().containsKey(member.id()));
+      found.set(source, zone.member(source).metrics().inputs());
     }
     return found;
   }

@@ -149,7 +149,7 @@ public final class OutlierRegistry {
             () -> series.untallied(ofSeries, index, declared.name(), evidence).and(uncompared)));
   }
 
-  /** Returns the sources that count, have reported, and may have series of any metric. */
+  /** Returns the sources that have reported, and may have series of any metric. */
   private static BitSet reportingSeries(ZoneEvidence evidence) {
     BitSet sources = evidence.relaySession().comparedSeries().holdersOf(evidence.zone());
     sources.and(evidence.present());

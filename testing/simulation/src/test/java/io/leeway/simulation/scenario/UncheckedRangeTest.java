@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
@@ -92,6 +93,29 @@ class UncheckedRangeTest {
 
     assertThat(fleet.latest("series").range()).extracting(Range::hi).isEqualTo(Range.ALL.hi());
     assertThat(fleet.latest("gauges").range()).extracting(Range::hi).isEqualTo(1_000.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void seriesAreComparedAgainOnlyAfterMaintenance(boolean diesInMaintenance) {
+    ExporterFleet fleet = new ExporterFleet(1);
+    fleet.declare(new Metric("m", "", 0, 1_000, 1));
+    SourceHost server = fleet.addServer("resting", "a");
+    fleet.show(fleet.addServer("ok", "a"), "m", "disk", Map.of("y", 100.0));
+    fleet.show(server, "m", "disk", Map.of("y", 100.0));
+    fleet.put("q", "max(m) within 1");
+    fleet.runBeats(4);
+    fleet.submit(new FleetChange.StartMaintenance("w", List.of("resting"), null, 8 * BEAT_US, ""));
+    fleet.runBeats(3);
+    fleet.show(server, "m", "disk", Map.of("y", diesInMaintenance ? BEYOND_RANGE : 100.0));
+    fleet.runBeats(diesInMaintenance ? 3 : 9);
+    fleet.stopShowing(server);
+    server.kill();
+    fleet.runBeats(6);
+
+    assertThat(fleet.latest("q").range())
+        .extracting(Range::hi)
+        .isEqualTo(diesInMaintenance ? Range.ALL.hi() : 1_000.0);
   }
 
   /** A server may have any number of series, so their sum is above no maximum. */
