@@ -32,4 +32,21 @@ The host was most crowded in the last run.
 | central cores | 2.51, 2.38, 2.35 | 2.46, 2.76, 2.68 |
 | the fleet's cores | 1.42, 1.29, 1.37 | 1.53, 1.67, 1.62 |
 
-The figure for reports was not kept from these runs. Both commits come before the fix of bug 2440, which adds values to reports of series. `weathered`, `planet`, `storm` and `--living` were not run.
+The figure for reports was not kept from these runs. Both commits come before the fix of bug 2440, which adds values to reports of series.
+
+## Faults, and servers that come and go
+
+These are **single runs** of each commit, in turn. The first three are `reference-run.py` with `--warmup 40`, and had no offence.
+
+| | `149041e4` | `0414671e` | target |
+| --- | --- | --- | --- |
+| `weathered --seed 7302 --seconds 80`: usable; reports | 100%; 1.96 | 100%; 1.98 | 99.9% |
+| `storm --seed 7303`: bounded when calm; the slowest fault settled in; reports | 100%; 2.8 s; 2.23 | 100%; 1.4 s; 2.21 | |
+| `planet --seed 7301`: the same | 99.95%; 2.5 s; 3.47 | **99.38%**; 3.2 s; 3.50 | 99.7% |
+| `bench --series --living --sources 12000 --queries 5000 --seed 44013 --seconds 40 --warmup 60`: usable; reports | 99.8%; 9.48 | **86.4%**; **10.63** | 99.9%; 10 |
+| the same with 60,000 servers, seed 44012 and the default times | 98.1%; 8.11 | **80.7%**; 9.58 | 99.9%; 10 |
+
+A first run of `planet` could not be judged for either commit, on a host that kept the cores waiting for 27 to 49 minutes in all.
+
+With `--living`, the alerts on one customer were only 20% and 28% usable, against 100% and 99%. No test had noticed that.
+The run of `0414671e` with 60,000 servers **failed**. Its replay lagged by 3.9 s, which alone fails a run ([611](bugs/bug-611-false-offences.md)), and its count of offences was not kept.

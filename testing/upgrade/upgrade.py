@@ -82,7 +82,25 @@ def check_bounded(cluster: Cluster, *kinds: str) -> None:
         wait_until(f"{name} is bounded", lambda: cluster.answer(name).get("status") == "bounded")
 
 
-def upgrade(cluster: Cluster, old: Path) -> None:
+def protocol(cluster: Cluster) -> int:
+    return max(each["protocol"] for each in cluster.get("status")["coordinators"])
+
+
+def check_old_processes_are_refused(cluster: Cluster, old: Path) -> None:
+    print("Starting an old relay and an old coordinator", flush=True)
+    cluster.start("old-relay", old / "leeway", "relay", "--zone", "old", "--listen", address(22),
+                  "--coordinators", LINKS["c1"])
+    wait_until("the log names the cure", lambda: "upgrade the process that wrote it"
+               in (cluster.folder / "c1.log").read_text())
+    cluster.stop("old-relay")
+    cluster.stop("c2")
+    cluster.start_coordinator(old, "c2")
+    wait_until("the old coordinator stops", lambda: cluster.running["c2"].poll())
+    cluster.start_coordinator(NEW, "c2", *PAGING)
+
+
+def upgrade(cluster: Cluster, old: Path) -> bool:
+    """Returns whether the protocol's version rose. If not, old and new processes may mix."""
     start_alertmanager(cluster)
     cluster.start_member(old)
     cluster.start_coordinators_and_relays(old, *PAGING)
@@ -95,6 +113,7 @@ def upgrade(cluster: Cluster, old: Path) -> None:
     print("Backing up, and restarting the coordinators and the relays", flush=True)
     before = stored(cluster.get("backup"))
     is_converted = cluster.get("backup")["format"] == 1
+    old_protocol = protocol(cluster)
     began = time.monotonic()
     cluster.stop(*HTTP, *RELAYS)
     cluster.start_coordinators_and_relays(NEW, *PAGING)
@@ -109,16 +128,9 @@ def upgrade(cluster: Cluster, old: Path) -> None:
         check_bounded(cluster, "series")
     check("a count of none is still 0", contents.is_firing(cluster, "late-none"), None)
 
-    print("Starting an old relay and an old coordinator", flush=True)
-    cluster.start("old-relay", old / "leeway", "relay", "--zone", "old", "--listen", address(22),
-                  "--coordinators", LINKS["c1"])
-    wait_until("the log names the cure", lambda: "upgrade the process that wrote it"
-               in (cluster.folder / "c1.log").read_text())
-    cluster.stop("old-relay")
-    cluster.stop("c2")
-    cluster.start_coordinator(old, "c2")
-    wait_until("the old coordinator stops", lambda: cluster.running["c2"].poll())
-    cluster.start_coordinator(NEW, "c2", *PAGING)
+    is_newer = protocol(cluster) > old_protocol
+    if is_newer:
+        check_old_processes_are_refused(cluster, old)
 
     print("Upgrading the catalog's member and the agents", flush=True)
     cluster.stop("member")
@@ -131,6 +143,7 @@ def upgrade(cluster: Cluster, old: Path) -> None:
     after = stored(cluster.get("backup"))
     for part in before:
         check(f"the {part} are as they were", after[part] == before[part], after[part])
+    return is_newer
 
 
 def upgrade_under_writes(cluster: Cluster, old: Path) -> None:
@@ -162,6 +175,11 @@ def upgrade_under_writes(cluster: Cluster, old: Path) -> None:
     print(f"All {len(confirmed)} confirmed writes are kept", flush=True)
 
 
+def cluster_in(folder: Path) -> closing[Cluster]:
+    folder.mkdir()
+    return closing(Cluster(folder))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", type=Path)
@@ -170,10 +188,11 @@ def main() -> None:
     subprocess.run([NEW / "leeway", "--version"], check=True)
     folder = Path(tempfile.mkdtemp(prefix="leeway-upgrade-"))
     print(f"The logs are in {folder}, which stays if the upgrade fails", flush=True)
-    for trial in (upgrade, upgrade_under_writes):
-        (folder / trial.__name__).mkdir()
-        with closing(Cluster(folder / trial.__name__)) as cluster:
-            trial(cluster, old)
+    with cluster_in(folder / "upgrade") as cluster:
+        is_newer = upgrade(cluster, old)
+    if is_newer:
+        with cluster_in(folder / "upgrade_under_writes") as cluster:
+            upgrade_under_writes(cluster, old)
     shutil.rmtree(folder)
     print("The upgrade lost no query, source or page")
 

@@ -82,6 +82,21 @@ class ClockSyncTest {
     assertThat(isBelievedAfterASlowStart(0, 0)).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 2502: each message on the faster way in looks like a pause",
+      withExceptions = AssertionError.class)
+  void aDeclaredClockIsBelievedBetweenCoordinatorsWhoseSlowWaysAreOpposite() {
+    ClockSync sync = new ClockSync(clock, new ClockError.Declared(DECLARED_ERROR_US));
+    for (int second = 0; second < 80; second++) {
+      roundTrip(sync, 10_000, 100_000);
+      roundTrip(sync, 100_000, 10_000);
+      keepReading(sync, 1);
+    }
+
+    assertThat(sync.believesWall()).isTrue();
+  }
+
   private boolean isBelievedAfterASlowStart(long slowerOutUs, long pauseUs) {
     ClockSync sync = new ClockSync(clock, new ClockError.Declared(DECLARED_ERROR_US));
     for (int second = 0; second < 80; second++) {
