@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An expression over the results of terms. */
 public sealed interface Formula
@@ -212,23 +213,14 @@ public sealed interface Formula
     @Override
     public Vector compute(Inputs inputs) {
       WorkMeter meter = inputs.meter();
-      meter.charge((long) STEPS_TO_COMPILE_A_CHARACTER * pattern.length());
-      Regex regex = Regex.compile(pattern);
-      long references = replacement.chars().filter(character -> character == '$').count();
+      Regex regex = compile(meter);
       Vector vector = operand.evaluate(inputs);
       Map<Labels, Sample> renamed = new HashMap<>();
       Sample unlisted = vector.unlisted();
       for (Map.Entry<Labels, Sample> entry : vector.listed().entrySet()) {
-        Labels name = entry.getKey();
-        String old = name.get(source);
-        if (replacement.length() + references * old.length() > LONGEST_VALUE) {
+        Labels name = rename(entry.getKey(), regex, meter);
+        if (name == null) {
           return new Vector(Map.of(), Sample.possible(null));
-        }
-        List<String> captured =
-            regex.groups(old, states -> meter.charge(states / REGEX_STATES_PER_STEP));
-        if (captured != null) {
-          meter.charge(STEPS_PER_REFERENCE * (1 + references) + replacement.length() / 4);
-          name = name.with(target, LabelReplace.expand(replacement, captured));
         }
         if (Sample.presenceOf(renamed.get(name)).and(entry.getValue().presence()) != Truth.FALSE) {
           // One entry cannot stand for both in a count, so there may be any number of groups.
@@ -237,6 +229,27 @@ public sealed interface Formula
         renamed.merge(name, entry.getValue(), (one, other) -> Sample.possible(null));
       }
       return new Vector(renamed, unlisted);
+    }
+
+    Regex compile(WorkMeter meter) {
+      meter.charge((long) STEPS_TO_COMPILE_A_CHARACTER * pattern.length());
+      return Regex.compile(pattern);
+    }
+
+    /** Returns a group's new labels, or null if the new value could be too long. */
+    @Nullable Labels rename(Labels name, Regex regex, WorkMeter meter) {
+      long references = replacement.length() - replacement.replace("$", "").length();
+      String old = name.get(source);
+      if (replacement.length() + references * old.length() > LONGEST_VALUE) {
+        return null;
+      }
+      List<String> captured =
+          regex.groups(old, states -> meter.charge(states / REGEX_STATES_PER_STEP));
+      if (captured == null) {
+        return name;
+      }
+      meter.charge(STEPS_PER_REFERENCE * (1 + references) + replacement.length() / 4);
+      return name.with(target, LabelReplace.expand(replacement, captured));
     }
 
     /** Returns whether it gives some groups equal labels, which leaves them without a value. */

@@ -1,5 +1,6 @@
 package io.leeway.model.formula;
 
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Matching.Cardinality;
 import io.leeway.protocol.expression.Operator;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The groups of a formula's result into which one group of a term may go: those that have these
@@ -20,23 +22,33 @@ public record Lineage(List<String> names, Labels values) {
     return new Lineage(names, group.only(names));
   }
 
-  /** Returns one for each use of a term that keeps any of the labels of a group of that term. */
-  public static Set<Lineage> of(Formula formula, int term, Labels group) {
+  /**
+   * Returns one for each use of a term that keeps any of the labels of a group of that term. With a
+   * meter that has already overrun, the labels that {@code label_replace} makes are not followed.
+   */
+  public static Set<Lineage> of(Formula formula, int term, Labels group, WorkMeter meter) {
     Set<Lineage> all = new HashSet<>();
     if (formula instanceof Formula.Leaf leaf && leaf.term() == term) {
       all.add(including(group, leaf.labels()));
     }
     List<Formula> operands = formula.operands();
     for (int side = 0; side < operands.size(); side++) {
-      for (Lineage inner : of(operands.get(side), term, group)) {
-        all.add(inner.through(formula, side));
+      for (Lineage inner : of(operands.get(side), term, group, meter)) {
+        all.add(inner.through(formula, side, meter));
       }
     }
     all.removeIf(one -> one.names.isEmpty());
     return all;
   }
 
-  private Lineage through(Formula formula, int side) {
+  private Lineage through(Formula formula, int side, WorkMeter meter) {
+    if (formula instanceof Formula.Relabel relabel && decides(relabel) && !meter.hasOverrun()) {
+      Labels renamed = relabel.rename(values, relabel.compile(meter), meter);
+      if (renamed != null) {
+        Stream<String> known = Stream.concat(names.stream(), Stream.of(relabel.target()));
+        return including(renamed, known.distinct().sorted().toList());
+      }
+    }
     if (!(formula instanceof Formula.Unpack)) {
       return including(values, names.stream().filter(keptBy(formula, side)::keeps).toList());
     }
@@ -44,6 +56,14 @@ public record Lineage(List<String> names, Labels values) {
     names.forEach(name -> known.putIfAbsent(name, ""));
     known.remove(PackedLabels.NAME);
     return new Lineage(List.copyOf(known.keySet()), Labels.of(known));
+  }
+
+  /** Returns whether its labels decide the new one, whether or not the pattern matches. */
+  private boolean decides(Formula.Relabel relabel) {
+    List<String> given = relabel.operand().labels();
+    return names.contains(relabel.source())
+        && (names.contains(relabel.target())
+            || !(Labels.areOpen(given) || given.contains(relabel.target())));
   }
 
   /** Returns the labels in which a result agrees with the group of one operand that it is of. */

@@ -17,7 +17,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.query.Tolerance;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.TopK;
-import io.leeway.protocol.keyed.Key;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -169,6 +169,9 @@ final class Holders {
   /** What is lost of a term, by its counts and by the relays' records together. */
   private record Loss(Seen seen, LostSeries lost) {}
 
+  /** For following one term's keys through its renamings, which is not charged to the query. */
+  private static final long MOST_STEPS_TO_RENAME = 1_000_000;
+
   private final Map<Integer, Seen> byTerm = new HashMap<>(0);
   private final Map<Integer, RecordedSeries> recordsByTerm = new HashMap<>(0);
 
@@ -296,10 +299,7 @@ final class Holders {
         isWarmingUp &=
             needed.without(Servers.of(seen.missing(), Reason.WARMING_UP::equals)).isEmpty();
       }
-      lost.groupsBeyond(
-              query.tolerance(),
-              seen.held(),
-              key -> lineagesOf(query.expression(), term.getKey(), key))
+      groupsLacking(query, term.getKey(), term.getValue(), new WorkMeter(MOST_STEPS_TO_RENAME))
           .forEach((group, mayGo) -> groups.merge(group, mayGo, Boolean::logicalAnd));
     }
     return new Lack(
@@ -324,9 +324,20 @@ final class Holders {
     return Stream.of(ifStopped, ifCutOff).filter(other -> !other.equals(results)).toList();
   }
 
-  private static Set<Lineage> lineagesOf(Expression expression, int index, Key key) {
-    Labels group = expression.terms().get(index).labelsOf(key.values());
-    return Lineage.of(expression.formula(), index, group);
+  private static Map<Lineage, Boolean> groupsLacking(
+      Query query, int index, Loss loss, WorkMeter meter) {
+    Expression expression = query.expression();
+    Term term = expression.terms().get(index);
+    try {
+      return loss.lost()
+          .groupsBeyond(
+              query.tolerance(),
+              loss.seen().held(),
+              key -> Lineage.of(expression.formula(), index, term.labelsOf(key.values()), meter));
+    } catch (WorkMeter.Overrun tooMuch) {
+      // A meter that has overrun is charged no more.
+      return groupsLacking(query, index, loss, meter);
+    }
   }
 
   /** Returns the unheard members without which a term cannot be said to have no series. */

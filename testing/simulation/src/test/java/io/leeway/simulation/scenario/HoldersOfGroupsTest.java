@@ -27,6 +27,7 @@ class HoldersOfGroupsTest {
         "sum without (instance, site, code) (req)",
         "stddev by (job) (req)",
         "label_replace(sum by (job) (req), 'team', 'x', '', '')",
+        "sum by (job) (label_replace(sum by (app) (used), 'job', '$1', 'app', 'app-(.*)'))",
         "histogram_quantile(0.5, sum by (le, job) (time_bucket))",
         "histogram_quantile(0.5, max by (le, job) (time_bucket))"
       })
@@ -71,6 +72,7 @@ class HoldersOfGroupsTest {
         .forEach(code -> page.add("req", Labels.of("code", code, "job", job), 100));
     List.of("1", "10", "+Inf")
         .forEach(edge -> page.add("time_bucket", Labels.of("job", job, "le", edge), 100));
+    page.add("used", Labels.of("app", "app-" + job), 100);
     fleet.show(server, page.add("own", Labels.of("job", job, "pod", job + index), 100).build());
     return server;
   }
