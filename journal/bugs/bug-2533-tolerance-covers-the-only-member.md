@@ -10,4 +10,4 @@ Shown on real processes by an independent test of alerts.
 
 **Test.** `tolerance-of-the-only-member.test`.
 
-**Cost.** An `absent` of one server is unknown while that server is dead, and no longer pages for it. `up == 0` does.
+**Cost.** An `absent` of one server is unknown while that server is dead, and no longer pages for it. `up == 0` does. A rule whose `unless on ()` reads only that server starts no page meanwhile, and is unknown.

@@ -107,7 +107,7 @@ public final class Labels implements Comparable<Labels> {
   }
 
   /** Returns them with the {@linkplain PackedLabels packed} ones in place of their package. */
-  Labels unpacked() {
+  public Labels unpacked() {
     SortedMap<String, String> all = toMap();
     all.remove(PackedLabels.NAME);
     List<String> packed = PackedLabels.unpack(get(PackedLabels.NAME));

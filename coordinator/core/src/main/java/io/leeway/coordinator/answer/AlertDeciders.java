@@ -222,14 +222,18 @@ public final class AlertDeciders {
   /** Those are the missing, if each group is one server's, and it fails of all that reported. */
   private static Predicate<String> instancesThatMayHold(
       Expression expression, Value rest, @Nullable Silence silence) {
-    if (rest.condition() == null
+    MissingMembers missing = rest.result().coverage().missing();
+    boolean areReplaced = expression.replacedLabels().contains(Schema.INSTANCE);
+    if (silence != null && silence.isAnyTermBlank() && !areReplaced) {
+      // The rest is then always unknown, but the other terms' lists stand.
+      return mayHaveReported(expression.formula(), silence).or(missing::mayInclude);
+    } else if (rest.condition() == null
         || rest.condition().overReported() != Truth.FALSE
         || !(leavesOf(expression.formula()).size() == 1
             || (silence != null && listsAllThatReported(expression.formula(), silence)))) {
       return any -> true;
     }
-    MissingMembers missing = rest.result().coverage().missing();
-    return expression.replacedLabels().contains(Schema.INSTANCE) && missing.areAllListed()
+    return areReplaced && missing.areAllListed()
         ? ReplacedInstances.mayBeOf(missing.sources(), expression)
         : missing::mayInclude;
   }
@@ -239,7 +243,7 @@ public final class AlertDeciders {
    * side of {@code and} or {@code unless} adds no groups.
    */
   private static boolean listsAllThatReported(Formula formula, Silence silence) {
-    if (!formula.labels().contains(Schema.INSTANCE) && !Labels.areOpen(formula.labels())) {
+    if (!mayNameInstances(formula)) {
       return true;
     } else if (formula instanceof SetOperation set) {
       return listsAllThatReported(set.left(), silence)
@@ -247,6 +251,25 @@ public final class AlertDeciders {
     }
     List<Formula.Leaf> leaves = leavesOf(formula);
     return leaves.size() == 1 && silence.hasShortListOf(leaves.get(0).term());
+  }
+
+  /** Returns a test of whether a formula may have a group of a server that has reported. */
+  private static Predicate<String> mayHaveReported(Formula formula, Silence silence) {
+    if (formula instanceof SetOperation set) {
+      Predicate<String> left = mayHaveReported(set.left(), silence);
+      if (set.operator() != Operator.OR || !mayNameInstances(set.right())) {
+        return left;
+      }
+      Predicate<String> right = mayHaveReported(set.right(), silence);
+      return mayNameInstances(set.left()) ? left.or(right) : right;
+    }
+    return formula instanceof Formula.Unpack each && each.operand() instanceof Formula.Leaf leaf
+        ? silence.mayHaveGiven(leaf.term())
+        : any -> true;
+  }
+
+  private static boolean mayNameInstances(Formula formula) {
+    return formula.labels().contains(Schema.INSTANCE) || Labels.areOpen(formula.labels());
   }
 
   private static List<Formula.Leaf> leavesOf(Formula formula) {

@@ -13,6 +13,7 @@ import io.leeway.model.keyed.Question;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Pick;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Quantile;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -35,6 +37,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -161,6 +164,23 @@ public final class Silence {
   boolean hasShortListOf(int term) {
     KeyedSummary reported = terms.get(term).overReported();
     return !terms.get(term).isBlank() && !reported.hasRest() && reported.size() < TopK.MAX_K;
+  }
+
+  boolean isAnyTermBlank() {
+    return terms.stream().anyMatch(TermResult::isBlank);
+  }
+
+  /** Returns a test of whether a server may have reported series to a term of packed labels. */
+  Predicate<String> mayHaveGiven(int index) {
+    Term term = query.expression().terms().get(index);
+    if (term.reduction() instanceof TopK || !hasShortListOf(index)) {
+      return any -> true;
+    }
+    Set<String> listed =
+        terms.get(index).overReported().listed().stream()
+            .map(series -> term.labelsOf(series.key().values()).unpacked().get(Schema.INSTANCE))
+            .collect(Collectors.toSet());
+    return listed::contains;
   }
 
   /** By term. */

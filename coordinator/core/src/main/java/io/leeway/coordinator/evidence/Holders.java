@@ -6,7 +6,6 @@ import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.LostSeries.Held;
 import io.leeway.model.formula.HistogramCells;
-import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Lineage;
 import io.leeway.model.formula.SetOperation;
 import io.leeway.model.keyed.KeyedSummary;

@@ -307,6 +307,30 @@ class PagesEndOnEvidenceTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "or absent(temp{site='fra'})",
+        "unless on () max(temp{site='fra'}) > 70",
+        "and on () max(temp{site='fra'}) < 70"
+      })
+  void aRecoveredServersPageEndsThoughAnotherPartOfItsRuleHasNoServerLeft(String part) {
+    SourceHost recovers = serverAt("recovers", "ams", 95);
+    serverAt("stays", "ams", 95);
+    serverAt("well", "ams", 50);
+    SourceHost only = serverAt("only", "fra", 50);
+    fleet.put("q", "temp > 80 " + part + " tolerate 1 missing allow no series");
+    fleet.runBeats(4);
+    only.kill();
+    fleet.runBeats(4);
+    assertThat(pagedServers()).containsOnly("recovers", "stays");
+
+    show(recovers, 50);
+    fleet.runBeats(6);
+
+    assertThat(pagedServers()).containsOnly("stays");
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 90, 130})
   void theDeathOfAnotherServerThatItsRuleNeedsEndsNoPage(int hotParts) {
     fleet.show(
