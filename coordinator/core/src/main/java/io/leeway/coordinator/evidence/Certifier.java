@@ -215,6 +215,7 @@ public final class Certifier {
     private final Roster answeredBy;
     private final TermResults results;
     private @Nullable Servers restingServers;
+    private @Nullable Servers allServers;
     private final Map<Group, Evaluation> evaluations = new IdentityHashMap<>();
     private final Map<Group, List<Group>> lenders = new IdentityHashMap<>();
     private final Map<Loan, Integer> membersOfLoans = new HashMap<>();
@@ -674,7 +675,8 @@ public final class Certifier {
           holders.observe(
               asked,
               terms,
-              new Holders.Sources(queryId, silence, view.pastValues(), restingServers()));
+              new Holders.Sources(
+                  queryId, silence, view.pastValues(), restingServers(), this::allServers));
       Query tolerant = isDiluted || lack.isOfAll() ? asked.withoutTolerance() : asked;
       RestingHolders resting = group.groupQuery().resting();
       List<TermResult> doubted =
@@ -729,6 +731,13 @@ public final class Certifier {
                   .limit(terms.size())
                   .map(term -> term.witnessesIn(roster))
                   .toList());
+    }
+
+    private Servers allServers() {
+      if (allServers == null) {
+        allServers = Servers.allIn(answeredBy);
+      }
+      return allServers;
     }
 
     private Servers restingServers() {

@@ -84,12 +84,19 @@ final class Holders {
    * Where to learn more of the missing members than a result says.
    *
    * @param resting the servers in maintenance
+   * @param fleet all the servers of the roster
    */
-  record Sources(String query, Supplier<Silence> silence, PastValues relays, Servers resting) {}
+  record Sources(
+      String query,
+      Supplier<Silence> silence,
+      PastValues relays,
+      Servers resting,
+      Supplier<Servers> fleet) {}
 
   /**
    * What the counts have shown of one term's holders by an instant.
    *
+   * @param fleet all the servers of the roster, or none if nothing is lost
    * @param unheard the members that have been missing from every result since {@code firstUs}
    * @param rested those that may have taken series into maintenance, and have not reported since
    * @param wasHeld whether any of those results had series
@@ -101,6 +108,7 @@ final class Holders {
       Servers missingServers,
       Held held,
       LostSeries lost,
+      Servers fleet,
       Servers unheard,
       Servers resting,
       Servers rested,
@@ -114,23 +122,28 @@ final class Holders {
           missing,
           held,
           lost.suspects().without(missing).isEmpty() ? lost : LostSeries.NONE,
+          Servers.NONE,
           missing,
           resting,
           resting,
           held.cells() > 0);
     }
 
-    Seen then(TermResult result, Held now, Servers restingNow) {
+    Seen then(TermResult result, Held now, boolean hasOneCell, Sources sources) {
+      Servers restingNow = sources.resting();
       MissingMembers latest = result.missingMembers();
       boolean areSame = latest.areListedAs(missing);
       Servers servers = areSame ? missingServers : Servers.of(latest, any -> true);
+      LostSeries lostNow =
+          areSame ? lost : lost.after(missingServers, held, servers, now, newcomersIn(latest));
       return new Seen(
           firstUs,
           result.instantUs(),
           latest,
           servers,
           now,
-          areSame ? lost : lost.after(missingServers, held, servers, now),
+          hasOneCell ? lostNow.ofOneCellEach() : lostNow,
+          lostNow.suspects().isEmpty() ? Servers.NONE : sources.fleet().get(),
           areSame ? unheard : unheard.within(servers),
           restingNow,
           areSame && restingNow.equals(resting) ? rested : restedBy(now, servers, restingNow),
@@ -151,10 +164,17 @@ final class Holders {
           missingServers,
           now,
           LostSeries.NONE,
+          Servers.NONE,
           missingServers,
           resting,
           rested,
           wasHeld);
+    }
+
+    private Servers newcomersIn(MissingMembers latest) {
+      return fleet.isEmpty()
+          ? Servers.NONE
+          : fleet.joinedBy(latest, () -> lost.suspects().idsIn(missing));
     }
 
     private Servers restedBy(Held now, Servers missingNow, Servers restingNow) {
@@ -194,7 +214,7 @@ final class Holders {
       lacksAny |= wouldPassForEmpty(query, index, result);
       // A server that has none of a gauge is no member.
       if (!query.expression().isOfGauges() && countsHolders(query, index) && !result.isBlank()) {
-        Seen seen = follow(query.expression(), index, result, sources.resting());
+        Seen seen = follow(query.expression(), index, result, sources);
         present.put(index, lossOf(query, index, result, seen, sources));
         lacksAny |= result.missing() > 0;
       }
@@ -202,13 +222,13 @@ final class Holders {
     return lacksAny ? lackOf(query, present, results) : Lack.NONE;
   }
 
-  private Seen follow(Expression expression, int index, TermResult result, Servers resting) {
+  private Seen follow(Expression expression, int index, TermResult result, Sources sources) {
     Held held = heldIn(expression, index, result);
     Seen last = byTerm.get(index);
     Seen next =
         last == null
-            ? Seen.first(result, held, resting, lostBefore(index))
-            : last.then(result, held, resting);
+            ? Seen.first(result, held, sources.resting(), lostBefore(index))
+            : last.then(result, held, hasOneCell(expression.terms().get(index)), sources);
     if (result.isSettled() && (last == null || last.instantUs() <= result.instantUs())) {
       byTerm.put(index, next);
       RecordedSeries records = recordsByTerm.get(index);
@@ -217,6 +237,12 @@ final class Holders {
       }
     }
     return next;
+  }
+
+  private static boolean hasOneCell(Term term) {
+    return term.keys().isEmpty()
+        && !term.isOfHistogram()
+        && !(term.reduction() instanceof Quantile || term.reduction() instanceof TopK);
   }
 
   private LostSeries lostBefore(int index) {

@@ -106,6 +106,11 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
     return new LostSeries(suspects.with(other.suspects), cells + other.cells, both);
   }
 
+  /** Returns no more than the suspects can have had, of a term in which a server has one cell. */
+  LostSeries ofOneCellEach() {
+    return cells <= suspects.count() ? this : new LostSeries(suspects, suspects.count(), byKey);
+  }
+
   LostSeries clearing(Servers innocent) {
     return new LostSeries(suspects.without(innocent), cells, byKey);
   }
@@ -116,8 +121,13 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
         && byKey.keySet().stream().allMatch(key -> isWithin(tolerance, held, key));
   }
 
-  /** Returns what is lost after a change of the missing members. */
-  LostSeries after(Servers wereMissing, Held before, Servers missing, Held now) {
+  /**
+   * Returns what is lost after a change of the missing members.
+   *
+   * @param newcomers those that have just joined. They may stand for holders that left at this
+   *     beat, but had no part in an earlier loss
+   */
+  LostSeries after(Servers wereMissing, Held before, Servers missing, Held now, Servers newcomers) {
     boolean hasAnyLeft = !suspects.without(missing).isEmpty();
     Map<Key, Integer> lostByKey = lostByKey(before, now, hasAnyLeft);
     int fall = before.cells() - now.cells();
@@ -125,7 +135,14 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
         && (missing.without(wereMissing).isEmpty() || (fall <= 0 && lostByKey.equals(byKey)))) {
       return this;
     }
-    Servers blamed = missing.without(wereMissing.without(suspects));
+    boolean hasFallen =
+        fall > 0
+            || lostByKey.entrySet().stream()
+                .anyMatch(one -> one.getValue() > byKey.getOrDefault(one.getKey(), 0));
+    Servers blamed =
+        missing
+            .without(wereMissing.without(suspects))
+            .without(hasFallen ? Servers.NONE : newcomers);
     int lost = Math.max(hasAnyLeft ? 0 : cells, cells + fall);
     return blamed.isEmpty() || (lost == 0 && lostByKey.isEmpty())
         ? NONE

@@ -6,8 +6,11 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Some servers, as their positions by the numbers of their zones. The sets are never changed. */
 public record Servers(Map<Integer, BitSet> byZone) {
@@ -37,6 +40,52 @@ public record Servers(Map<Integer, BitSet> byZone) {
       }
     }
     return new Servers(byZone);
+  }
+
+  /** Returns every server of a roster, with an entry even for a zone that is empty. */
+  static Servers allIn(Roster roster) {
+    Map<Integer, BitSet> byZone = new HashMap<>();
+    roster.zones().forEach(zone -> byZone.put(zone.number(), zone.occupied()));
+    return new Servers(byZone);
+  }
+
+  /**
+   * Returns the missing members that are new to {@linkplain #allIn a roster}: those that have
+   * enrolled in its zones since, and the runs that are in no roster yet.
+   *
+   * @param known the ids of servers that are not new, wherever they now are
+   */
+  Servers joinedBy(MissingMembers missing, Supplier<Set<String>> known) {
+    Set<String> ids = null;
+    Map<Integer, BitSet> joined = new HashMap<>();
+    for (MissingMembers.Part part : missing.parts()) {
+      int zone = part.zone().number();
+      boolean mayBeNew = byZone.containsKey(zone) != part.zone().isOfUnenrolled();
+      for (int place = 0; mayBeNew && place < part.sources().size(); place++) {
+        int position = part.sources().get(place);
+        if (contains(zone, position)) {
+          continue;
+        }
+        ids = ids == null ? known.get() : ids;
+        if (!ids.contains(part.id(place))) {
+          joined.computeIfAbsent(zone, first -> new BitSet()).set(position);
+        }
+      }
+    }
+    return new Servers(joined);
+  }
+
+  /** Returns the ids of those that are among some missing members. */
+  Set<String> idsIn(MissingMembers missing) {
+    Set<String> ids = new HashSet<>();
+    for (MissingMembers.Part part : missing.parts()) {
+      for (int place = 0; place < part.sources().size(); place++) {
+        if (contains(part.zone().number(), part.sources().get(place))) {
+          ids.add(part.id(place));
+        }
+      }
+    }
+    return ids;
   }
 
   boolean contains(int zone, int position) {

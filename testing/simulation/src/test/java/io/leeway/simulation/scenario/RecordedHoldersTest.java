@@ -95,12 +95,66 @@ class RecordedHoldersTest {
     }
   }
 
+  @Test
+  void aFallOfTheHoldersIsNotHandedOnFromOneNewServerToTheNext() {
+    List<SourceHost> servers = addServers(30);
+    servers.subList(0, 12).forEach(this::giveRequests);
+    fleet.put("total", "sum(min_over_time(requests[10s]) > 50) within 1 tolerate 30% missing");
+    fleet.runBeats(10);
+    addOneABeat(0, 10);
+    assertThat(fleet.latest("total").mayBeActedOn()).isTrue();
+
+    for (int next = 10; next < 19; next++) {
+      giveFewRequests(servers.get(next - 7));
+      addOneABeat(next, next + 1);
+    }
+    addOneABeat(19, 35);
+    assertThat(fleet.latest("total").missingSources()).hasSizeGreaterThan(2);
+    assertThat(fleet.latest("total").mayBeActedOn()).isTrue();
+
+    servers.subList(0, 2).forEach(this::kill);
+    addOneABeat(35, 38);
+    for (int next = 38; next < 55; next++) {
+      addOneABeat(next, next + 1);
+      assertThat(fleet.latest("total").mayBeActedOn()).isFalse();
+    }
+  }
+
+  @Test
+  void aMissingServerIsBlamedForNoMoreThanOneHolder() {
+    List<SourceHost> servers = addServers(30);
+    servers.subList(0, 20).forEach(this::giveRequests);
+    fleet.put("total", "sum(min_over_time(requests[10s]) > 50) within 1 tolerate 30% missing");
+    fleet.runBeats(10);
+
+    servers.subList(11, 20).forEach(this::giveFewRequests);
+    addOneABeat(0, 1);
+    giveFewRequests(servers.get(10));
+    IntStream.range(1, 7).forEach(n -> giveFewRequests(fleet.addServer("new" + n, "ams")));
+    fleet.runBeats(3);
+
+    assertThat(fleet.latest("total").missingSources()).hasSize(7);
+    assertThat(fleet.latest("total").mayBeActedOn()).isTrue();
+  }
+
+  /** Each is missing until its window has filled, and then turns out to be no holder. */
+  private void addOneABeat(int from, int until) {
+    for (int number = from; number < until; number++) {
+      giveFewRequests(fleet.addServer("new" + number, "ams"));
+      fleet.runBeats(1);
+    }
+  }
+
   private List<SourceHost> addServers(int count) {
     return IntStream.range(0, count).mapToObj(n -> fleet.addServer("s" + n, "ams")).toList();
   }
 
   private void giveRequests(SourceHost server) {
     fleet.show(server, "requests", "app", Map.of("web", 100.0));
+  }
+
+  private void giveFewRequests(SourceHost server) {
+    fleet.show(server, "requests", "app", Map.of("web", 1.0));
   }
 
   private void kill(SourceHost server) {
