@@ -167,4 +167,6 @@ This reading is independent of the changes. It asked of each check whether it is
 | `LatePartialsTest` | **Restored** in its delay: 0.7 s runs beside 1.15 s. The first form, which stood for four minutes, wanted a useless answer before the usable one. At 0.7 s every first answer must now have all the late partials. |
 | the audit's gap drill | It now says so if the member that it wants never leads. |
 
-Nobody else has read the changes that are in bold.
+Another independent reading covered the changes in bold, and those for bug 2422. Each is at least as strict as before, with three exceptions.
+Two are right: `reasons.py` wants only the zones of their alert named by a coordinator's own queries, and `speed.py` now takes `late` to flag a silence, as the guarantees do.
+The third is slight: `TrueValue` is stricter where it excuses, but `GaugesAsSeries` no longer demands word from a server whose record matches none of its runs.
