@@ -68,6 +68,11 @@ public final class Charges {
     hasSeveralTokens |= token != firstToken && token != TOKEN_OF_QUESTIONS;
   }
 
+  /** Notes an expression that no token may need yet, so that the first to need it is a change. */
+  void addWarmup(long expression) {
+    byExpression.computeIfAbsent(expression, first -> new ArrayList<>(0));
+  }
+
   /** Charges an expression to the tokens of another, for whose sake it is evaluated. */
   void addFor(long expression, long served) {
     for (Need need : needsOf(served)) {

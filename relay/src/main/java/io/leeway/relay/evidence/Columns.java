@@ -172,6 +172,7 @@ public final class Columns {
       orderDeferred(source, wishes.deferredBySource[source], earlier);
     }
     for (Plan.Warmup warmup : layout.warmups()) {
+      charges.addWarmup(warmup.expression().id());
       int index = indexOf(warmup.expression(), earlier);
       warmup.sources().stream().forEach(source -> order(source, index));
     }

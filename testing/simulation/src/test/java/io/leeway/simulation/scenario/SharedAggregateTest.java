@@ -9,6 +9,7 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.query.Query;
@@ -90,6 +91,20 @@ class SharedAggregateTest {
     fleet.runBeats(12);
 
     assertThat(tokensOf("depth")).isEqualTo(tokensOf("own"));
+  }
+
+  /** Bug 2650. */
+  @Test
+  void aWindowThatFilledInMaintenancePassesToItsTokenWhenThatEnds() {
+    put("second", "window", "max(max_over_time(lag[5s])) > 100");
+    Command start = new FleetChange.StartMaintenance("w", List.of("proxy"), null, 600_000_000, "");
+    assertThat(fleet.submit(start)).isTrue();
+    fleet.runBeats(100);
+
+    assertThat(fleet.submit(new FleetChange.EndMaintenance("w", ""))).isTrue();
+    fleet.runBeats(4);
+
+    assertThat(tokensOf("lag")).isEqualTo(tokensOf("own"));
   }
 
   @Test
