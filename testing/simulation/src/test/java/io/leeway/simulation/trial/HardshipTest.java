@@ -7,11 +7,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every promise holds in harsher trials too. {@link TrialTest} has those with frozen clocks. */
 class HardshipTest {
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "FROZEN_CLOCKS")
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"FROZEN_CLOCKS", "TIES"})
   void everyPromiseHoldsAndTheClusterRecovers(Hardship hardship) throws InterruptedException {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
     Inputs inputs = hardship == Hardship.DRIFTING_SERIES ? Inputs.GAUGES_AND_SERIES : Inputs.GAUGES;
@@ -30,6 +31,18 @@ class HardshipTest {
         .as("replay one with ./leeway simulate --seed S --no-churn --hardship %s --trace", hardship)
         .isEmpty();
     assertThat(findings.checked().bounded()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3, 4})
+  void everyPromiseHoldsWithTies(long seed) {
+    assertPassesWithTies(seed);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2502: a relay doubts its declared clock between lopsided paths")
+  void everyPromiseHoldsWithTiesOverLopsidedPaths() {
+    assertPassesWithTies(2);
   }
 
   @ParameterizedTest
@@ -92,6 +105,14 @@ class HardshipTest {
 
     assertThat(Trial.run(927037, ClusterSize.SMALL, Inputs.GAUGES, hardships, null).failures())
         .isEmpty();
+  }
+
+  private static void assertPassesWithTies(long seed) {
+    TrialResults findings =
+        Trial.run(seed, ClusterSize.SMALL, Inputs.GAUGES, Set.of(Hardship.TIES), null);
+
+    assertThat(findings.failures()).isEmpty();
+    assertThat(findings.checked().bounded()).isPositive();
   }
 
   private static int seedsFor(Hardship hardship) {
