@@ -1,6 +1,6 @@
 # Bug 2348: a dead sender's pages end after five minutes
 
-**Partly open.** When a program that pushes StatsD or OTLP dies, aggregates over servers leave it out after `forget_after`, which can end their pages. The page of an alert on each series ends after a day, or when the agent restarts or gets a newer series of that alert. A sender has no `up`, so add a rule with `absent` of one of its metrics.
+**Partly open.** When a program that pushes StatsD or OTLP dies, aggregates over servers leave it out after `forget_after`, which can end their pages. The page of an alert on each series ends after a day, or when the agent restarts or gets a newer series of that alert, or with its series if it tests that a StatsD counter or timer is high. A sender has no `up`, so add a rule with `absent` of one of its metrics.
 
 Found by an independent test of alerts.
 

@@ -31,7 +31,6 @@ public final class StatsdInput implements Input {
   private final Sampling sampling;
   private final StatsdTotals totals;
   private final StatsdSeries series;
-  private final long forgetAfterUs;
   private final FeedConfig feedConfig;
   private final Clock clock;
   private @Nullable StatsdSocket socket;
@@ -64,7 +63,6 @@ public final class StatsdInput implements Input {
             Stream.concat(gauges.values().stream(), counters.values().stream()).toList(),
             staleness.maxSilenceUs());
     this.series = new StatsdSeries(staleness);
-    this.forgetAfterUs = staleness.forgetAfterUs();
     this.feedConfig = PushRounds.feedConfig(sampling.maxAge()).withLabels(labels);
   }
 
@@ -130,7 +128,7 @@ public final class StatsdInput implements Input {
     }
     Scrape.Builder scrape = requireNonNull(feed).newScrape();
     List<String> refused = series.collect(scrape, atUs);
-    feed.noteForgotten(series.forgotten(), forgetAfterUs);
+    series.tellForgotten(feed);
     sample.putSeries(scrape.build(), atUs, 0);
     readGauges(sample, atUs);
     if (!refused.isEmpty()) {

@@ -6,6 +6,7 @@ import io.leeway.agent.instrument.ExactSum;
 import io.leeway.agent.instrument.Histogram;
 import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.instrument.SeriesTable;
+import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.daemon.input.StatsdLine.Type;
@@ -43,7 +44,8 @@ final class StatsdSeries {
       new SeriesTable<>(Entry::bytes, entry -> onDropped(entry.metric, entry.id, entry.heard));
   private final AwaitedSenders awaited;
   private final PushRounds rounds;
-  private final Set<String> forgotten = new HashSet<>();
+  private final Set<String> forgottenGauges = new HashSet<>();
+  private final Set<String> forgottenTotals = new HashSet<>();
 
   StatsdSeries(Staleness staleness) {
     this.staleness = staleness;
@@ -97,7 +99,8 @@ final class StatsdSeries {
     if (rounds.advanceTo(nowUs)) {
       table.readmit();
     }
-    forgotten.clear();
+    forgottenGauges.clear();
+    forgottenTotals.clear();
     table.removeIf(entry -> forgetIfDue(entry, nowUs));
     if (rounds.isFirst()) {
       scrape.othersUnknown(Unknown.NOT_EVALUATED);
@@ -111,15 +114,22 @@ final class StatsdSeries {
     return refusals;
   }
 
-  /** Returns the metrics that lost a series to silence in the last {@link #collect}. */
-  synchronized Set<String> forgotten() {
-    return Set.copyOf(forgotten);
+  /** Tells which metrics lost a series to silence in the last {@link #collect}. */
+  void tellForgotten(Feed feed) {
+    Set<String> gauges;
+    Set<String> totals;
+    synchronized (this) {
+      gauges = Set.copyOf(forgottenGauges);
+      totals = Set.copyOf(forgottenTotals);
+    }
+    feed.noteForgotten(gauges, staleness.forgetAfterUs());
+    feed.noteForgottenTotals(totals, staleness.forgetAfterUs());
   }
 
   private boolean forgetIfDue(Entry entry, long nowUs) {
     boolean isDue = nowUs - entry.heard.latestUs() > staleness.forgetAfterUs();
     if (isDue) {
-      forgotten.addAll(entry.names());
+      (entry.gauge == null ? forgottenTotals : forgottenGauges).addAll(entry.names());
     }
     return isDue;
   }

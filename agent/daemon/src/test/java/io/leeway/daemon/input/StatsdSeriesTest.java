@@ -7,7 +7,9 @@ import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Constant;
+import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
@@ -104,6 +106,23 @@ class StatsdSeriesTest {
     assertThat(keepSending(200, idle, other)).isEqualTo("0.0");
 
     assertThat(keepSending(900, idle, other)).isEqualTo(isReplaced ? "" : SeriesProbe.IN_DOUBT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 600, 3_600})
+  void aConditionThatNeedsEventsEndsWhenItsCounterGoesQuiet(int windowS) {
+    ServerExpression rate =
+        WindowCall.of(
+            WindowCall.Function.RATE, SeriesSelector.of("errors"), Duration.ofSeconds(windowS));
+    ServerExpression share =
+        Binary.of(Operator.DIVIDE, rate, Binary.of(Operator.GREATER, rate, new Constant(0)));
+    ServerExpression any = SeriesProbe.eachAbove(rate, new Constant(0));
+    ServerExpression high = SeriesProbe.eachAbove(share, new Constant(0.1));
+    ServerExpression low = SeriesProbe.eachAbove(new Constant(2), share);
+    for (ServerExpression condition : List.of(any, high, low)) {
+      assertThat(keepSending(windowS * 2, condition, "errors:1|c")).isEqualTo("1.0");
+      assertThat(keepSending(windowS * 2, condition)).as(condition.text()).isEmpty();
+    }
   }
 
   @Test
@@ -364,7 +383,7 @@ class StatsdSeriesTest {
     probe.want(expression);
     Scrape.Builder scrape = new Scrape.Builder(feed::wants);
     series.collect(scrape, probe.nowUs);
-    feed.noteForgotten(series.forgotten(), Staleness.DEFAULT.forgetAfterUs());
+    series.tellForgotten(feed);
     feed.publish(scrape.build(), probe.nowUs);
     return probe.read(expression);
   }

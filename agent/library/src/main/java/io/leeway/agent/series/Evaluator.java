@@ -266,8 +266,11 @@ final class Evaluator {
         });
   }
 
-  void onForgotten(Set<String> metrics, long silenceUs) {
-    change(() -> roots.forEach(root -> root.onForgotten(metrics, silenceUs, clock.monotonicUs())));
+  void onForgotten(Set<String> metrics, boolean mayBeIdle, long silenceUs) {
+    change(
+        () ->
+            roots.forEach(
+                root -> root.onForgotten(metrics, mayBeIdle, silenceUs, clock.monotonicUs())));
   }
 
   Stream<String> metricsOfFeeds() {

@@ -203,7 +203,14 @@ public final class Feed implements AutoCloseable {
   /** Says that series of these metrics are about to go only since they were silent for so long. */
   public void noteForgotten(Set<String> ofSilentSenders, long silenceUs) {
     if (!ofSilentSenders.isEmpty()) {
-      evaluator.onForgotten(ofSilentSenders, silenceUs);
+      evaluator.onForgotten(ofSilentSenders, false, silenceUs);
+    }
+  }
+
+  /** As {@link #noteForgotten}, for totals that a live sender leaves silent between events. */
+  public void noteForgottenTotals(Set<String> idle, long silenceUs) {
+    if (!idle.isEmpty()) {
+      evaluator.onForgotten(idle, true, silenceUs);
     }
   }
 

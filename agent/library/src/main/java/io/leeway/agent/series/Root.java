@@ -174,9 +174,9 @@ final class Root {
     }
   }
 
-  void onForgotten(Set<String> metrics, long silenceUs, long nowUs) {
+  void onForgotten(Set<String> metrics, boolean mayBeIdle, long silenceUs, long nowUs) {
     if (silentFaults != null) {
-      silentFaults.onForgotten(metrics, silenceUs, nowUs);
+      silentFaults.onForgotten(metrics, mayBeIdle, silenceUs, nowUs);
     }
   }
 

@@ -23,6 +23,8 @@ import java.util.Set;
 final class SilentFaults {
   private static final long LONGEST_DOUBT_US = 86_400_000_000L;
   private static final long NEVER = Long.MIN_VALUE;
+  private static final Set<Operator> CEILINGS =
+      Set.of(Operator.LESS, Operator.LESS_OR_EQUAL, Operator.EQUAL);
 
   private static final class Fault {
     final long listedAtUs;
@@ -37,6 +39,9 @@ final class SilentFaults {
 
   /** The positions of the operands that lead from the condition to the part that it tests. */
   private final List<Integer> path = new ArrayList<>();
+
+  /** Whether the condition may hold for want of events. Any other ends when they do. */
+  private final boolean mayHoldWhileIdle;
 
   private final List<String> metrics;
   private final Map<Labels, Fault> faults = new LinkedHashMap<>(0);
@@ -60,16 +65,22 @@ final class SilentFaults {
       part = listing.operand();
       path.add(0);
     }
+    boolean admitsLowValues = false;
     while (part instanceof Binary test && isATest(test.operator())) {
       int side = test.left().isScalar() ? 1 : 0;
+      admitsLowValues = CEILINGS.contains(side == 0 ? test.operator() : test.operator().mirrored());
       part = test.operands().get(side);
       path.add(side);
     }
     metrics = part.metrics();
+    mayHoldWhileIdle =
+        admitsLowValues
+            && part.parts().stream()
+                .noneMatch(it -> it instanceof Binary guard && isATest(guard.operator()));
   }
 
-  void onForgotten(Set<String> forgotten, long afterUs, long nowUs) {
-    if (metrics.stream().anyMatch(forgotten::contains)) {
+  void onForgotten(Set<String> forgotten, boolean mayBeIdle, long afterUs, long nowUs) {
+    if ((mayHoldWhileIdle || !mayBeIdle) && metrics.stream().anyMatch(forgotten::contains)) {
       forgottenAtUs = nowUs;
       silenceUs = afterUs;
       isForgettingNews = true;

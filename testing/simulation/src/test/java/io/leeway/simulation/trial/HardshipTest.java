@@ -12,7 +12,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Every promise holds in harsher trials too. {@link TrialTest} has those with frozen clocks. */
 class HardshipTest {
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"FROZEN_CLOCKS", "TIES"})
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"FROZEN_CLOCKS", "TIES"})
   void everyPromiseHoldsAndTheClusterRecovers(Hardship hardship) throws InterruptedException {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
     Inputs inputs = hardship == Hardship.DRIFTING_SERIES ? Inputs.GAUGES_AND_SERIES : Inputs.GAUGES;
