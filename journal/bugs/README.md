@@ -667,3 +667,27 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2480](bug-2480-hopeless-query-blinds-another-token.md) | One query that could never be answered blinded another token's older alert. |
 | [2481](bug-2481-rule-charged-to-a-token-of-other-servers.md) | A rule is charged to a token that has the same rule for other servers. |
 | [2482](bug-2482-oldest-answer-lacks-groups.md) | The oldest step of a full history can lack some groups, with no warning. |
+| [2501](bug-2501-restarted-relay-pages-healthy-servers.md) | A relay's restart paged its healthy servers as dead. |
+| [2502](bug-2502-lopsided-paths-shake-a-clock.md) | A relay doubts its declared clock between coordinators with lopsided paths. |
+| [2510](bug-2510-spared-group-depends-on-a-late-zone.md) | A site's share was bounded and wrong while another zone was late. |
+| [2511](bug-2511-gauge-vouches-for-series.md) | A gauge vouched for the range of the series of its name. |
+| [2512](bug-2512-relay-started-on-a-slow-link.md) | A relay that started while its link was slow lost its declared clock. |
+| [2513](bug-2513-statsd-gauge-window-spans-a-drop.md) | A window over a gauge that is made from StatsD went on over a known drop. |
+| [2514](bug-2514-otlp-metrics-await-nothing.md) | `metrics` of `[otlp]` took names that awaited nothing. |
+| [2515](bug-2515-micrometer-lacks-series.md) | Three more kinds of Micrometer's meters lacked their Prometheus names. |
+| [2516](bug-2516-rotation-after-expiry-stops-a-cluster.md) | After certificates expired, `keys rotate add` stopped a cluster that still answered. |
+| [2517](bug-2517-range-assumed-after-maintenance.md) | A range was assumed of a server that last reported in maintenance. |
+| [2530](bug-2530-unchanged-apply-ended-pages.md) | Applying an unchanged file ended a dead server's pages. |
+| [2531](bug-2531-edit-in-maintenance-fires-absent.md) | Editing a rule during its holder's maintenance fired its `absent`. |
+| [2532](bug-2532-recovered-page-stays.md) | A recovered server kept its page while another at fault was dead. |
+| [2533](bug-2533-tolerance-covers-the-only-member.md) | A tolerance covered the only server that an aggregate selected. |
+| [2534](bug-2534-oversized-summary-blinds-another-token.md) | A query of an oversized summary blinded another token's older alert. |
+| [2535](bug-2535-retiring-a-listed-server.md) | Retiring a dead server that the inventory lists leaves its pages open. |
+| [2536](bug-2536-another-teams-record-ended-pages.md) | One team's recording rule ended another team's page. |
+| [2590](bug-2590-python-keeps-a-worse-answer.md) | The Python client could keep an answer that named a zone which had since been heard. |
+| [2600](bug-2600-a-quiet-counter-kept-its-page.md) | A page stayed open after its StatsD counter had gone quiet. |
+| [2610](bug-2610-holders-of-a-renamed-group.md) | A group whose label `label_replace` made was usable without most of its servers. |
+| [2611](bug-2611-page-waits-for-a-blank-term.md) | A recovered server kept its page while another part of its rule had no server left. |
+| [2620](bug-2620-new-servers-inherit-a-loss.md) | A tolerant query of a rare series stayed unusable while servers came and went. |
+| [2630](bug-2630-former-holders-hold-back-an-absent.md) | A rolling maintenance held back the page of an edited `absent`. |
+| [2650](bug-2650-one-share-after-maintenance.md) | After a maintenance, one token's excess made another's alert `over_limit`. |
