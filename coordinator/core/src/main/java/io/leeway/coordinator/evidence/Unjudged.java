@@ -1,5 +1,8 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.query.Liveness;
@@ -86,7 +89,17 @@ final class Unjudged {
     int flapping = bySpell[bySpell.length - 1].within(unfilled.lasting).count();
     int passedOver =
         isOfEach || reduction instanceof Extreme ? 0 : first.members() / MEMBERS_PER_FAILING;
-    return (isOfEach && !failing.lasting.isEmpty()) || flapping > passedOver;
+    return (isOfEach && !failing.lasting.isEmpty())
+        || flapping > passedOver
+        || mayHideDeath(query, first);
+  }
+
+  /** A relay excuses a server that may only be late, which does not show that it lives. */
+  private static boolean mayHideDeath(Query query, TermResult first) {
+    return first.missing() > 0
+        && requireNonNull(query.alert()).forUs() == 0
+        && Liveness.looksForTheDead(query)
+        && first.missingMembers().parts().stream().anyMatch(MissingMembers.Part::wereHeard);
   }
 
   private void followSpells(Servers failed, TermResult result) {
