@@ -126,6 +126,21 @@ class StatsdSeriesTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 2680: a low share of quiet counters with an offset stays in doubt")
+  void aLowShareOfEventsEndsWhenItsCounterGoesQuiet() {
+    ServerExpression events =
+        Binary.of(
+            Operator.SUBTRACT,
+            SeriesSelector.of("calls"),
+            new SeriesSelector("calls", List.of(), Duration.ofMinutes(10)));
+    ServerExpression low =
+        SeriesProbe.eachAbove(new Constant(2), Binary.of(Operator.DIVIDE, events, events));
+
+    assertThat(keepSending(1_200, low, "calls:1|c")).startsWith("0.99");
+    assertThat(keepSending(1_800, low)).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail("Bug 2348: a dead sender's series are taken to have ended after forget_after")
   void aDeadSendersGaugeStaysUnknown() {
     readAfter(0, "depth");

@@ -330,6 +330,26 @@ class PagesEndOnEvidenceTest {
     assertThat(pagedServers()).containsOnly("stays");
   }
 
+  @Test
+  @ExpectedToFail("Bug 2681: the page of a sum by instance waits for another part's dead server")
+  void aRecoveredServersSumEndsItsPageThoughAnotherPartOfItsRuleHasNoServerLeft() {
+    SourceHost recovers = serverAt("recovers", "ams", 95);
+    SourceHost only = serverAt("only", "fra", 50);
+    fleet.put(
+        "q",
+        "sum by (instance) (temp) > 80 or absent(temp{site='fra'})"
+            + " tolerate 1 missing allow no series");
+    fleet.runBeats(4);
+    only.kill();
+    fleet.runBeats(4);
+    assertThat(pagedServers()).containsOnly("recovers");
+
+    show(recovers, 50);
+    fleet.runBeats(6);
+
+    assertThat(pagedServers()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 90, 130})
   void theDeathOfAnotherServerThatItsRuleNeedsEndsNoPage(int hotParts) {
