@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a tolerance fares when the relays' records are old, or take time to come. */
 class RecordedHoldersTest {
@@ -134,6 +135,23 @@ class RecordedHoldersTest {
     fleet.runBeats(3);
 
     assertThat(fleet.latest("total").missingSources()).hasSize(7);
+    assertThat(fleet.latest("total").mayBeActedOn()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2620: servers that join just as a count falls are taken for lost holders")
+  void serversThatJoinAsHoldersStopAreNotBlamed() {
+    List<SourceHost> servers = addServers(30);
+    servers.subList(0, 12).forEach(this::giveRequests);
+    fleet.put("total", "sum(min_over_time(requests[10s]) > 50) within 1 tolerate 30% missing");
+    fleet.runBeats(10);
+
+    for (int beat = 0; beat < 3; beat++) {
+      servers.subList(3 * beat, 3 * beat + 3).forEach(this::giveFewRequests);
+      giveFewRequests(fleet.addServer("other" + beat, "ams"));
+      addOneABeat(beat, beat + 1);
+    }
+
     assertThat(fleet.latest("total").mayBeActedOn()).isTrue();
   }
 
