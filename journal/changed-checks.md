@@ -170,3 +170,17 @@ This reading is independent of the changes. It asked of each check whether it is
 Another independent reading covered the changes in bold, and those for bug 2422. Each is at least as strict as before, with three exceptions.
 Two are right: `reasons.py` wants only the zones of their alert named by a coordinator's own queries, and `speed.py` now takes `late` to flag a silence, as the guarantees do.
 The third is slight: `TrueValue` is stricter where it excuses, but `GaugesAsSeries` no longer demands word from a server whose record matches none of its runs.
+
+## Before the last check
+
+This reading is independent of the changes. The recorder is kept outside this repository, and was changed during [its runs at 0414671e9](last-check.md#earlier-seeds).
+
+| check | verdict |
+| --- | --- |
+| `HardshipTest`, with `TIES` | The same four seeds run, with the same trial. Three must each have a bounded answer now, where one among all four was enough. **Weaker for seed 2,** which is expected to fail (2502): any failure satisfies that, and nothing after the first is judged. |
+| `testing/upgrade/upgrade.py` | As strict if the protocol's version rises. Within one version it rightly skips the refusal of old processes and the conversion under writes, but tries no mix of old and new coordinators in their place. It takes the versions from the product's status. |
+| the recorder's `widened_windows_are_true` | Right, since the interval is of all members. **Still looser than the promise,** as before: one that holds only the reporters' value passes. |
+| its `silence_clears_no_alert` | Right. Another coordinator's `clear` only adds an instant, at which the recorded values must still fail the condition. |
+| its `no_page_is_lost` | **A little looser than its reason.** One skipped beat at which the condition only *may* have failed puts off the demand for a page by three beats. `pages_end_only_on_evidence` still judges each end. |
+| its `writes_survive` and `pages_end_only_on_evidence` | Stricter. Each had been blind to one forgery. |
+| its forgeries | Each changed one is still a real breach. One that finds nothing to falsify now counts as not made, and no longer as unnoticed, so quote both numbers. |
