@@ -47,6 +47,13 @@ class HardshipTest {
     assertPassesWithTies(2);
   }
 
+  @Test
+  void lopsidedPathsCostOnlyWidth() {
+    assertThat(
+            Trial.run(2, ClusterSize.SMALL, Inputs.GAUGES, Set.of(Hardship.TIES), null).failures())
+        .allMatch(failure -> failure.description().contains("its dead, yet is too wide"));
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1262, 1264})
   void aRelayThatWasToldATimeAheadCausesNoNoticeOfTheFuture(long seed) {
