@@ -50,3 +50,22 @@ A first run of `planet` could not be judged for either commit, on a host that ke
 
 With `--living`, the alerts on one customer were only 20% and 28% usable, against 100% and 99%. No test had noticed that.
 The run of `0414671e` with 60,000 servers **failed**. Its replay lagged by 3.9 s, which alone fails a run ([611](bugs/bug-611-false-offences.md)), and its count of offences was not kept.
+
+## Servers that come and go, on the final code
+
+    ./leeway bench --series --living --sources 12000 --queries 5000 --seed 44014 --seconds 30 --warmup 50
+
+| three runs each, alternately | `149041e4` | `8b587f37` |
+| --- | --- | --- |
+| offences | 0, 0, 0 | **1**, 0, 0 |
+| usable, in percent | 99.69, 99.73, 99.75 | 95.64, 96.97, 96.89 |
+| the same, of alerts on one customer | 100, 100, 100 | 78.32, 83.14, 84.52 |
+| the same, of fleet-wide queries away from faults | 100, 100, 100 | 79.24, 84.62, 83.97 |
+| reports, in percent of streaming | 10.75, 13.21, 12.07 | 14.48, 11.41, 13.00 |
+| sources send, likewise | 16.80, 17.97, 17.45 | 17.64, 17.37, 16.42 |
+| age, p50, in seconds | 0.352, 0.328, 0.337 | 0.506, 0.340, 0.339 |
+| age, p99 | 0.578, 0.631, 0.577 | 1.387, 0.670, 0.971 |
+| central cores | 4.55, 4.42, 4.65 | 6.46, 4.80, 5.16 |
+| the fleet's cores | 2.10, 2.05, 2.13 | 3.01, 2.33, 2.33 |
+| a coordinator's memory, in MB | 1,339, 1,332, 1,342 | 2,070, 1,931, 1,883 |
+| seconds that the cores waited for the host | 18, 10, 15 | 62, 4, 16 |
