@@ -1,6 +1,6 @@
 # What the fixes since 149041e4 cost together
 
-The two commits ran alternately, three times each, on an otherwise idle virtual machine with 32 cores (AMD EPYC). A cell gives the three runs in order. No run had an offence.
+The two commits ran alternately, three times each, on an otherwise idle virtual machine with 32 cores (AMD EPYC). A cell gives the three runs in order. Failed runs are named below.
 
 ## Gauges
 
@@ -48,7 +48,7 @@ These are **single runs** of each commit, in turn. The first three are `referenc
 
 A first run of `planet` could not be judged for either commit, on a host that kept the cores waiting for 27 to 49 minutes in all.
 
-With `--living`, the alerts on one customer were only 20% and 28% usable, against 100% and 99%. No test had noticed that.
+With `--living`, the alerts on one customer were only 20% and 28% usable, against 100% and 99%. No test had noticed that ([2620](bugs/bug-2620-new-servers-inherit-a-loss.md)).
 The run of `0414671e` with 60,000 servers **failed**. Its replay lagged by 3.9 s, which alone fails a run ([611](bugs/bug-611-false-offences.md)), and its count of offences was not kept.
 
 ## Servers that come and go, on the final code
@@ -69,3 +69,19 @@ The run of `0414671e` with 60,000 servers **failed**. Its replay lagged by 3.9 s
 | the fleet's cores | 2.10, 2.05, 2.13 | 3.01, 2.33, 2.33 |
 | a coordinator's memory, in MB | 1,339, 1,332, 1,342 | 2,070, 1,931, 1,883 |
 | seconds that the cores waited for the host | 18, 10, 15 | 62, 4, 16 |
+
+The first run of `8b587f37` **failed** with an offence ([2690](bugs/bug-2690-alert-not-firing-in-the-bench.md)). The fix of 2620 won back only part of the usable share ([2691](bugs/bug-2691-rare-series-still-often-unusable.md)).
+
+## Gauges, on the final code
+
+    testing/tools/reference-run.py kestrel --seed 7305 --seconds 76 --warmup 50
+
+**The second run of each commit failed** with no verdict, and the errors were not kept. In that of `149041e4` the relays took 6.4 cores. That of `8b587f37` came next, and ended early with a tenth of the usual processor time. The others had no offence, and were 100% bounded.
+
+| first and third runs | `149041e4` | `8b587f37` |
+| --- | --- | --- |
+| reports | 1.683, 1.688 | 1.712, 1.712 |
+| sources send | 11.33, 11.30 | 11.31, 11.31 |
+| age, p50 | 0.161, 0.143 | 0.185, 0.179 |
+| age, p99 | 0.201, 0.184 | 0.229, 0.221 |
+| central cores | 2.03, 1.81 | 2.22, 2.12 |

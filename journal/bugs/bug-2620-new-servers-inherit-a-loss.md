@@ -18,5 +18,6 @@ In a term without keys, no more holders are lost than there are suspects.
 
 **Tests.** `RecordedHoldersTest.aFallOfTheHoldersIsNotHandedOnFromOneNewServerToTheNext` and `aMissingServerIsBlamedForNoMoreThanOneHolder`.
 In one run each at 5,000 sources and 2,500 queries, these alerts went from 31.3% usable to 98.5%. The machine was busy, and the second replay fell 4.9 s behind, which fails the bench.
+In [three runs](../cost-of-the-fixes.md) of `8b587f37` at 12,000 sources they were 78 to 85% usable, against 100% at `149041e4`. The rest is [bug 2691](bug-2691-rare-series-still-often-unusable.md).
 
 **Cost.** While anything is lost, a coordinator copies one bit for each server at each evaluation. New servers that join at the beat of a fall are still suspected until their windows fill.
