@@ -111,3 +111,25 @@ Each ran once, alone on four cores, with seed 25901. Builds and tests shared tho
 | --- | --- | --- |
 | own queries | the audit's | A coordinator that had heard nobody answered seven of the queries that name an alert's servers. The check knew no selector for those, and wanted every zone named. Each had named all that its alert selects. |
 | late withdrawals | not proved, perhaps 976 | The Python client replaced two answers 118 ms after their expiry, where 100 are allowed. Both were widened, with no `act_on`. It had begun on time, and withdrawn 62 others within 40 ms, and then recorded nothing for over 40 ms. The cores were 10% idle in that second. |
+
+## The final code
+
+Each part ran once at 8b587f37, on four cores, with seed 25902 and near links. `moves` upgraded from 149041e4, whose protocol is version 9. No judged run lost a write or gave a wrong interval.
+There was no time for `drills`, `series`, `attacks`, `upheavals`, lossy links or any control.
+
+| part | checks passed | causes |
+| --- | --- | --- |
+| living | 30 of 30 | |
+| applications | 28 of 28 | |
+| daemons | 16 of 17 | bystanders |
+| moves | 24 of 25 | emptied windows |
+| storm | 73 of 74 | late withdrawals |
+| relapses | not finished | It was stopped for lack of time, and not judged. |
+
+| cause | whose | what happened |
+| --- | --- | --- |
+| bystanders | not traced, perhaps 977 | `bystanders_stay_bounded` had 140 breaches. Only the first was read. It came 1.8 s after one credential began to put nested queries. |
+| emptied windows | the product's, [2670](bugs/bug-2670-upgrade-empties-windows.md) | All four watchers had a rate `warming_up` after its agents were upgraded. |
+| late withdrawals | not traced, perhaps 976 | The Python client did not withdraw 153 answers in time. The eight that were read were bounded, with `act_on`, and expired at one instant. |
+
+In `moves` and `applications`, `writes_survive` and `reads_are_linearizable` missed their forgeries, so they prove less there. In those two and `living`, the check of bystanders had nothing to look at.
