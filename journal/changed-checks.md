@@ -177,7 +177,7 @@ This reading is independent of the changes. The recorder is kept outside this re
 
 | check | verdict |
 | --- | --- |
-| `HardshipTest`, with `TIES` | The same four seeds run, with the same trial. Three must each have a bounded answer now, where one among all four was enough. **Weaker for seed 2,** which is expected to fail (2502): any failure satisfies that, and nothing after the first is judged. |
+| `HardshipTest`, with `TIES` | The same four seeds run, with the same trial. Three must each have a bounded answer now, where one among all four was enough. **Weaker for seed 2,** which is expected to fail (2502): any failure satisfies that, and nothing after the first is judged. So `lopsidedPathsCostOnlyWidth` was added, which allows that seed no other kind of failure. |
 | `testing/upgrade/upgrade.py` | As strict if the protocol's version rises. Within one version it rightly skips the refusal of old processes and the conversion under writes, but tries no mix of old and new coordinators in their place. It takes the versions from the product's status. |
 | the recorder's `widened_windows_are_true` | Right, since the interval is of all members. **Still looser than the promise,** as before: one that holds only the reporters' value passes. |
 | its `silence_clears_no_alert` | Right. Another coordinator's `clear` only adds an instant, at which the recorded values must still fail the condition. |

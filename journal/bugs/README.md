@@ -669,6 +669,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2482](bug-2482-oldest-answer-lacks-groups.md) | The oldest step of a full history can lack some groups, with no warning. |
 | [2501](bug-2501-restarted-relay-pages-healthy-servers.md) | A relay's restart paged its healthy servers as dead. |
 | [2502](bug-2502-lopsided-paths-shake-a-clock.md) | A relay doubts its declared clock between coordinators with lopsided paths. |
+| [2503](bug-2503-tolerance-passes-over-an-excused-server.md) | An alert on dead servers was clear over one that had not been heard. |
 | [2510](bug-2510-spared-group-depends-on-a-late-zone.md) | A site's share was bounded and wrong while another zone was late. |
 | [2511](bug-2511-gauge-vouches-for-series.md) | A gauge vouched for the range of the series of its name. |
 | [2512](bug-2512-relay-started-on-a-slow-link.md) | A relay that started while its link was slow lost its declared clock. |
@@ -691,3 +692,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2620](bug-2620-new-servers-inherit-a-loss.md) | A tolerant query of a rare series stayed unusable while servers came and went. |
 | [2630](bug-2630-former-holders-hold-back-an-absent.md) | A rolling maintenance held back the page of an edited `absent`. |
 | [2650](bug-2650-one-share-after-maintenance.md) | After a maintenance, one token's excess made another's alert `over_limit`. |
+| [2660](bug-2660-dead-target-is-clear-for-a-beat.md) | An alert on a dead target was clear for a beat after its wait had passed. |
+| [2670](bug-2670-upgrade-empties-windows.md) | A rate was unavailable after its agents were upgraded. |
+| [2680](bug-2680-low-share-of-quiet-counters.md) | An alert on a low share of StatsD events stays unknown after they stop. |
+| [2681](bug-2681-other-pages-wait-for-a-blank-term.md) | A recovered server keeps some pages while another part of the rule has no server left. |
+| [2690](bug-2690-alert-not-firing-in-the-bench.md) | The bench judged an alert's state wrong. |
+| [2691](bug-2691-rare-series-still-often-unusable.md) | Alerts on a rare series are often unusable while servers come and go. |

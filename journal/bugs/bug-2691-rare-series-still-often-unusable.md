@@ -4,4 +4,4 @@
 
 Found by [a measurement of the final code](../cost-of-the-fixes.md), `8b587f37`. At `149041e4` they were 100% usable. It is probably what remains of [bug 2620](bug-2620-new-servers-inherit-a-loss.md), but has not been traced.
 
-**Test.** No short, deterministic test can show it until its cause is known. `./leeway bench --series --living --sources 12000 --queries 5000 --seed 44014 --seconds 30 --warmup 50` showed it in all three runs.
+**Test.** `RecordedHoldersTest.serversThatJoinAsHoldersStopAreNotBlamed` is expected to fail. It shows one way in which this happens. `./leeway bench --series --living --sources 12000 --queries 5000 --seed 44014 --seconds 30 --warmup 50` showed it in all three runs.

@@ -139,7 +139,7 @@ class RecordedHoldersTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2620: servers that join just as a count falls are taken for lost holders")
+  @ExpectedToFail("Bug 2691: servers that join just as a count falls are taken for lost holders")
   void serversThatJoinAsHoldersStopAreNotBlamed() {
     List<SourceHost> servers = addServers(30);
     servers.subList(0, 12).forEach(this::giveRequests);
