@@ -66,4 +66,4 @@ the memory of its text, though not of its compiled patterns.
 
 `HostileClientIT.moreQueriesThanFit` failed at 0df8d7a50: one token's 46,000 groups took 184 MB, where a third of the heap is 179. That is 4 KB for each, and they were priced at under 3.
 A histogram showed no one cause. The largest parts were 39 MB of arrays of doubles, 16 MB of hash maps and 8 MB of terms' statistics, which had just gained fields.
-A group's price rose by 800 bytes. Making groups smaller was not tried.
+A group's price rose by 800 bytes. They were [later made smaller](bugs/bug-2710-groups-outgrow-their-share.md).

@@ -41,7 +41,7 @@ public final class Expression {
   private final long reachUs;
 
   /** The expression as it is split for the members that lack some labels, by those labels. */
-  private final Map<List<String>, Expression> byLacked = new HashMap<>(0);
+  private Map<List<String>, Expression> byLacked = Map.of();
 
   /**
    * What the query makes of a term. An average is the term divided by its members, and so shares it
@@ -295,8 +295,8 @@ public final class Expression {
   synchronized Expression lacking(List<String> labels) {
     if (labels.isEmpty()) {
       return this;
-    } else if (byLacked.size() > SPLITS_KEPT) {
-      byLacked.clear();
+    } else if (byLacked.isEmpty() || byLacked.size() > SPLITS_KEPT) {
+      byLacked = new HashMap<>(0);
     }
     return byLacked.computeIfAbsent(
         labels,

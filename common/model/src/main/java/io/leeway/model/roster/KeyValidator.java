@@ -33,17 +33,19 @@ public final class KeyValidator {
   /** The labels whose values make up a key; null if a key has names and values in turn. */
   private final @Nullable List<String> by;
 
-  private final Set<String> replaced = new HashSet<>();
+  private final Set<String> replaced;
 
   public KeyValidator(ServerExpression expression) {
     this.by = expression instanceof Aggregation root ? labelsOf(root.by()) : List.of();
+    Set<String> targets = new HashSet<>();
     for (ServerExpression part : expression.parts()) {
       if (part instanceof LabelReplace replace) {
-        replaced.add(replace.target());
+        targets.add(replace.target());
       } else if (part instanceof LabelJoin join) {
-        replaced.add(join.target());
+        targets.add(join.target());
       }
     }
+    this.replaced = Set.copyOf(targets);
   }
 
   /** Returns whether a server could have reported a key. */

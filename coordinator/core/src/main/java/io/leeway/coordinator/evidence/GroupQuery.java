@@ -2,6 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
@@ -20,9 +21,9 @@ public final class GroupQuery {
   private @Nullable Query asked;
   private int widest = -1;
   private @Nullable RestingHolders resting;
-  private final Unjudged unjudged = new Unjudged();
+  private @Nullable Unjudged unjudged;
   private Holders ownHolders = new Holders(null);
-  private Holders holdersWithLoans = new Holders(ownHolders);
+  private @Nullable Holders holdersWithLoans;
 
   /**
    * Returns the query as it is asked of the group that owns this. Throws if the group has other
@@ -46,7 +47,7 @@ public final class GroupQuery {
                 && expression.parts().stream().anyMatch(Formula.Absent.class::isInstance);
         resting = testsAbsence ? new RestingHolders() : null;
         ownHolders = new Holders(null);
-        holdersWithLoans = new Holders(ownHolders);
+        holdersWithLoans = null;
       }
       whole = query;
       asked = narrowed;
@@ -60,8 +61,15 @@ public final class GroupQuery {
     return widest;
   }
 
-  Unjudged unjudged() {
-    return unjudged;
+  /** As {@link Unjudged#observe}. Only an alert with a tolerance passes over any server. */
+  boolean hasUnjudged(Query query, TermResult first) {
+    if (query.alert() == null || query.tolerance().isNone()) {
+      return false;
+    }
+    if (unjudged == null) {
+      unjudged = new Unjudged();
+    }
+    return unjudged.observe(query, first);
   }
 
   /** Returns null unless the query is an alert with an {@code absent}. */
@@ -74,6 +82,9 @@ public final class GroupQuery {
   }
 
   Holders holdersWithLoans() {
+    if (holdersWithLoans == null) {
+      holdersWithLoans = new Holders(ownHolders);
+    }
     return holdersWithLoans;
   }
 

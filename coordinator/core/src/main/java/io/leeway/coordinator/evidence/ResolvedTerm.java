@@ -78,7 +78,7 @@ public class ResolvedTerm {
   private final ServerExpression ofSeries;
 
   /** Some parts of its members, which only {@link Dilution} asks for. */
-  private final Map<Selector, MemberSetCache> parts = new HashMap<>();
+  private Map<Selector, MemberSetCache> parts = Map.of();
 
   /** Its declared metrics, among those of the roster last asked about. */
   private List<Metric> declared = List.of();
@@ -86,7 +86,7 @@ public class ResolvedTerm {
   private List<Metric> declaredAmong = List.of();
 
   /** By zone, how many members do not give their gauges. A zone is searched when it is silent. */
-  private final Map<Integer, Integer> readAsSeries = new HashMap<>();
+  private Map<Integer, Integer> readAsSeries = Map.of();
 
   private long readAsSeriesInVersion;
 
@@ -114,7 +114,7 @@ public class ResolvedTerm {
     this.hasKeys = term.hasKeys();
     this.hasOneCell = !hasKeys && !(reduction instanceof Quantile);
     this.isOfGauge = term.isOfGauge();
-    this.metricNames = ofSeries.metrics();
+    this.metricNames = List.copyOf(ofSeries.metrics());
   }
 
   /** Returns the first instant that any of its queries is answered for. */
@@ -190,8 +190,8 @@ public class ResolvedTerm {
 
   /** Finds the sources of a narrower selector, and remembers them for the next beat. */
   final MemberSet resolvePart(Selector selector, Roster in, RosterScanner scanner) {
-    if (parts.size() > Grouping.MAX_GROUPS) {
-      parts.clear();
+    if (parts.isEmpty() || parts.size() > Grouping.MAX_GROUPS) {
+      parts = new HashMap<>();
     }
     return parts.computeIfAbsent(selector, first -> new MemberSetCache(first, scanner)).resolve(in);
   }
@@ -281,8 +281,8 @@ public class ResolvedTerm {
   final int countReadAsSeries(Roster in, BitSet zones) {
     int count = 0;
     if (mayHaveSeriesForGauge(in.commonNames())) {
-      if (in.version() != readAsSeriesInVersion) {
-        readAsSeries.clear();
+      if (readAsSeries.isEmpty() || in.version() != readAsSeriesInVersion) {
+        readAsSeries = new HashMap<>();
         readAsSeriesInVersion = in.version();
       }
       for (MemberSet.Slice slice : resolveMembers(in).slicesIn(zones)) {

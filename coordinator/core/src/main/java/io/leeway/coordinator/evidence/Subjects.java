@@ -39,10 +39,10 @@ public final class Subjects {
   private final Term term;
   private final List<String> openLabels;
   private final Question question;
-  private final Map<List<String>, Variant.Asked> byLacked = new HashMap<>();
+  private Map<List<String>, Variant.Asked> byLacked = Map.of();
 
   /** By zone number, the last subject for which each member had to be looked at. */
-  private final Map<Integer, OfVersion> mixed = new HashMap<>();
+  private Map<Integer, OfVersion> mixed = Map.of();
 
   public Subjects(Term term) {
     this.term = term;
@@ -94,6 +94,7 @@ public final class Subjects {
         || known.zoneVersion != zone.version()
         || !known.subject.sources().equals(sources)) {
       known = new OfVersion(zone.version(), withVariants(sources, variantsOf(zone, sources)));
+      mixed = mixed.isEmpty() ? new HashMap<>() : mixed;
       mixed.put(zone.number(), known);
     }
     return known.subject;
@@ -159,8 +160,8 @@ public final class Subjects {
   }
 
   private Variant.Asked askedWithout(List<String> lacked) {
-    if (byLacked.size() > KINDS_KEPT) {
-      byLacked.clear();
+    if (byLacked.isEmpty() || byLacked.size() > KINDS_KEPT) {
+      byLacked = new HashMap<>();
     }
     return byLacked.computeIfAbsent(lacked, this::specialise);
   }

@@ -69,9 +69,6 @@ final class Unjudged {
    * windows can fill. An alert on each series also counts one that has long been down.
    */
   boolean observe(Query query, TermResult first) {
-    if (query.alert() == null || query.tolerance().isNone()) {
-      return false;
-    }
     Reduction reduction = query.expression().terms().get(0).reduction();
     boolean isOfEach = reduction instanceof TopK;
     boolean hasAnyToFollow =

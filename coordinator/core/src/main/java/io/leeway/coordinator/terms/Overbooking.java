@@ -18,14 +18,17 @@ final class Overbooking {
 
   private static final double LARGEST_FACTOR = 3;
 
-  /** A ring of the latest shares. */
-  private final double[] uses = new double[BEATS_KEPT];
+  private static final double[] NO_USES = {};
+
+  /** A ring of the latest shares, which is made for the first. */
+  private double[] uses = NO_USES;
 
   private long beats;
   private double factor = 1;
 
   /** Takes in the share of the slack given out that one beat's answer used. */
   void observe(double use) {
+    uses = uses.length == 0 ? new double[BEATS_KEPT] : uses;
     uses[(int) (beats++ % BEATS_KEPT)] = Math.min(1, use);
   }
 

@@ -47,11 +47,13 @@ public final class TermStatistics {
   private static final double TRUST_LOST = 0.96;
   private static final double TRUST_REGAINED = 1.003;
 
+  private static final double[] NO_ENDS = {};
+
   /**
    * A ring of the recent results' ends. Whole results would live long enough to be costly to
-   * collect.
+   * collect. It is made for the first pivot.
    */
-  private final double[] ends = new double[2 * BEATS_KEPT];
+  private double[] ends = NO_ENDS;
 
   private long beats;
   private int plans;
@@ -139,6 +141,7 @@ public final class TermStatistics {
   }
 
   private void addPivot(Range pivot) {
+    ends = ends.length == 0 ? new double[2 * BEATS_KEPT] : ends;
     int slot = (int) (beats++ % BEATS_KEPT);
     ends[2 * slot] = pivot.lo();
     ends[2 * slot + 1] = pivot.hi();
