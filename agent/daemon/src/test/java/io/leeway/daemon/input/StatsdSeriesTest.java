@@ -126,7 +126,6 @@ class StatsdSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2680: a low share of quiet counters with an offset stays in doubt")
   void aLowShareOfEventsEndsWhenItsCounterGoesQuiet() {
     ServerExpression events =
         Binary.of(
@@ -138,6 +137,43 @@ class StatsdSeriesTest {
 
     assertThat(keepSending(1_200, low, "calls:1|c")).startsWith("0.99");
     assertThat(keepSending(1_800, low)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShareWithNoSuccessesStaysInDoubtOnlyWhileItsOwnFailuresGoOn(boolean isOfRates) {
+    ServerExpression ok = events("ok", isOfRates);
+    ServerExpression all = Binary.of(Operator.ADD, ok, events("bad", isOfRates));
+    ServerExpression low =
+        SeriesProbe.eachAbove(new Constant(0.9), Binary.of(Operator.DIVIDE, ok, all));
+    String[] healthy = {"ok:99|c|#q:b", "bad:1|c|#q:b"};
+    keepSending(1_200, low, healthy[0], healthy[1], "ok:1|c|#q:a", "bad:1|c|#q:a");
+
+    assertThat(keepSending(1_800, low, healthy[0], healthy[1], "bad:1|c|#q:a"))
+        .isEqualTo("[q, a]=" + SeriesProbe.IN_DOUBT);
+    assertThat(keepSending(1_800, low, healthy)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShareThatSubtractsFailuresEndsWhenTheyGoQuiet(boolean isOfRates) {
+    ServerExpression all = events("all", isOfRates);
+    ServerExpression ok = Binary.of(Operator.SUBTRACT, all, events("bad", isOfRates));
+    ServerExpression low =
+        SeriesProbe.eachAbove(new Constant(0.9), Binary.of(Operator.DIVIDE, ok, all));
+
+    assertThat(keepSending(1_200, low, "all:2|c", "bad:2|c")).doesNotContain("Infinity").isNotEmpty();
+    assertThat(keepSending(1_800, low, "all:2|c")).isEmpty();
+  }
+
+  @Test
+  void aLowShareOfADeadSendersGaugesStaysInDoubt() {
+    ServerExpression free =
+        Binary.of(Operator.DIVIDE, SeriesSelector.of("free"), SeriesSelector.of("size"));
+    ServerExpression low = SeriesProbe.eachAbove(new Constant(0.9), free);
+
+    assertThat(keepSending(20, low, "free:1|g", "size:2|g")).isEqualTo("0.5");
+    assertThat(keepSending(1_800, low)).isEqualTo(SeriesProbe.IN_DOUBT);
   }
 
   @Test
@@ -380,6 +416,15 @@ class StatsdSeriesTest {
       readAfter(1, expression);
     }
     return probe.read(expression);
+  }
+
+  /** Counts the events of the last ten minutes. */
+  private static ServerExpression events(String metric, boolean isRate) {
+    Duration span = Duration.ofMinutes(10);
+    SeriesSelector total = SeriesSelector.of(metric);
+    return isRate
+        ? WindowCall.of(WindowCall.Function.RATE, total, span)
+        : Binary.of(Operator.SUBTRACT, total, new SeriesSelector(metric, List.of(), span));
   }
 
   private void send(String... lines) {

@@ -1,19 +1,24 @@
 package io.leeway.agent.series;
 
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.ExpressionReading;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the series of which one condition held when their sender fell silent. An input forgets
@@ -31,17 +36,34 @@ final class SilentFaults {
     final long beganAtUs;
     long doubtedUntilUs = NEVER;
 
+    /** Whether it may have gone with a series that no live sender leaves silent. */
+    boolean mayHaveLostSender;
+
+    /** The series that last showed a share to have events. It saves a search for one. */
+    @Nullable Labels feeder;
+
     Fault(long listedAtUs, long beganAtUs) {
       this.listedAtUs = listedAtUs;
       this.beganAtUs = beganAtUs;
+    }
+
+    /** Returns whether any of these series of the operands may go into the fault's own. */
+    boolean mayBeFedBy(Set<Labels> operands, Labels own) {
+      if (!operands.contains(feeder)) {
+        feeder = operands.stream().filter(own::agreeWith).findAny().orElse(null);
+      }
+      return feeder != null;
     }
   }
 
   /** The positions of the operands that lead from the condition to the part that it tests. */
   private final List<Integer> path = new ArrayList<>();
 
-  /** Whether the condition may hold for want of events. Any other ends when they do. */
-  private final boolean mayHoldWhileIdle;
+  /** The metrics for want of whose events the condition may hold. */
+  private final List<String> wanted;
+
+  /** Whether the tested part divides by series alone. */
+  private final boolean isShare;
 
   private final List<String> metrics;
   private final Map<Labels, Fault> faults = new LinkedHashMap<>(0);
@@ -55,6 +77,10 @@ final class SilentFaults {
   private long forgottenAtUs = NEVER;
   private long silenceUs;
   private boolean isForgettingNews;
+
+  // These say the same of the series that cannot have been idle.
+  private long lostAtUs = NEVER;
+  private boolean isLossNews;
 
   /** The condition is an expression that lists each series of which it holds. */
   SilentFaults(ServerExpression condition) {
@@ -73,17 +99,30 @@ final class SilentFaults {
       path.add(side);
     }
     metrics = part.metrics();
-    mayHoldWhileIdle =
+    boolean mayHoldWhileIdle =
         admitsLowValues
             && part.parts().stream()
                 .noneMatch(it -> it instanceof Binary guard && isATest(guard.operator()));
+    isShare = part.parts().stream().anyMatch(SilentFaults::dividesBySeriesAlone);
+    if (!mayHoldWhileIdle) {
+      wanted = List.of();
+    } else if (isShare && part.parts().stream().anyMatch(SilentFaults::hasOffset)) {
+      // A series is forgotten before an offset shows it idle, which would raise 1 - bad / all.
+      wanted = metricsNotSubtracted(part).toList();
+    } else {
+      wanted = metrics;
+    }
   }
 
   void onForgotten(Set<String> forgotten, boolean mayBeIdle, long afterUs, long nowUs) {
-    if ((mayHoldWhileIdle || !mayBeIdle) && metrics.stream().anyMatch(forgotten::contains)) {
+    if ((mayBeIdle ? wanted : metrics).stream().anyMatch(forgotten::contains)) {
       forgottenAtUs = nowUs;
       silenceUs = afterUs;
       isForgettingNews = true;
+      if (!mayBeIdle) {
+        lostAtUs = nowUs;
+        isLossNews = true;
+      }
     }
   }
 
@@ -96,7 +135,9 @@ final class SilentFaults {
     noteSeriesOf(subject, nowUs);
     // A forgotten series leaves a window only later.
     boolean mayBeForgotten = isForgettingNews || forgottenAtUs > nowUs - 2 * reachUs;
+    boolean mayBeLost = isLossNews || lostAtUs > nowUs - 2 * reachUs;
     isForgettingNews = false;
+    isLossNews = false;
     Set<Labels> holding = presentIn(top);
     if (holding.size() > ExpressionReading.MAX_KEYS) {
       return List.of();
@@ -118,6 +159,8 @@ final class SilentFaults {
           // A successor may start first, and cause the fault by taking the work away.
           boolean mayBeReplaced =
               newestUs > Math.max(fault.listedAtUs, fault.beganAtUs - reachUs - silenceUs);
+          fault.mayHaveLostSender =
+              mayBeLost || (fault.mayHaveLostSender && fault.doubtedUntilUs != NEVER);
           if (holding.contains(series) || mayBeReplaced) {
             fault.doubtedUntilUs = NEVER;
           } else if (fault.doubtedUntilUs == NEVER && mayBeForgotten) {
@@ -127,11 +170,26 @@ final class SilentFaults {
     faults
         .entrySet()
         .removeIf(it -> !holding.contains(it.getKey()) && it.getValue().doubtedUntilUs < nowUs);
+    if (isShare && faults.size() > holding.size()) {
+      endIdleShares(subject, holding);
+    }
     // A report must keep its room for the series that are heard.
     faults
         .keySet()
         .removeIf(it -> faults.size() > ExpressionReading.MAX_KEYS && !holding.contains(it));
     return faults.keySet().stream().filter(series -> !holding.contains(series)).toList();
+  }
+
+  /** A share is NaN once all of its series are idle, but it may be low while only some are. */
+  private void endIdleShares(Node share, Set<Labels> holding) {
+    Set<Labels> operands = presentInOrBelow(share).collect(toCollection(HashSet::new));
+    faults
+        .entrySet()
+        .removeIf(
+            it ->
+                !holding.contains(it.getKey())
+                    && !it.getValue().mayHaveLostSender
+                    && !it.getValue().mayBeFedBy(operands, it.getKey()));
   }
 
   private void noteSeriesOf(Node subject, long nowUs) {
@@ -143,6 +201,33 @@ final class SilentFaults {
               .toArray();
       tested = subject.series;
     }
+  }
+
+  private static boolean dividesBySeriesAlone(ServerExpression part) {
+    return part instanceof Binary quotient
+        && quotient.operator() == Operator.DIVIDE
+        && quotient.right().parts().stream().noneMatch(ServerExpression::isScalar);
+  }
+
+  private static boolean hasOffset(ServerExpression part) {
+    return part instanceof SeriesSelector selector && !selector.offset().isZero();
+  }
+
+  private static Stream<String> metricsNotSubtracted(ServerExpression part) {
+    if (part instanceof Binary difference && difference.operator() == Operator.SUBTRACT) {
+      return metricsNotSubtracted(difference.left());
+    }
+    return part instanceof SeriesSelector selector
+        ? Stream.of(selector.metric())
+        : part.operands().stream().flatMap(SilentFaults::metricsNotSubtracted);
+  }
+
+  private static Stream<Labels> presentInOrBelow(Node node) {
+    return node instanceof NumberNode
+        ? Stream.empty()
+        : Stream.concat(
+            presentIn(node).stream(),
+            node.operands().stream().flatMap(SilentFaults::presentInOrBelow));
   }
 
   private static boolean isATest(Operator operator) {
