@@ -11,6 +11,7 @@ Found by an independent test of a team's first week.
 **Fix.** No tolerance clears a `changes` or `resets` of a boot time or a system uptime while a server is warming up, and `leeway apply` gives the rule that works. Other metrics are left alone, since in a large fleet some server is always warming up.
 
 A daemon also keeps on disk when it last saw each boot time, by the wall clock (`BootTimes`). While the window fills, a different value inside it shows at least one change (`RebootsNode`).
+Each entry is kept under its series' labels, whose `instance` is the server's id. So a new server with a copy of the file does not seem to have rebooted, as a run of real daemons confirmed.
 
 **What was rejected.** Having `apply` write the rule that works in its place. That pages for every new server, which Prometheus does not. And a checkpoint cannot be taken over a reboot as it is, since all its times are of the monotonic clock. A recent boot time alone would need no file, but would page for a new server whose agent is restarted.
 

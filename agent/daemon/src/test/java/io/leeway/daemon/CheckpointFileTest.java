@@ -25,10 +25,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CheckpointFileTest {
   /** The first release of the format wrote this, after {@link #runForAnHour}. Never replace it. */
   private static final String STORED = "checkpoint-1";
+
+  /** Likewise, of a build that wrote the same file every 30 s and at a clean stop. */
+  private static final String OF_AN_UNKNOWN_STOP = "checkpoint-0";
 
   private static final List<ServerExpression> EXPRESSIONS =
       List.of(
@@ -46,9 +50,7 @@ class CheckpointFileTest {
   void windowsGoOnFromTheFileOfThisBuildAndOfTheFirst(boolean isStored) throws IOException {
     runForAnHour();
     if (isStored) {
-      try (InputStream stored = Objects.requireNonNull(getClass().getResourceAsStream(STORED))) {
-        Files.write(path(), stored.readAllBytes());
-      }
+      replaceWith(STORED);
     }
     new CheckpointFile(path(), "s1", "boot", after).restore(after.store);
     after.store.setExpressions(EXPRESSIONS);
@@ -80,6 +82,24 @@ class CheckpointFileTest {
     }
     publish(after, page, 4_030);
     assertThat(after.read(EXPRESSIONS.get(0))).isEqualTo("1.25");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 2670: an old build's file does not say that its run stopped cleanly",
+      withExceptions = AssertionError.class)
+  void windowsGoOnAfterAnOldBuildsCleanStop() throws IOException {
+    assertThat(rateAfterAnUpgrade()).isEqualTo("1.25");
+  }
+
+  @Test
+  void anOldBuildsCrashDoesNotTakeBackARiseThatWasReported() throws IOException {
+    String rate = rateAfterAnUpgrade();
+    before.nowUs += 10_000_000;
+    feedBefore.publish(feedBefore.newScrape().add("x", Labels.NONE, 1e6).build(), before.nowUs);
+    publish(before, feedBefore, 3_730);
+
+    assertThat(rate).isIn("WINDOW_FILLING", before.read(EXPRESSIONS.get(0)));
   }
 
   @Test
@@ -132,6 +152,25 @@ class CheckpointFileTest {
         .isThrownBy(() -> new CheckpointFile(path(), id, boot, clock).restore(after.store))
         .withMessageContaining(reason);
     assertThat(after.store.save()).hasSize(1);
+  }
+
+  private String rateAfterAnUpgrade() throws IOException {
+    runForAnHour();
+    replaceWith(OF_AN_UNKNOWN_STOP);
+    try {
+      new CheckpointFile(path(), "s1", "boot", after).restore(after.store);
+    } catch (IOException e) {
+      assertThat(e).hasMessageContaining("clean stop");
+    }
+    after.store.setExpressions(EXPRESSIONS);
+    publish(after, pageOf(after), 3_730);
+    return after.read(EXPRESSIONS.get(0));
+  }
+
+  private void replaceWith(String resource) throws IOException {
+    try (InputStream stored = Objects.requireNonNull(getClass().getResourceAsStream(resource))) {
+      Files.write(path(), stored.readAllBytes());
+    }
   }
 
   private void runForAnHour() throws IOException {

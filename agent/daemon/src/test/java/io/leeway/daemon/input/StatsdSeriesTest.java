@@ -162,7 +162,9 @@ class StatsdSeriesTest {
     ServerExpression low =
         SeriesProbe.eachAbove(new Constant(0.9), Binary.of(Operator.DIVIDE, ok, all));
 
-    assertThat(keepSending(1_200, low, "all:2|c", "bad:2|c")).doesNotContain("Infinity").isNotEmpty();
+    assertThat(keepSending(1_200, low, "all:2|c", "bad:2|c"))
+        .doesNotContain("Infinity")
+        .isNotEmpty();
     assertThat(keepSending(1_800, low, "all:2|c")).isEmpty();
   }
 
