@@ -6,12 +6,12 @@ import io.leeway.bench.local.Ports;
 import io.leeway.cli.Leeway;
 import io.leeway.client.Answer;
 import io.leeway.client.LeewayClient;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -49,8 +49,10 @@ class UpIT {
     List<String> queries =
         Files.readString(Path.of("../../README.md")).split("```\n", -1)[1].lines().toList();
     assertThat(queries).hasSize(3);
-    BufferedReader printed = up.inputReader();
-    assertThat(printed.lines().filter(line -> line.contains("watch")).findFirst()).isPresent();
+    List<String> printed = new ArrayList<>();
+    boolean isUp =
+        up.inputReader().lines().peek(printed::add).anyMatch(line -> line.contains("watch"));
+    assertThat(isUp).as("it starts, and printed:%n%s", String.join("\n", printed)).isTrue();
 
     try (LeewayClient client =
         LeewayClient.builder(List.of(URI.create("http://127.0.0.1:" + port)))

@@ -29,7 +29,7 @@ record Addresses(
     Ports ports = new Ports();
     List<InetSocketAddress> http =
         shape.firstHttpPort().isPresent()
-            ? Ports.exactly(shape.firstHttpPort().getAsInt(), shape.coordinators())
+            ? ports.exactly(shape.firstHttpPort().getAsInt(), shape.coordinators())
             : ports.blocks(shape.coordinators(), 1);
     List<InetSocketAddress> catalog =
         ports.blocks(shape.catalogMembers(), PORTS_PER_CATALOG_MEMBER);

@@ -6,6 +6,7 @@ import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -19,16 +20,27 @@ public final class Ports {
   private static final int LOWEST = 10_000;
   private static final int LIMIT = 32_768;
 
-  private int next = ThreadLocalRandom.current().nextInt(LOWEST, LIMIT);
+  private final BitSet named = new BitSet();
+  private int next;
   private int tried;
 
-  /** These very ports, for when the user has named them. */
-  static List<InetSocketAddress> exactly(int first, int count) throws BindException {
+  public Ports() {
+    this(ThreadLocalRandom.current().nextInt(LOWEST, LIMIT));
+  }
+
+  /** Searches upwards from this port. */
+  Ports(int first) {
+    next = first;
+  }
+
+  /** These very ports, for when the user has named them. No later block has any of them. */
+  List<InetSocketAddress> exactly(int first, int count) throws BindException {
     for (int port = first; port < first + count; port++) {
       if (!isFree(port)) {
         throw new BindException("port " + port + " on " + LOOPBACK + " is in use.");
       }
     }
+    named.set(first, first + count);
     return IntStream.range(first, first + count).mapToObj(Ports::address).toList();
   }
 
@@ -44,7 +56,8 @@ public final class Ports {
         next = LOWEST;
         run = 0;
       }
-      run = isFree(next++) ? run + 1 : 0;
+      int port = next++;
+      run = !named.get(port) && isFree(port) ? run + 1 : 0;
       if (run == portsEach) {
         firsts.add(address(next - portsEach));
         run = 0;
