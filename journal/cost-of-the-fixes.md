@@ -70,7 +70,8 @@ The run of `0414671e` with 60,000 servers **failed**. Its replay lagged by 3.9 s
 | a coordinator's memory, in MB | 1,339, 1,332, 1,342 | 2,070, 1,931, 1,883 |
 | seconds that the cores waited for the host | 18, 10, 15 | 62, 4, 16 |
 
-The first run of `8b587f37` **failed** with an offence ([2690](bugs/bug-2690-alert-not-firing-in-the-bench.md)). The fix of 2620 won back only part of the usable share ([2691](bugs/bug-2691-rare-series-still-often-unusable.md)).
+The first run of `8b587f37` **failed** with an offence ([2690](bugs/bug-2690-alert-not-firing-in-the-bench.md)). The fix of 2620 won back only part of the usable share, and that of [2691](bugs/bug-2691-rare-series-still-often-unusable.md) came after these runs.
+The alerts on one customer are a sixth of the queries, and are counted in the whole usable share and in the fleet-wide one. By calculation the other kinds were 99.0, 99.7 and 99.3% usable, against 99.6 to 99.7%.
 
 ## Gauges, on the final code
 

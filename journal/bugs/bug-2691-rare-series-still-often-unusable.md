@@ -1,7 +1,21 @@
-# Bug 2691: alerts on a rare series are often unusable while servers come and go
+# Bug 2691: alerts on a rare series were often unusable while servers came and went
 
-**Open.** With 12,000 servers that come and go, tolerant alerts on a rare series, such as one customer's, were usable for only 78 to 85% of the time. No remedy has been tried.
+Found by [a measurement](../cost-of-the-fixes.md) of `8b587f37`.
 
-Found by [a measurement of the final code](../cost-of-the-fixes.md), `8b587f37`. At `149041e4` they were 100% usable. It is probably what remains of [bug 2620](bug-2620-new-servers-inherit-a-loss.md), but has not been traced.
+**How it showed.** With 12,000 servers that come and go, tolerant alerts on one customer were 78 to 85% usable, against 100% at `149041e4`.
 
-**Test.** `RecordedHoldersTest.serversThatJoinAsHoldersStopAreNotBlamed` is expected to fail. It shows one way in which this happens. `./leeway bench --series --living --sources 12000 --queries 5000 --seed 44014 --seconds 30 --warmup 50` showed it in all three runs.
+**Cause.** `LostSeries` kept a loss of holders that had never happened, in three ways.
+
+- Until relays list a new query's key, a shared term gives only a ceiling for its holders. One fell from 10,633 to 62, and the nine servers that went missing at that beat were blamed for nine holders.
+- A loss passes on to the servers that go missing as its suspects return, which in such a fleet is at every beat. It did so in full even when records had cleared those suspects.
+- A fall of one blamed every server that joined at that beat, even if no member had left. No record can clear a new server.
+
+**Fix.** When a ceiling falls by more than all who stopped reporting, those that went missing are suspected until they return, but hand on no loss. Neither does a suspect that its record has cleared.
+One new server is blamed for each holder that the count has lost, and no more than the members that have left.
+
+**What was rejected.** Ignoring the fall of a ceiling. A zone with all the holders could then fall silent at that beat unnoticed.
+
+**Tests.** In `RecordedHoldersTest`: `theCeilingThatASharedTermFirstGivesLeavesNoLossToHandOn`, `serversThatRecordsHaveClearedHandOnNoLoss` and `serversThatJoinAsHoldersStopAreNotBlamed`.
+`serversThatReplaceMostHoldersAtOnceAreMissedUntilTheyReport` checks what must not be lost.
+
+**Cost.** A server that joins just as another stops having the series, and stays a member, is no longer taken for its successor. A coordinator with a tolerant query of series copies one bit for each server at each instant.

@@ -110,6 +110,9 @@ public final class Certifier {
   private final CommonRanges commonRanges;
   private final RosterScanner scanner;
 
+  /** Each tolerant query of series keeps one of these until the next instant, so they are shared. */
+  private final Map<Roster, Servers> serversByRoster = new IdentityHashMap<>(2);
+
   /** Null until the catalog has been confirmed. */
   private @Nullable Roster roster;
 
@@ -215,7 +218,6 @@ public final class Certifier {
     private final Roster answeredBy;
     private final TermResults results;
     private @Nullable Servers restingServers;
-    private @Nullable Servers allServers;
     private final Map<Group, Evaluation> evaluations = new IdentityHashMap<>();
     private final Map<Group, List<Group>> lenders = new IdentityHashMap<>();
     private final Map<Loan, Integer> membersOfLoans = new HashMap<>();
@@ -734,10 +736,7 @@ public final class Certifier {
     }
 
     private Servers allServers() {
-      if (allServers == null) {
-        allServers = Servers.allIn(answeredBy);
-      }
-      return allServers;
+      return serversByRoster.computeIfAbsent(answeredBy, Servers::allIn);
     }
 
     private Servers restingServers() {

@@ -5,6 +5,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.LostSeries.Held;
+import io.leeway.coordinator.evidence.LostSeries.Turnover;
 import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.Lineage;
 import io.leeway.model.formula.SetOperation;
@@ -96,7 +97,11 @@ final class Holders {
   /**
    * What the counts have shown of one term's holders by an instant.
    *
-   * @param fleet all the servers of the roster, or none if nothing is lost
+   * @param isCeiling whether the count is only the most that there may be
+   * @param counted the loss that falls of the count have shown
+   * @param unmeasured those that went missing as a ceiling gave way to a true count. Each may be a
+   *     holder, but there is no loss to hand on when it returns
+   * @param fleet all the servers of the roster
    * @param unheard the members that have been missing from every result since {@code firstUs}
    * @param rested those that may have taken series into maintenance, and have not reported since
    * @param wasHeld whether any of those results had series
@@ -104,55 +109,80 @@ final class Holders {
   private record Seen(
       long firstUs,
       long instantUs,
+      int members,
       MissingMembers missing,
       Servers missingServers,
       Held held,
-      LostSeries lost,
+      boolean isCeiling,
+      LostSeries counted,
+      Servers unmeasured,
       Servers fleet,
       Servers unheard,
       Servers resting,
       Servers rested,
       boolean wasHeld) {
-    static Seen first(TermResult result, Held held, Servers resting, LostSeries lost) {
+    static Seen first(TermResult result, Held held, Sources sources, LostSeries lost) {
       Servers missing = Servers.of(result.missingMembers(), any -> true);
       return new Seen(
           result.instantUs(),
           result.instantUs(),
+          result.members(),
           result.missingMembers(),
           missing,
           held,
+          hasOnlyACeiling(result),
           lost.suspects().without(missing).isEmpty() ? lost : LostSeries.NONE,
           Servers.NONE,
+          sources.fleet().get(),
           missing,
-          resting,
-          resting,
+          sources.resting(),
+          sources.resting(),
           held.cells() > 0);
     }
 
-    Seen then(TermResult result, Held now, boolean hasOneCell, Sources sources) {
+    /** Takes the servers that records have cleared, which then have no loss to hand on. */
+    Seen then(TermResult result, Held now, boolean hasOneCell, Servers cleared, Sources sources) {
       Servers restingNow = sources.resting();
       MissingMembers latest = result.missingMembers();
       boolean areSame = latest.areListedAs(missing);
       Servers servers = areSame ? missingServers : Servers.of(latest, any -> true);
-      LostSeries lostNow =
-          areSame ? lost : lost.after(missingServers, held, servers, now, newcomersIn(latest));
+      LostSeries lost = counted.clearing(cleared);
+      lost = hasOneCell ? lost.ofOneCellEach() : lost;
+      Servers unmeasuredNow = unmeasured.within(servers);
+      if (!areSame) {
+        Supplier<Turnover> turnover = () -> turnoverTo(result);
+        LostSeries byCount = lost.after(missingServers, held, servers, now, turnover);
+        if (hasOneCell && wasCeilingTooHigh(result, now, servers)) {
+          lost = lost.after(missingServers, now, servers, now, turnover);
+          unmeasuredNow = unmeasuredNow.with(byCount.suspects());
+        } else {
+          lost = byCount;
+        }
+      }
       return new Seen(
           firstUs,
           result.instantUs(),
+          result.members(),
           latest,
           servers,
           now,
-          hasOneCell ? lostNow.ofOneCellEach() : lostNow,
-          lostNow.suspects().isEmpty() ? Servers.NONE : sources.fleet().get(),
+          hasOnlyACeiling(result),
+          hasOneCell ? lost.ofOneCellEach() : lost,
+          unmeasuredNow,
+          sources.fleet().get(),
           areSame ? unheard : unheard.within(servers),
           restingNow,
           areSame && restingNow.equals(resting) ? rested : restedBy(now, servers, restingNow),
           wasHeld || now.cells() > 0);
     }
 
+    LostSeries lost() {
+      return unmeasured.isEmpty() ? counted : counted.plus(LostSeries.atWorst(unmeasured.without(counted.suspects()), held));
+    }
+
     /** Returns the missing members whose series no fall of a count can have shown. */
     Servers uncounted() {
-      return unheard.with(rested.within(missingServers)).without(lost.suspects());
+      return unheard.with(rested.within(missingServers)).without(lost().suspects());
     }
 
     /** Returns what is seen if nothing is known of the missing members but their records. */
@@ -160,28 +190,46 @@ final class Holders {
       return new Seen(
           firstUs,
           instantUs,
+          members,
           missing,
           missingServers,
           now,
+          false,
           LostSeries.NONE,
           Servers.NONE,
+          fleet,
           missingServers,
           resting,
           rested,
           wasHeld);
     }
 
-    private Servers newcomersIn(MissingMembers latest) {
-      return fleet.isEmpty()
-          ? Servers.NONE
-          : fleet.joinedBy(latest, () -> lost.suspects().idsIn(missing));
+    /** A shared term gives such a count until its relays list the query's key. */
+    private static boolean hasOnlyACeiling(TermResult result) {
+      KeyedSummary values = result.summary().values();
+      return values.size() == 1 && values.surely(0) < values.possibly(0);
+    }
+
+    /** Returns whether a ceiling has fallen by more than all who have stopped reporting. */
+    private boolean wasCeilingTooHigh(TermResult result, Held now, Servers missingNow) {
+      int fall = held.cells() - now.cells();
+      return isCeiling
+          && fall > missingNow.without(missingServers).count() + Math.max(0, turnoverTo(result).left());
+    }
+
+    /** A run that enrols was a member before, as one that no roster had. */
+    private Turnover turnoverTo(TermResult result) {
+      MissingMembers latest = result.missingMembers();
+      Servers newcomers = fleet.joinedBy(latest, () -> counted.suspects().idsIn(missing));
+      Servers added = fleet.joinedBy(latest, () -> missingServers.idsIn(missing));
+      return new Turnover(newcomers, members + added.count() - result.members());
     }
 
     private Servers restedBy(Held now, Servers missingNow, Servers restingNow) {
       Servers left = restingNow.without(resting);
       return rested
           .within(restingNow.with(missingNow))
-          .with(now.cells() < held.cells() ? left : left.within(unheard.with(lost.suspects())));
+          .with(now.cells() < held.cells() ? left : left.within(unheard.with(lost().suspects())));
     }
   }
 
@@ -225,13 +273,14 @@ final class Holders {
   private Seen follow(Expression expression, int index, TermResult result, Sources sources) {
     Held held = heldIn(expression, index, result);
     Seen last = byTerm.get(index);
+    RecordedSeries records = recordsByTerm.get(index);
+    Servers cleared = records == null ? Servers.NONE : records.withNone();
     Seen next =
         last == null
-            ? Seen.first(result, held, sources.resting(), lostBefore(index))
-            : last.then(result, held, hasOneCell(expression.terms().get(index)), sources);
+            ? Seen.first(result, held, sources, lostBefore(index))
+            : last.then(result, held, hasOneCell(expression.terms().get(index)), cleared, sources);
     if (result.isSettled() && (last == null || last.instantUs() <= result.instantUs())) {
       byTerm.put(index, next);
-      RecordedSeries records = recordsByTerm.get(index);
       if (records != null) {
         records.keepOnly(next.missingServers());
       }

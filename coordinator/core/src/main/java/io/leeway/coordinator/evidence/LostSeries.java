@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -67,6 +68,14 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
     }
   }
 
+  /**
+   * How a term's members have changed since the last result.
+   *
+   * @param newcomers the missing members that have just joined the fleet
+   * @param left how many members have gone, less any that joined and reported at once
+   */
+  record Turnover(Servers newcomers, int left) {}
+
   /** How many holders each of the keys that go into one group has lost, and still has. */
   private static final class OfGroup {
     final IntSummaryStatistics lost = new IntSummaryStatistics();
@@ -112,7 +121,8 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
   }
 
   LostSeries clearing(Servers innocent) {
-    return new LostSeries(suspects.without(innocent), cells, byKey);
+    Servers rest = suspects.without(innocent);
+    return rest.isEmpty() ? NONE : new LostSeries(rest, cells, byKey);
   }
 
   /** Returns whether the tolerance holds for the term, and for each of its groups. */
@@ -124,10 +134,11 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
   /**
    * Returns what is lost after a change of the missing members.
    *
-   * @param newcomers those that have just joined. They may stand for holders that left at this
-   *     beat, but had no part in an earlier loss
+   * <p>No record can clear a newcomer, so one is blamed for each holder that may have left at this
+   * beat, and none for an earlier loss.
    */
-  LostSeries after(Servers wereMissing, Held before, Servers missing, Held now, Servers newcomers) {
+  LostSeries after(
+      Servers wereMissing, Held before, Servers missing, Held now, Supplier<Turnover> changes) {
     boolean hasAnyLeft = !suspects.without(missing).isEmpty();
     Map<Key, Integer> lostByKey = lostByKey(before, now, hasAnyLeft);
     int fall = before.cells() - now.cells();
@@ -135,14 +146,14 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
         && (missing.without(wereMissing).isEmpty() || (fall <= 0 && lostByKey.equals(byKey)))) {
       return this;
     }
-    boolean hasFallen =
-        fall > 0
-            || lostByKey.entrySet().stream()
-                .anyMatch(one -> one.getValue() > byKey.getOrDefault(one.getKey(), 0));
-    Servers blamed =
-        missing
-            .without(wereMissing.without(suspects))
-            .without(hasFallen ? Servers.NONE : newcomers);
+    int fallOfKeys =
+        lostByKey.entrySet().stream()
+            .mapToInt(one -> Math.max(0, one.getValue() - byKey.getOrDefault(one.getKey(), 0)))
+            .sum();
+    Turnover turnover = changes.get();
+    int replaced = Math.min(turnover.left(), Math.max(fall, fallOfKeys));
+    Servers candidates = missing.without(wereMissing.without(suspects));
+    Servers blamed = candidates.without(turnover.newcomers().within(candidates).butFirst(replaced));
     int lost = Math.max(hasAnyLeft ? 0 : cells, cells + fall);
     return blamed.isEmpty() || (lost == 0 && lostByKey.isEmpty())
         ? NONE

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out from their relays which series of one term some missing members last had. */
@@ -122,13 +123,12 @@ final class RecordedSeries {
 
   /** Returns the servers whose records should come soon. */
   Servers awaitedAt(long instantUs) {
-    Map<Integer, BitSet> awaited = new HashMap<>();
-    for (Absentee absentee : byServer.values()) {
-      if (!absentee.isAnswered && instantUs < absentee.awaitedUntilUs) {
-        absentee.addTo(awaited);
-      }
-    }
-    return new Servers(awaited);
+    return those(one -> !one.isAnswered && instantUs < one.awaitedUntilUs);
+  }
+
+  /** Returns the servers whose records show no series. */
+  Servers withNone() {
+    return those(one -> one.series != null && one.series.size() == 0);
   }
 
   /** Returns the last values of those of some servers whose records have come. */
@@ -142,20 +142,10 @@ final class RecordedSeries {
 
   /** Returns what the records say is lost, with the counted loss if they do not explain it. */
   LostSeries correct(LostSeries counted, Servers missing, Held held, int reporting) {
-    Map<Integer, BitSet> recorded = new HashMap<>();
-    Map<Integer, BitSet> withNone = new HashMap<>();
-    for (Absentee absentee : byServer.values()) {
-      if (absentee.series != null) {
-        absentee.addTo(recorded);
-        if (absentee.series.size() == 0) {
-          absentee.addTo(withNone);
-        }
-      }
-    }
     LostSeries unexplained =
-        counted.suspects().without(new Servers(held.isCounted() ? recorded : withNone)).isEmpty()
+        held.isCounted() && counted.suspects().without(those(one -> one.series != null)).isEmpty()
             ? LostSeries.NONE
-            : counted.clearing(new Servers(withNone));
+            : counted.clearing(withNone());
     if (!held.isCounted()) {
       return unexplained;
     }
@@ -181,6 +171,12 @@ final class RecordedSeries {
       }
     }
     return unexplained.plus(new LostSeries(new Servers(holders), cells, byKey));
+  }
+
+  private Servers those(Predicate<Absentee> test) {
+    Map<Integer, BitSet> byZone = new HashMap<>();
+    byServer.values().stream().filter(test).forEach(one -> one.addTo(byZone));
+    return new Servers(byZone);
   }
 
   private @Nullable Absentee absenteeOf(String id, int zone, int position) {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -111,6 +112,20 @@ public record Servers(Map<Integer, BitSet> byZone) {
     return byZone.isEmpty();
   }
 
+  /** Returns all but so many, which are the first by zone and position. */
+  Servers butFirst(int count) {
+    Map<Integer, BitSet> rest = new HashMap<>();
+    int skipped = 0;
+    for (Map.Entry<Integer, BitSet> zone : new TreeMap<>(byZone).entrySet()) {
+      for (int position : zone.getValue().stream().toArray()) {
+        if (skipped++ >= count) {
+          rest.computeIfAbsent(zone.getKey(), first -> new BitSet()).set(position);
+        }
+      }
+    }
+    return new Servers(rest);
+  }
+
   int count() {
     return byZone.values().stream().mapToInt(BitSet::cardinality).sum();
   }
@@ -129,6 +144,6 @@ public record Servers(Map<Integer, BitSet> byZone) {
             left.put(zone, kept);
           }
         });
-    return new Servers(left);
+    return left.isEmpty() ? NONE : new Servers(left);
   }
 }

@@ -9,12 +9,13 @@ import io.leeway.model.query.Query;
 import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a tolerance fares when the relays' records are old, or take time to come. */
 class RecordedHoldersTest {
@@ -56,8 +57,7 @@ class RecordedHoldersTest {
     fleet.put("rare", "sum(rare) within 1 tolerate 50% missing");
     List<String> ids = IntStream.range(0, 400).mapToObj(n -> "q" + n).toList();
     for (String id : ids) {
-      String text = "sum(requests) within 1%s tolerate 50%% missing".formatted(id.substring(1));
-      assertThat(fleet.submit(new Command.PutQuery(id, Query.parse(text)))).isTrue();
+      put(id, "sum(requests) within 1%s tolerate 50%% missing".formatted(id.substring(1)));
     }
     fleet.runBeats(6);
     servers.subList(1, 61).forEach(this::kill);
@@ -139,7 +139,6 @@ class RecordedHoldersTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2691: servers that join just as a count falls are taken for lost holders")
   void serversThatJoinAsHoldersStopAreNotBlamed() {
     List<SourceHost> servers = addServers(30);
     servers.subList(0, 12).forEach(this::giveRequests);
@@ -153,6 +152,82 @@ class RecordedHoldersTest {
     }
 
     assertThat(fleet.latest("total").mayBeActedOn()).isTrue();
+  }
+
+  @Test
+  void serversThatReplaceMostHoldersAtOnceAreMissedUntilTheyReport() {
+    replaceMostHolders(/* beatsLater= */ 0);
+
+    assertThat(fleet.answers("total", 3)).noneMatch(Answer::mayBeActedOn);
+    fleet.runBeats(4);
+    assertThat(fleet.latest("total").mayBeActedOn()).isTrue();
+  }
+
+  @Test
+  void serversThatRecordsHaveClearedHandOnNoLoss() {
+    List<SourceHost> servers = addServers(30);
+    IntStream.range(0, 6).forEach(n -> fleet.addServer("far" + n, "fra"));
+    servers.subList(0, 12).forEach(this::giveRequests);
+    fleet.put("total", "sum(requests > 50) within 1 tolerate 30% missing");
+    fleet.runBeats(6);
+    servers.subList(0, 6).forEach(this::giveFewRequests);
+    servers.subList(12, 18).forEach(fleet::stopShowing);
+    fleet.runBeats(4);
+
+    servers.subList(12, 18).forEach(this::giveFewRequests);
+    fleet.world.relaysOf("fra").get(0).kill();
+    fleet.runBeats(1);
+
+    assertThat(fleet.answers("total", 3))
+        .allMatch(answer -> answer.missing() == 6 && answer.mayBeActedOn());
+  }
+
+  @Test
+  void theCeilingThatASharedTermFirstGivesLeavesNoLossToHandOn() {
+    List<SourceHost> servers = addServers(30);
+    Consumer<SourceHost> show =
+        server -> {
+          int number = servers.indexOf(server);
+          Map<String, Double> apps = new HashMap<>(Map.of("common", 1.0));
+          IntStream.range(0, 40).forEach(app -> apps.put("a" + (40 * number + app), 100.0));
+          apps.put(number < 4 ? "rare" : "other", 1.0);
+          fleet.show(server, "requests", "app", apps);
+        };
+    servers.forEach(show);
+    String text = "sum(requests{app='%s'}) within 1 tolerate 30%% missing";
+    IntStream.range(0, 10).forEach(app -> put("q" + app, text.formatted("a" + app)));
+    fleet.runBeats(12);
+    put("total", text.formatted("rare"));
+    fleet.runBeats(1);
+
+    List<Answer> answers = new ArrayList<>();
+    for (int first = 4; first < 28; first += 3) {
+      List<SourceHost> failing = servers.subList(first, first + 3);
+      failing.forEach(fleet::stopShowing);
+      answers.addAll(fleet.answers("total", 1));
+      failing.forEach(show);
+    }
+
+    assertThat(answers.subList(3, 8))
+        .allMatch(answer -> answer.missing() == 3 && answer.mayBeActedOn());
+  }
+
+  /** Eight of twelve holders are retired, some beats after as many new ones have started. */
+  private void replaceMostHolders(int beatsLater) {
+    List<SourceHost> servers = addServers(42);
+    servers.subList(0, 12).forEach(this::giveRequests);
+    fleet.put("total", "sum(min_over_time(requests[10s])) within 1 tolerate 30% missing");
+    fleet.runBeats(10);
+    IntStream.range(0, 8).forEach(n -> giveRequests(fleet.addServer("new" + n, "ams")));
+    fleet.runBeats(beatsLater);
+    List<String> ids = IntStream.range(0, 8).mapToObj(n -> "s" + n).toList();
+    assertThat(fleet.submit(new Command.Retire(ids))).isTrue();
+    fleet.runBeats(1);
+    servers.subList(0, 8).forEach(this::kill);
+  }
+
+  private void put(String id, String text) {
+    assertThat(fleet.submit(new Command.PutQuery(id, Query.parse(text)))).isTrue();
   }
 
   /** Each is missing until its window has filled, and then turns out to be no holder. */
