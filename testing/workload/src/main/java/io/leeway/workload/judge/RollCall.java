@@ -37,12 +37,16 @@ final class RollCall {
   /** These relabelled servers may widen the answer although it does not yet call them members. */
   private final List<Integer> arriving = new ArrayList<>();
 
+  /** The changing servers whose agents may have read a value, whether or not it was heard. */
+  private final BitSet readers = new BitSet();
+
   private final BitSet unheard = new BitSet();
   private int namesAccountedFor;
   private @Nullable String complaint;
   private Offence offence = Offence.MEMBERS;
   private final Choice members;
   private final Choice counted;
+  private final Choice countedOrTold;
 
   /**
    * Calls the roll.
@@ -66,11 +70,9 @@ final class RollCall {
     namesAccountedFor = steadyNamed.cardinality();
     silenced.stream().filter(cohort::hasSteady).forEach(unheard::set);
     for (List<Tenure> runs : cohort.changing.values()) {
-      call(
-          runs,
-          isRequired,
-          instantUs,
-          !silenced.get(runs.get(0).source()) && hasValue(runs, instantUs, windowUs));
+      int source = runs.get(0).source();
+      readers.set(source, hasValue(runs, instantUs, windowUs));
+      call(runs, isRequired, instantUs, !silenced.get(source) && readers.get(source));
     }
     int[] steadyUnnamed =
         steadyNamed.isEmpty()
@@ -85,6 +87,12 @@ final class RollCall {
                 toArray(possibleMembers),
                 "members")
             .orMore(toArray(arriving));
+    this.countedOrTold =
+        counted.orMore(
+            timesNamed.keySet().stream()
+                .mapToInt(Integer::intValue)
+                .filter(source -> cohort.hasSteady(source) || (source >= 0 && readers.get(source)))
+                .toArray());
   }
 
   /** Returns whether the answer's members can be right, and otherwise makes the complaint. */
@@ -102,6 +110,11 @@ final class RollCall {
   /** Returns the members that are not missing. */
   Choice counted() {
     return counted;
+  }
+
+  /** Returns those, and any of the named missing that can later tell what they read. */
+  Choice countedOrTold() {
+    return countedOrTold;
   }
 
   /** Returns the sure members that cannot have reported. */

@@ -41,7 +41,10 @@ final class SeriesQuery {
     /** The value by which this instant's answers judge the alert, if there are any. */
     @Nullable Range judgedBy;
 
-    /** Whether an answer of this instant misses more members than the query tolerates. */
+    /**
+     * Whether an answer of this instant misses more members than the query tolerates, or some with
+     * whose readings the condition held.
+     */
     boolean lacksEvidence;
 
     Group(Cohort members) {
@@ -197,12 +200,17 @@ final class SeriesQuery {
 
   /**
    * With a tolerance, a beat is judged over the members that reported, unless too many are missing.
+   * A later answer may also count what the missing read at that beat, as a replay or a late report.
    */
   private void noteValueOfAlert(Group group, Attendance said, RollCall roll) {
-    if (question instanceof SeriesQuestion.Alert) {
+    if (question instanceof SeriesQuestion.Alert alert) {
       boolean isJudged =
           query.puts.get(0).operation().tolerance().allows(said.missing(), said.members());
-      group.lacksEvidence |= !isJudged;
+      group.lacksEvidence |=
+          !isJudged
+              || (said.missing() > 0
+                  && valueOver(roll.countedOrTold()) instanceof TrueValue.Scalar whole
+                  && whole.range().hi() > alert.threshold());
       Range range =
           valueOver(isTolerant && isJudged ? roll.counted() : roll.members())
                   instanceof TrueValue.Scalar value

@@ -19,6 +19,7 @@ import io.leeway.workload.series.Customers;
 import io.leeway.workload.series.SeriesQuestion;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -307,6 +308,12 @@ class LivingJudgeTest {
   }
 
   @Test
+  void aLaterFiringMayCountWhatAMissingMemberReadButThatOfTheSameBeatMayNot() throws IOException {
+    passes(withoutTheLeaderAtFirst("unknown"));
+    commits(Offence.ALERT, withoutTheLeaderAtFirst("firing"));
+  }
+
+  @Test
   void aRecordMustAccountForEveryChange() {
     HandMadeLivingRun run = ofPool("a", Input.GAUGES);
     run.agents.removeIf(row -> row.run() == 1);
@@ -332,6 +339,24 @@ class LivingJudgeTest {
     return new HandMadeLivingRun(
             new SeriesQuestion.MemoryAlert(Selector.EVERYONE, List.of(), (before + after) / 2, 1))
         .answer(34.2, widened(null, null, first, "unknown"))
+        .answer(36, widened(null, null, second, "firing"));
+  }
+
+  /** The condition holds at both beats, but at the first only of the member that is missing. */
+  private static HandMadeLivingRun withoutTheLeaderAtFirst(String stateThen) {
+    HandMadeLivingRun any = HandMadeLivingRun.ofPool("a", HandMadeLivingRun.Input.SERIES);
+    List<String> ids =
+        Stream.of("steady", "newcomer", "mover", "other")
+            .sorted(Comparator.comparingDouble(id -> -any.mostMemoryUsed(34.2, id)))
+            .toList();
+    double threshold =
+        (any.mostMemoryUsed(34.2, ids.get(0)) + any.mostMemoryUsed(34.2, ids.get(1))) / 2;
+    Headcount first = new Headcount(4, 1, ids.subList(0, 1), null, false);
+    Headcount second = new Headcount(4, 0, List.of(), null, false);
+    int forSeconds = stateThen.equals("firing") ? 0 : 1;
+    return new HandMadeLivingRun(
+            new SeriesQuestion.MemoryAlert(Selector.EVERYONE, List.of(), threshold, forSeconds))
+        .answer(34.2, widened(null, null, first, stateThen))
         .answer(36, widened(null, null, second, "firing"));
   }
 
