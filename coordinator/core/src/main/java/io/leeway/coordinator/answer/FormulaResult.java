@@ -330,10 +330,19 @@ final class FormulaResult {
     if (result.reason() == Reason.VALUE_TOO_LARGE && mergesGroups()) {
       return result.withReason(Reason.AMBIGUOUS_SERIES);
     }
-    boolean isOpenedByFilters =
-        result.reason() == Reason.VALUE_TOO_LARGE
-            && !operands.stream().allMatch(operand -> operand.result().summary().isSharp());
-    return isOpenedByFilters ? result.withReason(Reason.TOO_WIDE) : result;
+    return result.reason() == Reason.VALUE_TOO_LARGE && mayBeOpenWithOrdinaryValues()
+        ? result.withReason(Reason.TOO_WIDE)
+        : result;
+  }
+
+  /** Filters can leave an interval open, and so can buckets that were left out or merged. */
+  private boolean mayBeOpenWithOrdinaryValues() {
+    List<TermSummary> summaries = operands.stream().map(one -> one.result().summary()).toList();
+    return !summaries.stream().allMatch(TermSummary::isSharp)
+        || (expression.hasHistogram()
+            && summaries.stream()
+                .flatMap(summary -> summary.values().listed().stream())
+                .noneMatch(value -> value.range().isOpen()));
   }
 
   /** Returns the furthest that a lone max or min is known to have gone since the last beat. */

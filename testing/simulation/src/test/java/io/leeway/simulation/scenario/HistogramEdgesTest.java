@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.instrument.Buckets;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.SourceHost;
@@ -37,6 +38,19 @@ class HistogramEdgesTest {
 
   private final ExporterFleet fleet = new ExporterFleet(3);
   private final SourceHost server = fleet.addServer("a1", "a");
+
+  @Test
+  void aQuantileThatUnlikeBucketsLeaveOpenIsTooWideAndNotTooLarge() {
+    fleet.show(server, "waits", "le", Map.of("0.1", 10.0, "+Inf", 100.0));
+    fleet.show(fleet.addServer("b1", "b"), "waits", "le", Map.of("0.5", 90.0, "+Inf", 100.0));
+    fleet.put("slow", "histogram_quantile(0.6, sum by (le) (waits)) within 1%");
+    fleet.runBeats(3);
+
+    assertThat(fleet.answers("slow", 3))
+        .allMatch(answer -> requireNonNull(answer.range()).isOpen())
+        .extracting(Answer::reason)
+        .containsOnly(Reason.TOO_WIDE);
+  }
 
   @Test
   void aMedianThatJumpsOverTheBucketOfZerosIsTrueAtOnce() {
