@@ -24,9 +24,6 @@ public final class Sightings {
   /** With more groups than this, a name stops its readers whatever they test. */
   private static final int MOST_TESTED = 128;
 
-  /** With more words of digests than this, any name may be among them. */
-  private static final int MOST_DIGESTS = 512;
-
   private static final class Sighting {
     /** Whether each reader may read the group, so that its patterns are tried only once. */
     final Map<RecordedName, Boolean> readers = new WeakHashMap<>(0);
@@ -45,8 +42,8 @@ public final class Sightings {
   /** The words that stand for many names. */
   private final Set<String> digests = new HashSet<>(0);
 
-  /** Those of them that may include each reader's name, until another is seen. */
-  private final Map<RecordedName, List<String>> digestsByReader = new WeakHashMap<>(0);
+  /** Those of them that may include each reader's name. */
+  private final Map<RecordedName, Set<String>> digestsByReader = new WeakHashMap<>(0);
 
   private long lifetimeUs;
   private boolean isWarm;
@@ -60,7 +57,9 @@ public final class Sightings {
     isWarm |= result.missing() == 0;
     byWord.values().forEach(seen -> seen.values().removeIf(one -> !isNear(one, instantUs)));
     byWord.values().removeIf(Map::isEmpty);
-    digests.retainAll(byWord.keySet());
+    if (digests.retainAll(byWord.keySet())) {
+      digestsByReader.values().forEach(words -> words.removeIf(word -> !digests.contains(word)));
+    }
     List<Labels> groups = result.reportedGroups(watch);
     if (groups.isEmpty() && byWord.isEmpty()) {
       return;
@@ -70,7 +69,7 @@ public final class Sightings {
     for (Labels group : groups) {
       String word = group.get(NameSeries.WORD);
       if (NameDigests.areIn(word) && digests.add(word)) {
-        digestsByReader.clear();
+        digestsByReader.forEach((reader, words) -> addIfItMayInclude(word, reader, words));
       }
       Sighting sighting =
           byWord
@@ -89,7 +88,6 @@ public final class Sightings {
 
   boolean include(RecordedName name, long instantUs) {
     return include(name, name.word(), instantUs)
-        || digests.size() > MOST_DIGESTS
         || (!digests.isEmpty()
             && digestsByReader.computeIfAbsent(name, this::digestsOf).stream()
                 .anyMatch(word -> include(name, word, instantUs)));
@@ -107,8 +105,16 @@ public final class Sightings {
                         .computeIfAbsent(name, it -> it.mayRead(one.getKey())));
   }
 
-  private List<String> digestsOf(RecordedName name) {
-    return digests.stream().filter(word -> NameDigests.mayInclude(word, name.word())).toList();
+  private Set<String> digestsOf(RecordedName name) {
+    Set<String> words = new HashSet<>(0);
+    digests.forEach(word -> addIfItMayInclude(word, name, words));
+    return words;
+  }
+
+  private static void addIfItMayInclude(String word, RecordedName name, Set<String> words) {
+    if (NameDigests.mayInclude(word, name.word())) {
+      words.add(word);
+    }
   }
 
   /** Renews those that a missing server may have. Most share their sets of servers. */

@@ -1,0 +1,11 @@
+# Bug 2720: a reader of a recorded name misses it among very many names
+
+**Open.** A reader of a recorded name can leave out the series that a server gives under it, if the fleet has more different names with a colon than a coordinator can list, as when 100 servers each have 600 of their own. Give your recording rules names that no server has.
+
+Found in the simulation by the author of the fix of [bug 2721](bug-2721-many-digests-stop-every-reader.md).
+
+**How it showed.** With 100 such servers, three of eight readers of names that servers gave stayed bounded. With 60, all were stopped.
+
+**Cause.** All those names share one watch, whose summary is cut at 200,000 bytes. `Sightings` knows only the names and the digests that are listed.
+
+**Test.** `ManyNamesTest.aNameStopsItsReaderHoweverManyTheFleetHas` is expected to fail.

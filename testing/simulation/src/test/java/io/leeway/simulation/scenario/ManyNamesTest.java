@@ -1,0 +1,72 @@
+package io.leeway.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.catalog.state.Command;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.query.Query;
+import io.leeway.simulation.world.SourceHost;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Readers of recorded names, where each server gives the digests of 600 names of its own. */
+class ManyNamesTest {
+  private final ExporterFleet fleet = new ExporterFleet(1);
+
+  @Test
+  void newListsStopOnlyTheReadersOfTheirNames() {
+    List<SourceHost> servers = addServers(50);
+    putReaderOf("job:other");
+    putReaderOf("job:new7_0");
+    fleet.runBeats(4);
+    assertThat(fleet.latest("job:new7_0").status()).isEqualTo(Status.BOUNDED);
+
+    showNames(servers, "new");
+
+    assertThat(fleet.answers("job:other", 5))
+        .extracting(Answer::status)
+        .containsOnly(Status.BOUNDED);
+    assertThat(fleet.latest("job:new7_0").status()).isEqualTo(Status.UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2720: the names that a watch's summary has no room for stop no reader")
+  void aNameStopsItsReaderHoweverManyTheFleetHas() {
+    addServers(100);
+    List<String> names = IntStream.range(0, 20).mapToObj(n -> "job:old" + n + "_0").toList();
+    names.forEach(this::putReaderOf);
+    fleet.runBeats(4);
+
+    assertThat(names).allMatch(name -> fleet.latest(name).status() == Status.UNAVAILABLE);
+  }
+
+  private List<SourceHost> addServers(int count) {
+    List<SourceHost> servers =
+        IntStream.range(0, count).mapToObj(n -> fleet.addServer("s" + n, "z" + n % 4)).toList();
+    showNames(servers, "old");
+    fleet.runBeats(4);
+    return servers;
+  }
+
+  private void showNames(List<SourceHost> servers, String prefix) {
+    Labels labels = Labels.of("core", "0");
+    for (int server = 0; server < servers.size(); server++) {
+      Scrape.Builder page = new Scrape.Builder(name -> true);
+      page.add("temp", labels, 1);
+      for (int name = 0; name < 600; name++) {
+        page.add("job:" + prefix + server + "_" + name, labels, 1);
+      }
+      fleet.show(servers.get(server), page.build());
+    }
+  }
+
+  private void putReaderOf(String name) {
+    Query query = Query.parse("sum(temp) within 1%% recorded (%s)".formatted(name));
+    assertThat(fleet.submit(new Command.PutQuery(name, query))).isTrue();
+  }
+}
