@@ -110,7 +110,9 @@ public final class Certifier {
   private final CommonRanges commonRanges;
   private final RosterScanner scanner;
 
-  /** Each tolerant query of series keeps one of these until the next instant, so they are shared. */
+  /**
+   * Each tolerant query of series keeps one of these until the next instant, so they are shared.
+   */
   private final Map<Roster, Servers> serversByRoster = new IdentityHashMap<>(2);
 
   /** Null until the catalog has been confirmed. */

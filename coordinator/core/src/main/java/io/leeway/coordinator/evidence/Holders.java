@@ -177,7 +177,9 @@ final class Holders {
     }
 
     LostSeries lost() {
-      return unmeasured.isEmpty() ? counted : counted.plus(LostSeries.atWorst(unmeasured.without(counted.suspects()), held));
+      return unmeasured.isEmpty()
+          ? counted
+          : counted.plus(LostSeries.atWorst(unmeasured.without(counted.suspects()), held));
     }
 
     /** Returns the missing members whose series no fall of a count can have shown. */
@@ -214,7 +216,8 @@ final class Holders {
     private boolean wasCeilingTooHigh(TermResult result, Held now, Servers missingNow) {
       int fall = held.cells() - now.cells();
       return isCeiling
-          && fall > missingNow.without(missingServers).count() + Math.max(0, turnoverTo(result).left());
+          && fall
+              > missingNow.without(missingServers).count() + Math.max(0, turnoverTo(result).left());
     }
 
     /** A run that enrols was a member before, as one that no roster had. */
