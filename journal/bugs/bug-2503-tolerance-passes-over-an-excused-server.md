@@ -6,7 +6,7 @@ Found by the simulation, in seed 2 of `RULES`. The fix of [2501](bug-2501-restar
 
 **Cause.** A tolerance passed over a server whose report came but could not be dated, since that shows it to live. Relays now say the same of one that may only be late, which shows nothing.
 
-**Fix.** No tolerance clears such an alert, if it has no `for`, while a relay excuses one of its servers (`Unjudged`). With a `for`, [bug 2660](bug-2660-dead-target-is-clear-for-a-beat.md) may be the same.
+**Fix.** No tolerance clears such an alert, if it has no `for`, while a relay excuses one of its servers (`Unjudged`). With a `for`, the fix of [bug 2660](bug-2660-dead-target-is-clear-for-a-beat.md) applies.
 
 **Test.** That seed of `HardshipTest.everyPromiseHoldsAndTheClusterRecovers` failed before. The fix came after the last check's runs had begun, and has not been tried on real processes.
 

@@ -42,6 +42,11 @@ final class AlertDecider {
     return heldAtUs != NEVER;
   }
 
+  /** Takes back what a tolerance has found since an instant, by passing over the value's server. */
+  void doubtFailuresFrom(long instantUs) {
+    overTolerated.doubtFailuresFrom(instantUs);
+  }
+
   /** Returns the value's alert. It takes the group's row, if the catalog has one. */
   AlertDecision decide(
       Query query,

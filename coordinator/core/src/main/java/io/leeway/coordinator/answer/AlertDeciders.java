@@ -62,6 +62,7 @@ public final class AlertDeciders {
   private AlertDecider unlisted = new AlertDecider();
 
   private final UnseenBeats unseen = new UnseenBeats();
+  private final SilenceOnsets silences = new SilenceOnsets();
   private @Nullable GroupOwners owners;
 
   /**
@@ -104,6 +105,12 @@ public final class AlertDeciders {
     unseen.follow(evaluation.silence(), instantUs, timetable);
     Evaluation decided = decideEach(query, evaluation, rows, hasOverflowed, instantUs, timetable);
     unseen.release();
+    Value rest = evaluation.rest();
+    if (rest != null
+        && requireNonNull(query.alert()).forUs() > 0
+        && Liveness.looksForTheDead(query)) {
+      silences.follow(rest.result().coverage().missing(), instantUs);
+    }
     return decided;
   }
 
@@ -117,6 +124,10 @@ public final class AlertDeciders {
     BiFunction<AlertDecider, Value, Value> decide =
         (decider, value) -> {
           Page row = decider == unlisted ? null : rows.get(value.labels());
+          Long silentUs = silences.onsetUsOf(value.labels().get(Schema.INSTANCE));
+          if (silentUs != null && value.holds()) {
+            decider.doubtFailuresFrom(silentUs);
+          }
           AlertDecision decision = decider.decide(query, value, row, unseen, instantUs, timetable);
           return value.withAlert(
               row != null || hasOverflowed || value.holds()

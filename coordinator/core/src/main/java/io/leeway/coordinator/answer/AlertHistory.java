@@ -104,6 +104,12 @@ final class AlertHistory {
               broken);
     }
 
+    Run doubtingFailureFrom(long beat) {
+      return failedAtBeat < beat
+          ? this
+          : new Run(held, unbroken, paused, pausedEarlier, NEVER, restartedAtBeat);
+    }
+
     Run afterPause(long beats, long beatsBack, boolean mayPause) {
       return mayPause && held > 0 && paused + beats <= beatsBack
           ? new Run(held, 0, paused + beats, pausedEarlier, failedAtBeat, restartedAtBeat)
@@ -159,6 +165,20 @@ final class AlertHistory {
   /** For a silence that counts as holding. Its agent may be dead, or have seen otherwise. */
   void askNothingUpTo(long instantUs) {
     asksAfterUs = instantUs;
+  }
+
+  /** Makes the failures since an instant undecided. They still break a wait. */
+  void doubtFailuresFrom(long instantUs) {
+    if (firstRecent == NEVER) {
+      return;
+    }
+    long from = -Math.floorDiv(-instantUs, timetable.beatUs());
+    settled = settled.doubtingFailureFrom(from);
+    for (long beat = Math.max(from, firstRecent); beat < firstRecent + REVISABLE_BEATS; beat++) {
+      if (recent[slotOf(beat)] == Verdict.FAILED) {
+        recent[slotOf(beat)] = Verdict.UNDECIDED;
+      }
+    }
   }
 
   @Nullable Gap gap() {

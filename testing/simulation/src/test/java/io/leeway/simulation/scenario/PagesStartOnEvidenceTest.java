@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,6 +96,49 @@ class PagesStartOnEvidenceTest {
     assertThat(fleet.activePages("q"))
         .extracting(page -> page.group().get("instance"))
         .containsExactly("server");
+  }
+
+  /** The first beat of a silence comes before its targets are known (bug 2660). */
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "300, false", "300, true", "700, false", "700, true"})
+  void aDeadTargetIsClearOnlyWhileItsWaitRuns(long delayMs, boolean isAnotherDead) {
+    SourceHost another = fleet.addServer("another", "ams");
+    for (SourceHost host : List.of(server, another, fleet.addServer("well", "ams"))) {
+      fleet.show(host, "up", "job", Map.of("node", 1.0));
+    }
+    fleet.put("q", "up == 0 for 4s or silent tolerate 2 missing");
+    fleet.runBeats(4);
+    if (isAnotherDead) {
+      another.kill();
+    }
+    RelayHost relay = fleet.world.relaysOf("ams").get(0);
+    fleet
+        .world
+        .network()
+        .impair(
+            (from, to) -> from == relay && !(to instanceof SourceHost),
+            Conditions.delayed(delayMs * 1_000, 0));
+    fleet.runBeats(8);
+    server.kill();
+
+    List<Answer> silent =
+        fleet.answers("q", 9).stream()
+            .filter(answer -> answer.result().missingSources().contains("server"))
+            .toList();
+    long dueUs = silent.get(0).timestampUs() + 4_000_000;
+    assertThat(statesOfServer(silent.stream().filter(answer -> answer.timestampUs() < dueUs)))
+        .containsOnly(AlertState.CLEAR);
+    assertThat(statesOfServer(silent.stream().filter(answer -> answer.timestampUs() >= dueUs)))
+        .doesNotContain(AlertState.CLEAR)
+        .endsWith(AlertState.FIRING);
+  }
+
+  private static List<AlertState> statesOfServer(Stream<Answer> answers) {
+    return answers
+        .flatMap(answer -> answer.groups().stream())
+        .filter(group -> group.labels().containsValue("server"))
+        .map(group -> group.result().alert())
+        .toList();
   }
 
   private void restartRelayOnASlowLink(long delayMs, long slowForMs) {
