@@ -1,11 +1,13 @@
-# Bug 2535: retiring a dead server that the inventory lists leaves its pages open
-
-**Open.** Some pages of a dead server, such as that of `up == 0`, outlast its retirement while the inventory lists it. Remove it from the inventory too.
+# Bug 2535: retiring a dead server that the inventory lists left its pages open
 
 Shown on real processes by an independent test of alerts.
 
-**Cause.** The server is still expected, so it stays a missing member, as `not_enrolled`. Nothing then shows that its trouble has ended.
+**How it showed.** A minute after `leeway source retire`, `up == 0` and `temp > 80 or absent(temp)` still paged for that server.
 
-**Fix.** None has been tried.
+**Cause.** The server is still expected, so it stays a missing member, as `not_enrolled`. `OwnServers` ended no page of a missing member.
 
-**Test.** `PagesEndOnEvidenceTest.retiringAServerEndsItsPageThoughTheInventoryListsIt` is expected to fail.
+**Fix.** A server that has a page of its own, and is now known only from the inventory, has been retired. That ends the page, as it does without an inventory.
+
+**Tests.** `PagesEndOnEvidenceTest.retiringAServerEndsItsPageThoughTheInventoryListsIt` failed before for those two rules. `expectingAServerEndsNoPageOfItsAbsence` guards the other side.
+
+**Cost.** Retiring a listed server that still runs can end its pages, which start again once it has enrolled.

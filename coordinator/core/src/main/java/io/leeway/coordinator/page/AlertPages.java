@@ -129,7 +129,7 @@ final class AlertPages {
       this.catalog = catalog;
       this.pages = catalog.pages();
       this.sightings = sightings;
-      this.ownServers = new OwnServers(query.query().expression(), answer, catalog, recalls);
+      this.ownServers = new OwnServers(query.query(), answer, catalog, recalls);
       this.overflow = pages.rowOf(query.id(), Page.OVERFLOW);
     }
 

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.page;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.Answer;
@@ -10,6 +12,7 @@ import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Liveness;
+import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.TopK;
@@ -35,14 +38,16 @@ final class OwnServers {
   private static final int BEATS_PER_TURN = 4;
 
   private final Expression expression;
+  private final boolean listsMissingServers;
   private final Answer answer;
   private final Catalog catalog;
   private final Recalls recalls;
   private @Nullable Set<Labels> unlisted;
   private @Nullable Subjects subjects;
 
-  OwnServers(Expression expression, Answer answer, Catalog catalog, Recalls recalls) {
-    this.expression = expression;
+  OwnServers(Query query, Answer answer, Catalog catalog, Recalls recalls) {
+    this.expression = query.expression();
+    this.listsMissingServers = requireNonNull(query.alert()).countsSilence();
     this.answer = answer;
     this.catalog = catalog;
     this.recalls = recalls;
@@ -59,15 +64,25 @@ final class OwnServers {
       return false;
     }
     Roster roster = catalog.rosters().at(answer.timestampUs());
-    if (roster == null
-        || !isUnlisted(row)
-        || answer.result().coverage().missing().sources().contains(server)) {
+    if (roster == null) {
+      return false;
+    } else if (answer.result().coverage().missing().sources().contains(server)) {
+      return (listsMissingServers || isUnlisted(row)) && isOnlyExpected(server, roster);
+    } else if (!isUnlisted(row)) {
       return false;
     }
     Zone zone = Absentees.zoneOf(server, roster, catalog);
     return zone == null
         || zone.maintenance().containsKey(server)
         || hasRecovered(server, zone, row);
+  }
+
+  /** A server that has had a page, and is now known only from the inventory, has been retired. */
+  private boolean isOnlyExpected(String server, Roster roster) {
+    Zone latest = catalog.rosters().zoneOf(server);
+    return latest != null
+        && latest.isOfUnenrolled()
+        && roster.versionOf(latest).positionOf(server) >= 0;
   }
 
   private boolean isUnlisted(Page row) {

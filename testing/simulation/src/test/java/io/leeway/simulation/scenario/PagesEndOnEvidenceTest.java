@@ -372,23 +372,46 @@ class PagesEndOnEvidenceTest {
     assertThat(pagedServers()).isNotEmpty().isEqualTo(paged);
   }
 
-  @Test
-  @ExpectedToFail("Bug 2535: a retired server that the inventory lists is still a missing member")
-  void retiringAServerEndsItsPageThoughTheInventoryListsIt() {
-    SourceHost dead = fleet.addServer("dead", "ams");
-    for (SourceHost server : List.of(dead, fleet.addServer("alive", "ams"))) {
-      fleet.show(server, "up", "job", Map.of("node", 1.0));
-    }
-    fleet.put("q", "up == 0 for 0s or silent tolerate 1 missing");
-    fleet.submit(new FleetChange.Expect(List.of(Member.unheard("dead", new TreeMap<>()))));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "up == 0 for 0s or silent",
+        "leeway_source_up == 0",
+        "up > 0",
+        "up > 0 or absent(up)",
+        "sum by (instance) (up) > 0"
+      })
+  void retiringAServerEndsItsPageThoughTheInventoryListsIt(String rule) {
+    List<String> ids = List.of("retired", "dead");
+    List<SourceHost> hosts = ids.stream().map(id -> fleet.addServer(id, "ams")).toList();
+    hosts.forEach(host -> fleet.show(host, "up", "job", Map.of("node", 1.0)));
+    fleet.show(fleet.addServer("alive", "ams"), "up", "job", Map.of("node", 0.0));
+    fleet.put("q", rule + " tolerate 2 missing");
+    fleet.submit(
+        new FleetChange.Expect(
+            ids.stream().map(id -> Member.unheard(id, new TreeMap<>())).toList()));
     fleet.runBeats(4);
-    dead.kill();
+    hosts.forEach(Host::kill);
     fleet.runBeats(4);
+    assertThat(pagedServers()).containsAll(ids);
 
-    fleet.submit(new Command.Retire(List.of("dead")));
+    fleet.submit(new Command.Retire(List.of("retired")));
     fleet.runBeats(10);
 
-    assertThat(pages()).isEmpty();
+    assertThat(pagedServers()).contains("dead").doesNotContain("retired");
+  }
+
+  @Test
+  void expectingAServerEndsNoPageOfItsAbsence() {
+    serverAt("well", "ams", 50);
+    fleet.put("q", "temp > 80 or absent(temp{instance='new'}) tolerate 1 missing allow no series");
+    fleet.runBeats(4);
+    assertThat(pagedServers()).containsExactly("new");
+
+    fleet.submit(new FleetChange.Expect(List.of(Member.unheard("new", new TreeMap<>()))));
+    fleet.runBeats(10);
+
+    assertThat(pagedServers()).containsExactly("new");
   }
 
   private void retireOneOfTwoDeadCulprits(String rule) {
