@@ -10,4 +10,4 @@ Shown on real processes by an independent test of the fix of [bug 2533](bug-2533
 
 **Test.** `PagesEndOnEvidenceTest.aRecoveredServersPageEndsThoughAnotherPartOfItsRuleHasNoServerLeft`.
 
-**Cost.** None. Such a page still waits while another series of the same server is at fault, or while 100 or more are.
+**Cost.** None. The fix of [bug 2681](bug-2681-other-pages-wait-for-a-blank-term.md) has replaced this one.

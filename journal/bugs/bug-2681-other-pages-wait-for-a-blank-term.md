@@ -1,11 +1,13 @@
-# Bug 2681: a recovered server keeps some pages while another part of the rule has no server left
-
-**Open.** While all the servers of one part of a rule are dead, as in `... or absent(req{pool="db"})`, a recovered server keeps its page if its own part has `sum by (instance)`, `topk`, `scalar` or a replaced `instance`, or the parts are joined by `or on`. In place of `sum by (instance)`, write `sum without`.
+# Bug 2681: a recovered server kept some pages while another part of the rule had no server left
 
 Found by an independent test of the fix of [bug 2611](bug-2611-page-waits-for-a-blank-term.md), with real processes.
 
-**How it showed.** A server paged under 17 rules, the only server of another pool died, and the first recovered. Twelve pages ended, and those five were still open 10 s later, in two runs of two. They stayed at commit `0414671e9` too.
+**How it showed.** A server paged under 17 rules, the only server of another pool died, and the first recovered. Twelve pages ended. Those with `sum by (instance)`, `topk`, `scalar`, a replaced `instance` or `or on` were still open 10 s later, in two runs of two. They stayed at commit `0414671e9` too.
 
-**Cause.** `AlertDeciders.mayHaveReported` reads only a term's plain list of series, and takes any other part to have every server. The case of `or on` was not traced.
+**Cause.** That fix read only a term's plain list of series, and took any other part, or a term with no server left, to have every server. It also left out the groups that are listed with a value that fails.
 
-**Test.** `PagesEndOnEvidenceTest.aRecoveredServersSumEndsItsPageThoughAnotherPartOfItsRuleHasNoServerLeft` is expected to fail.
+**Fix.** `OwnGroups` evaluates each part of the rule that can give a server's group. A term to which only that server adds is read as it was reported, and any other over all its members. If no part can give the group, and its server is not missing, the condition certainly fails.
+
+**Tests.** In `PagesEndOnEvidenceTest`, `aRecoveredServersSumEndsItsPageThoughAnotherPartOfItsRuleHasNoServerLeft` has six rules. `aServersPageStaysWhileTheServerThatItIsComparedWithIsDead` guards the other side.
+
+**Cost.** Those parts are evaluated once more at each answer in which such a group is otherwise unknown.

@@ -121,8 +121,13 @@ public final class AlertDeciders {
       boolean hasOverflowed,
       long instantUs,
       Timetable timetable) {
+    UnaryOperator<Value> byOwnServer = byOwnServers(evaluation);
     BiFunction<AlertDecider, Value, Value> decide =
-        (decider, value) -> {
+        (decider, given) -> {
+          Value value =
+              decider.hasHeld() || rows.containsKey(given.labels())
+                  ? byOwnServer.apply(given)
+                  : given;
           Page row = decider == unlisted ? null : rows.get(value.labels());
           Long silentUs = silences.onsetUsOf(value.labels().get(Schema.INSTANCE));
           if (silentUs != null && value.holds()) {
@@ -230,15 +235,33 @@ public final class AlertDeciders {
     unlisted = new AlertDecider();
   }
 
+  /**
+   * Returns a function that decides a group which only other servers' absence leaves unknown. While
+   * a term has no member left, even the members that reported leave the unlisted groups unknown.
+   */
+  private static UnaryOperator<Value> byOwnServers(Evaluation evaluation) {
+    Silence silence = evaluation.silence();
+    if (silence == null || evaluation.rest() == null || evaluation.coverage().isComplete()) {
+      return UnaryOperator.identity();
+    }
+    OwnGroups own = silence.ownGroups(evaluation.coverage().missing());
+    return value -> {
+      Condition condition = value.condition();
+      return condition != null
+              && condition.overTolerated() == Truth.UNKNOWN
+              && (condition.overReported() == Truth.FALSE || silence.isAnyTermBlank())
+              && own.certainlyFails(value.labels())
+          ? new Value(value.labels(), value.result(), Condition.FALSE)
+          : value;
+    };
+  }
+
   /** Those are the missing, if each group is one server's, and it fails of all that reported. */
   private static Predicate<String> instancesThatMayHold(
       Expression expression, Value rest, @Nullable Silence silence) {
     MissingMembers missing = rest.result().coverage().missing();
     boolean areReplaced = expression.replacedLabels().contains(Schema.INSTANCE);
-    if (silence != null && silence.isAnyTermBlank() && !areReplaced) {
-      // The rest is then always unknown, but the other terms' lists stand.
-      return mayHaveReported(expression.formula(), silence).or(missing::mayInclude);
-    } else if (rest.condition() == null
+    if (rest.condition() == null
         || rest.condition().overReported() != Truth.FALSE
         || !(leavesOf(expression.formula()).size() == 1
             || (silence != null && listsAllThatReported(expression.formula(), silence)))) {
@@ -254,7 +277,7 @@ public final class AlertDeciders {
    * side of {@code and} or {@code unless} adds no groups.
    */
   private static boolean listsAllThatReported(Formula formula, Silence silence) {
-    if (!mayNameInstances(formula)) {
+    if (!OwnGroups.mayNameInstances(formula)) {
       return true;
     } else if (formula instanceof SetOperation set) {
       return listsAllThatReported(set.left(), silence)
@@ -262,25 +285,6 @@ public final class AlertDeciders {
     }
     List<Formula.Leaf> leaves = leavesOf(formula);
     return leaves.size() == 1 && silence.hasShortListOf(leaves.get(0).term());
-  }
-
-  /** Returns a test of whether a formula may have a group of a server that has reported. */
-  private static Predicate<String> mayHaveReported(Formula formula, Silence silence) {
-    if (formula instanceof SetOperation set) {
-      Predicate<String> left = mayHaveReported(set.left(), silence);
-      if (set.operator() != Operator.OR || !mayNameInstances(set.right())) {
-        return left;
-      }
-      Predicate<String> right = mayHaveReported(set.right(), silence);
-      return mayNameInstances(set.left()) ? left.or(right) : right;
-    }
-    return formula instanceof Formula.Unpack each && each.operand() instanceof Formula.Leaf leaf
-        ? silence.mayHaveGiven(leaf.term())
-        : any -> true;
-  }
-
-  private static boolean mayNameInstances(Formula formula) {
-    return formula.labels().contains(Schema.INSTANCE) || Labels.areOpen(formula.labels());
   }
 
   private static List<Formula.Leaf> leavesOf(Formula formula) {

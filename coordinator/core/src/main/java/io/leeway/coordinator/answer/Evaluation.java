@@ -64,15 +64,11 @@ public final class Evaluation {
    */
   public static Evaluation of(
       Query query, List<TermResult> terms, int members, boolean termsAgree, WorkMeter meter) {
-    List<Operand> operands = new ArrayList<>(terms.size());
-    for (int index = 0; index < terms.size(); index++) {
-      KeyedSummary keys = terms.get(index).overAll();
+    for (TermResult term : terms) {
+      KeyedSummary keys = term.overAll();
       meter.charge(keys.size() + STEPS_PER_EXTRA_KEY * TermSummary.extraKeysOf(keys));
-      operands.add(Operand.of(terms.get(index), query.expression(), index));
     }
-    if (query.expression().isPlain() && !query.expression().isOfGauges() && terms.size() > 1) {
-      operands = Operand.withZerosOfEmptyGroups(operands, query.expression());
-    }
+    List<Operand> operands = Operand.ofAll(terms, query.expression());
     Evaluation evaluation =
         new FormulaResult(query, operands, members, termsAgree, terms.get(0).instantUs(), meter)
             .evaluation();
@@ -84,7 +80,11 @@ public final class Evaluation {
   /** Evaluates a query again with other values, which is not charged to it. */
   public static Evaluation supposing(
       Query query, List<TermResult> terms, int members, boolean termsAgree) {
-    return of(query, terms, members, termsAgree, new WorkMeter(MOST_STEPS_TO_SUPPOSE));
+    return of(query, terms, members, termsAgree, meterToSuppose());
+  }
+
+  static WorkMeter meterToSuppose() {
+    return new WorkMeter(MOST_STEPS_TO_SUPPOSE);
   }
 
   /** Of a query of which nothing can be said. */

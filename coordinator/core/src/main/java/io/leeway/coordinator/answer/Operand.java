@@ -47,11 +47,22 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
     return new Operand(overAll, overReported, result);
   }
 
+  /** Reads the result of each of the expression's terms. */
+  static List<Operand> ofAll(List<TermResult> terms, Expression expression) {
+    List<Operand> operands = new ArrayList<>(terms.size());
+    for (int index = 0; index < terms.size(); index++) {
+      operands.add(of(terms.get(index), expression, index));
+    }
+    return expression.isPlain() && !expression.isOfGauges() && terms.size() > 1
+        ? withZerosOfEmptyGroups(operands, expression)
+        : operands;
+  }
+
   /**
    * A group of gauges exists if any term has members in it. Where agents make the groups, each sum
    * and count is given those that only other terms have.
    */
-  static List<Operand> withZerosOfEmptyGroups(List<Operand> all, Expression expression) {
+  private static List<Operand> withZerosOfEmptyGroups(List<Operand> all, Expression expression) {
     Map<Labels, Truth> groups = new HashMap<>();
     for (Operand operand : all.subList(0, expression.termsBeforeGuards())) {
       operand

@@ -13,7 +13,6 @@ import io.leeway.model.keyed.Question;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Pick;
 import io.leeway.model.query.Query;
-import io.leeway.model.query.Schema;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Quantile;
@@ -28,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -37,7 +35,6 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -170,17 +167,9 @@ public final class Silence {
     return terms.stream().anyMatch(TermResult::isBlank);
   }
 
-  /** Returns a test of whether a server may have reported series to a term of packed labels. */
-  Predicate<String> mayHaveGiven(int index) {
-    Term term = query.expression().terms().get(index);
-    if (term.reduction() instanceof TopK || !hasShortListOf(index)) {
-      return any -> true;
-    }
-    Set<String> listed =
-        terms.get(index).overReported().listed().stream()
-            .map(series -> term.labelsOf(series.key().values()).unpacked().get(Schema.INSTANCE))
-            .collect(Collectors.toSet());
-    return listed::contains;
+  /** Takes the members that any of the terms lacks. */
+  OwnGroups ownGroups(MissingMembers missing) {
+    return new OwnGroups(query, terms, missing);
   }
 
   /** By term. */

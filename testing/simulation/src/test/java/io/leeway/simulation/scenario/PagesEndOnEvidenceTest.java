@@ -330,28 +330,62 @@ class PagesEndOnEvidenceTest {
     assertThat(pagedServers()).containsOnly("stays");
   }
 
-  @Test
-  @ExpectedToFail("Bug 2681: the page of a sum by instance waits for another part's dead server")
-  void aRecoveredServersSumEndsItsPageThoughAnotherPartOfItsRuleHasNoServerLeft() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum by (instance) (temp) > 80 or absent(temp{site='fra'})",
+        "sum by (instance) (temp) / count by (instance) (temp) > 80 or absent(temp{site='fra'})",
+        "topk(5, temp) > 80 or absent(temp{site='fra'})",
+        "temp > scalar(min(temp{instance='well'})) + 30 or absent(temp{site='fra'})",
+        "label_replace(temp, 'instance', '$1:9100', 'instance', '(.*)') > 80"
+            + " unless on () max(temp{site='fra'}) > 70",
+        "temp{site='ams'} > 80 or on (part) temp{site='fra'} > 80"
+      })
+  void aRecoveredServersSumEndsItsPageThoughAnotherPartOfItsRuleHasNoServerLeft(String rule) {
     SourceHost recovers = serverAt("recovers", "ams", 95);
+    SourceHost dies = serverAt("dies", "ams", 95);
+    serverAt("stays", "ams", 95);
+    serverAt("well", "ams", 50);
     SourceHost only = serverAt("only", "fra", 50);
-    fleet.put(
-        "q",
-        "sum by (instance) (temp) > 80 or absent(temp{site='fra'})"
-            + " tolerate 1 missing allow no series");
+    fleet.put("q", rule + " tolerate 1 missing allow no series");
     fleet.runBeats(4);
     only.kill();
     fleet.runBeats(4);
-    assertThat(pagedServers()).containsOnly("recovers");
+    dies.kill();
+    fleet.runBeats(4);
+    assertThat(pagedServers()).hasSize(3);
 
     show(recovers, 50);
     fleet.runBeats(6);
 
-    assertThat(pagedServers()).isEmpty();
+    assertThat(pagedServers().stream().map(instance -> instance.replace(":9100", "")))
+        .containsExactly("dies", "stays");
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 90, 130})
+  @ValueSource(
+      strings = {
+        "temp > scalar(min(temp)) + 30",
+        "temp > on (part) group_left min by (part) (temp) + 30",
+        "temp > ignoring (instance, site) group_left min without (instance, site) (temp) + 30",
+        "temp > on (part) group_left temp{site='fra'} + 30",
+        "count by (instance) (topk(2, temp)) == 1 and on (instance) temp > 80"
+      })
+  void aServersPageStaysWhileTheServerThatItIsComparedWithIsDead(String rule) {
+    fleet.show(fleet.addServer("hot", "ams"), "temp", "part", Map.of("cpu", 95.0, "gpu", 70.0));
+    SourceHost only = serverAt("only", "fra", rule.contains("topk") ? 75 : 10);
+    fleet.put("q", "(" + rule + ") or absent(temp{site='fra'}) allow no series");
+    fleet.runBeats(4);
+    List<String> paged = pagedServers();
+
+    only.kill();
+    fleet.runBeats(8);
+
+    assertThat(pagedServers()).contains("hot").isEqualTo(paged);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 90, 130, 450})
   void theDeathOfAnotherServerThatItsRuleNeedsEndsNoPage(int hotParts) {
     fleet.show(
         fleet.addServer("hot", "ams"),
