@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LastHolders {
   private static final int MOST_SERVERS = 1_000;
+  private static final long UNDATED = Long.MAX_VALUE;
 
   /** One server, for as long as it is in maintenance. */
   private static final class Inquiry {
@@ -34,10 +37,31 @@ final class LastHolders {
     long askAtUs = Long.MIN_VALUE;
     boolean isHolder;
 
+    /** When a holder last had the series. One that only names their metrics may have them still. */
+    long lastHeldUs = Long.MIN_VALUE;
+
+    boolean wasHeardWithout;
+
     Inquiry(int zone, long heldUs, Recall.Item item) {
       this.zone = zone;
       this.heldUs = heldUs;
       this.unanswered = new LinkedHashSet<>(List.of(item.inAnySession(), item.beforeLoss()));
+    }
+
+    void take(Recalled.LastValue last, @Nullable Pick pick) {
+      if (!hasSeries(last, pick)) {
+        wasHeardWithout |= last.count() > 0;
+      } else if (last.instantUs() >= heldUs) {
+        // A reply that only names the metrics has no instant, so it counts only if nothing is
+        // known.
+        isHolder = true;
+        lastHeldUs = Math.max(lastHeldUs, last.isOnlyNamed() ? UNDATED : last.instantUs());
+      }
+    }
+
+    /** Returns whether it had the series at a known time, which need not have been the last. */
+    boolean mayHaveBeenSucceeded() {
+      return isHolder && heldUs == Long.MIN_VALUE && lastHeldUs != UNDATED && unanswered.isEmpty();
     }
   }
 
@@ -56,6 +80,10 @@ final class LastHolders {
   private final long awaitedUntilUs;
 
   private @Nullable Roster known;
+  private @Nullable FormerHolders inService;
+
+  /** The latest known instant at which one that has been in maintenance had the series. */
+  private long latestRestingUs = Long.MIN_VALUE;
 
   private LastHolders(long heldUs, int holders, long heldAtStartUs, long awaitedUntilUs) {
     this.heldUs = heldUs;
@@ -110,7 +138,8 @@ final class LastHolders {
   }
 
   /** Asks for the records that have not come. The pick is null unless the term is shared. */
-  void ask(String query, long instantUs, @Nullable Pick pick, PastValues relays) {
+  void ask(
+      String query, ResolvedTerm term, long instantUs, @Nullable Pick pick, PastValues relays) {
     for (Inquiry inquiry : byServer.values()) {
       if (instantUs < inquiry.askAtUs) {
         continue;
@@ -125,14 +154,37 @@ final class LastHolders {
                 /* isSmall= */ true,
                 reply -> {
                   inquiry.unanswered.remove(item);
-                  inquiry.isHolder |=
-                      reply.filter(last -> isOfHolder(last, inquiry.heldUs, pick)).isPresent();
+                  reply.ifPresent(last -> inquiry.take(last, pick));
+                  if (inquiry.mayHaveBeenSucceeded()) {
+                    latestRestingUs = Math.max(latestRestingUs, inquiry.lastHeldUs);
+                  }
                 });
         if (isAsked) {
           inquiry.askAtUs = instantUs + AnswerTimes.RECALL_US;
         }
       }
     }
+    if (byServer.values().stream()
+        .anyMatch(inquiry -> inquiry.mayHaveBeenSucceeded() && !wasSucceeded(inquiry))) {
+      inService = inService == null ? new FormerHolders(term, requireNonNull(known)) : inService;
+      inService.ask(query, instantUs, last -> hasSeries(last, pick), relays);
+    }
+  }
+
+  /** Returns whether another server is known to have had the series after one in maintenance. */
+  boolean wasSucceeded(String server) {
+    Inquiry inquiry = byServer.get(server);
+    return inquiry != null && wasSucceeded(inquiry);
+  }
+
+  /**
+   * A server that lost them in service, together with one that is there still, explains nothing.
+   */
+  private boolean wasSucceeded(Inquiry inquiry) {
+    long inServiceUs = inService == null ? Long.MIN_VALUE : inService.latestUs();
+    return inquiry.mayHaveBeenSucceeded()
+        && (inquiry.lastHeldUs < Math.max(inServiceUs, latestRestingUs)
+            || (inquiry.lastHeldUs == inServiceUs && inquiry.wasHeardWithout));
   }
 
   /** Returns the last holders if all of them are in maintenance, and otherwise nobody. */
@@ -152,9 +204,7 @@ final class LastHolders {
         && byServer.values().stream().anyMatch(inquiry -> !inquiry.unanswered.isEmpty());
   }
 
-  /** A reply that only names the metrics has no instant, so it counts only if nothing is known. */
-  private static boolean isOfHolder(Recalled.LastValue last, long heldUs, @Nullable Pick pick) {
-    return last.instantUs() >= heldUs
-        && last.values().stream().anyMatch(value -> pick == null || value.key().equals(pick.key()));
+  private static boolean hasSeries(Recalled.LastValue last, @Nullable Pick pick) {
+    return last.values().stream().anyMatch(value -> pick == null || value.key().equals(pick.key()));
   }
 }

@@ -93,7 +93,12 @@ final class RestingHolders {
       last.follow(roster, records.terms().get(term));
     }
     if (!result.isBlank() && result.isSettled()) {
-      last.ask(records.query(), result.instantUs(), pick, records.view().pastValues());
+      last.ask(
+          records.query(),
+          records.terms().get(term),
+          result.instantUs(),
+          pick,
+          records.view().pastValues());
     }
     return last;
   }
@@ -130,6 +135,7 @@ final class RestingHolders {
     if (!suspects.containsAll(earlier)) {
       warmingUpIn(result).filter(earlier::contains).forEach(suspects::add);
     }
+    suspects.removeIf(last::wasSucceeded);
     if (result.isSettled() && !result.isBlank()) {
       restingBefore.remove(term);
       holders.put(term, suspects);

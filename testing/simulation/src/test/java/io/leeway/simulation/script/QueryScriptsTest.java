@@ -561,8 +561,22 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2630: only the servers in maintenance are asked when they lost the series")
   void aNewAbsentFiresThoughAFormerHolderIsAlreadyInMaintenance() {
+    assertNewAbsentIs("firing", "page a other=1\nbeat 6\npage b other=1\nrest a");
+  }
+
+  @Test
+  void aNewAbsentFiresThoughOneOfItsLastHoldersIsAlreadyInMaintenance() {
+    assertNewAbsentIs("firing", "page a other=1\npage b other=1\nbeat 6\nrest a");
+  }
+
+  @Test
+  void aNewAbsentIsUnknownWhileItsLastHolderIsInMaintenanceThoughAnotherIsNot() {
+    assertNewAbsentIs("unknown", "page b other=1\nbeat 6\npage a other=1\nbeat 2\nrest a");
+    assertNewAbsentIs("unknown", "page b other=1\nbeat 6\nrest a");
+  }
+
+  private void assertNewAbsentIs(String state, String afterHolding) {
     run(
         "former holder",
         """
@@ -572,15 +586,13 @@ class QueryScriptsTest {
         source b site=ams
         query kept absent(db_up) for 10m
         beat 8
-        page a other=1
-        beat 6
-        page b other=1
-        rest a
+        %s
         beat 6
         query db absent(db_up)
         beat 20
-        expect db: firing
-        """);
+        expect db: %s
+        """
+            .formatted(afterHolding, state));
   }
 
   @Test
