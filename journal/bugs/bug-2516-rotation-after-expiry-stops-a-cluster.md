@@ -1,13 +1,16 @@
 # Bug 2516: after certificates expired, `keys rotate add` stopped a cluster that still answered
 
-**Open.** Once certificates have expired, after ten years, open connections go on, but `leeway keys rotate add` breaks them and answers are `unavailable` until `switch`. Rotate when `leeway status` warns. If that is too late, take `switch` at once after `add`.
-
 Found by an independent test of keys, with real processes.
 
 **How it showed.** Open watches were bounded after the expiry. Within 4 s of `add`, which says to wait 10 minutes, the catalog's members hung up on each other. With valid certificates no connection broke.
 
-**Cause.** `PeerCertificate.review` judges an open connection's certificate, dates included, only when the authority changes. So `add` is what applies the expiry.
+**Cause.** An open connection's certificate was judged again, dates included, whenever the authority changed. So `add` was what applied the expiry. A coordinator also gave up its session with a member when it could not open a new one.
 
-**Why it is not mended.** No fix was tried in code. The same review is the only check of a resumed TLS session, so if it ignored dates, an expired certificate could open new connections. To remember that a peer was once trusted would not help the catalog, whose `MemberCheck` judges each certificate afresh. To hang up at the expiry itself would only stop the cluster sooner. No answer is wrong, and nothing is lost.
+**Fix.** Dates count when a connection opens, and that includes a resumed TLS session. Afterwards a connection needs only its issuer to be still trusted (`PeerCertificate.review`, `Credentials.stillTrusts`).
+A coordinator keeps a session that it cannot replace, until an authority that it trusted then is dropped (`MemberLink`).
 
-**Test.** `ExpiredCertificateTest.addingAnAuthorityBreaksNoConnection` is marked as expected to fail.
+**Rejected.** To hang up at the expiry itself would only stop the cluster sooner.
+
+**Tests.** `ExpiredCertificateTest.addingAnAuthorityBreaksNoConnection` and `MemberTlsTest.aSessionThatCannotBeReplacedLastsUntilItsAuthorityIsDropped`.
+
+**Cost.** A connection with an expired certificate lasts until `drop`, and not only until `add`.

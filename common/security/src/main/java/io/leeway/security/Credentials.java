@@ -105,6 +105,16 @@ public final class Credentials {
     return new PeerCertificate(authority, shown);
   }
 
+  /** Whether a connection may go on, whose handshake accepted a certificate that may have expired. */
+  public boolean stillTrusts(X509Certificate shown) {
+    return RoleTrust.isSignedBy(authority.get(), shown);
+  }
+
+  /** Returns the certificates of the authorities that are trusted now. */
+  public List<X509Certificate> authorities() {
+    return List.of(authority.get().getAcceptedIssuers());
+  }
+
   public X509ExtendedKeyManager keyManager() {
     return new OwnKey(own, UnaryOperator.identity());
   }

@@ -88,7 +88,10 @@ public final class PeerCertificate {
     }
   }
 
-  /** Adopts an offered certificate if it can, and returns whether the peer is still trusted. */
+  /**
+   * Adopts an offered certificate if it can, and returns whether the peer is still trusted. Dates
+   * count only until it is first trusted, so that a rotation can replace expired certificates.
+   */
   public boolean review() {
     X509TrustManager present = authority.get();
     if (present != judgedBy) {
@@ -98,7 +101,7 @@ public final class PeerCertificate {
         identity = Identity.of(current);
         offered = null;
       }
-      isTrusted = isIssuedBy(present, current);
+      isTrusted = isTrusted ? RoleTrust.isSignedBy(present, current) : isIssuedBy(present, current);
     }
     return isTrusted;
   }

@@ -55,6 +55,19 @@ final class RoleTrust extends X509ExtendedTrustManager {
     }
   }
 
+  /** Whether one of these authorities signed a certificate, whatever its dates. */
+  static boolean isSignedBy(X509TrustManager authority, X509Certificate certificate) {
+    for (X509Certificate issuer : authority.getAcceptedIssuers()) {
+      try {
+        certificate.verify(issuer.getPublicKey());
+        return true;
+      } catch (GeneralSecurityException ofAnotherIssuer) {
+        // There are two during a rotation.
+      }
+    }
+    return false;
+  }
+
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
     authority.get().checkClientTrusted(chain, ANY_EXCHANGE);

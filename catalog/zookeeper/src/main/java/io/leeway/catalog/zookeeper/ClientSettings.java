@@ -5,6 +5,8 @@ import io.leeway.protocol.time.TokenBucket;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
@@ -37,6 +39,11 @@ final class ClientSettings {
   /** Returns a value that stays equal until a session's certificates are out of date. */
   Object edition() {
     return credentials == null ? this : credentials.edition();
+  }
+
+  /** Returns none without TLS. */
+  List<X509Certificate> authorities() {
+    return credentials == null ? List.of() : credentials.authorities();
   }
 
   ZKClientConfig forSession() {

@@ -2,6 +2,7 @@ package io.leeway.catalog.zookeeper;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,9 @@ final class MemberLink implements AutoCloseable {
   /** Completing it ends the last session, which outlasts its certificates until the next opens. */
   private CompletableFuture<Void> lastEnd = new CompletableFuture<>();
 
+  /** Once one of these is dropped, the last session ends even if no handshake can replace it. */
+  private List<X509Certificate> lastAuthorities = List.of();
+
   MemberLink(
       InetSocketAddress member,
       String chroot,
@@ -91,9 +95,10 @@ final class MemberLink implements AutoCloseable {
     try {
       Retries retries = new Retries();
       while (!closed) {
-        if (isServing() && holdSession()) {
+        boolean isServing = isServing();
+        if (isServing && holdSession()) {
           retries = new Retries();
-        } else {
+        } else if (isServing || !settings.authorities().containsAll(lastAuthorities)) {
           lastEnd.complete(null);
         }
         retries.rest();
@@ -135,6 +140,7 @@ final class MemberLink implements AutoCloseable {
     lastEnd = end;
     try {
       Object edition = settings.edition();
+      lastAuthorities = settings.authorities();
       InheritingClient client = connect(end);
       Session session = new Session(client, loop);
       try {

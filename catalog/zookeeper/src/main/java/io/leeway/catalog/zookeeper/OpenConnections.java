@@ -78,7 +78,7 @@ final class OpenConnections {
           hangUpIf(
               shown -> shown.isDialled() && shown.peersProcessKey() == null && isOutdated(shown));
         } else if (reviews == lastTurn * REVIEWS_PER_TURN) {
-          hangUpIf(shown -> !isTrusted(shown.peers()) && !isVouchedFor(shown.peersProcessKey()));
+          hangUpIf(shown -> !credentials.stillTrusts(shown.peers()) && !isVouchedFor(shown.peersProcessKey()));
         }
       }
     } catch (InterruptedException e) {
@@ -112,16 +112,12 @@ final class OpenConnections {
   }
 
   private boolean isOutdated(Shown shown) {
-    return !shown.own().equals(credentials.ownKey().certificate()) || !isTrusted(shown.peers());
-  }
-
-  private boolean isTrusted(X509Certificate certificate) {
-    return credentials.follow(certificate).review();
+    return !shown.own().equals(credentials.ownKey().certificate()) || !credentials.stillTrusts(shown.peers());
   }
 
   private void closeIfUntrusted(ServerCnxn client) {
     Certificate[] chain = client.getClientCertificateChain();
-    if (chain != null && !isTrusted((X509Certificate) chain[0])) {
+    if (chain != null && !credentials.stillTrusts((X509Certificate) chain[0])) {
       LOG.warn(
           "Hanging up on {}, whose certificate is no longer trusted",
           client.getRemoteSocketAddress());

@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -240,6 +241,43 @@ class MemberTlsTest {
         Thread.sleep(100);
       }
     }
+  }
+
+  /** A certificate of another cluster fails a handshake as an expired one does. */
+  @Test
+  void aSessionThatCannotBeReplacedLastsUntilItsAuthorityIsDropped() throws Exception {
+    KeyFolder keys = new KeyFolder(dir.resolve("keys"));
+    KeyFolder others = new KeyFolder(dir.resolve("others"));
+    Authority.initialise(keys, List.of("127.0.0.1"));
+    Authority.initialise(others, List.of("127.0.0.1"));
+    Credentials member = Credentials.open(keys.catalog(), Role.CATALOG);
+    Credentials coordinator = Credentials.open(keys.coordinator(), Role.COORDINATOR);
+    MemberConfig config =
+        new MemberConfig(1, Ports.forMembers(1), dir.resolve("member"), true, member);
+    members.add(CatalogMember.start(config));
+
+    try (Client client = new Client(config.connectString(), coordinator)) {
+      client.write("before");
+      replace(Credentials.IDENTITY_FILE, coordinator, others.coordinator());
+      client.write("after");
+
+      replace(Credentials.AUTHORITY_FILE, coordinator, others.coordinator());
+      long deadlineNs = System.nanoTime() + Client.PATIENCE.toNanos();
+      while (client.log().checkMembers().join().get(0).serving()) {
+        assertThat(System.nanoTime()).as("time to end the session").isLessThan(deadlineNs);
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  /** Returns once the holder has read the file, and has had time to act on it. */
+  private static void replace(String file, Credentials holder, Path from) throws Exception {
+    Object edition = holder.edition();
+    Files.move(from.resolve(file), holder.folder().resolve(file), StandardCopyOption.ATOMIC_MOVE);
+    while (holder.edition().equals(edition)) {
+      Thread.sleep(50);
+    }
+    Thread.sleep(4 * OpenConnections.REVIEW_MS);
   }
 
   @Test

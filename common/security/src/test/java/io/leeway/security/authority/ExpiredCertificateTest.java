@@ -19,33 +19,45 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpiredCertificateTest {
   @TempDir Path dir;
 
   @Test
   @Timeout(60)
-  @ExpectedToFail(
-      value = "Bug 2516: adding an authority applies the expiry to open connections",
-      withExceptions = AssertionError.class)
   void addingAnAuthorityBreaksNoConnection() throws Exception {
     KeyFolder folder = new KeyFolder(dir.resolve("keys"));
     Authority authority = Authority.initialise(folder, List.of("127.0.0.1"));
     Credentials judge = Credentials.open(folder.coordinator(), Role.COORDINATOR);
     Object edition = judge.edition();
-    Instant expiry = Instant.now().plusSeconds(3);
-    PeerCertificate peer = judge.follow(reissue(judge.ownKey().certificate(), expiry, folder));
-    assertThat(peer.review()).as("before the expiry").isTrue();
-    Thread.sleep(3_100);
-    boolean wasTrusted = peer.review();
+    X509Certificate brief;
+    PeerCertificate peer;
+    // A busy machine may not get to the first review before the expiry.
+    do {
+      brief = reissue(judge.ownKey().certificate(), Instant.now().plusSeconds(2), folder);
+      peer = judge.follow(brief);
+    } while (!peer.review());
+    Thread.sleep(2_100);
+    assertThat(peer.review()).as("after the expiry").isTrue();
 
     authority.rotateCertificates(Rotation.ADD);
     while (judge.edition().equals(edition)) {
       Thread.sleep(50);
     }
 
-    assertThat(peer.review()).as("after the step").isEqualTo(wasTrusted);
+    assertThat(peer.review()).as("after add").isTrue();
+    assertThat(judge.stillTrusts(brief)).as("at the catalog after add").isTrue();
+    assertThat(judge.follow(brief).review()).as("in a resumed session").isFalse();
+
+    List<X509Certificate> both = judge.authorities();
+    authority.rotateCertificates(Rotation.SWITCH);
+    authority.rotateCertificates(Rotation.DROP);
+    while (judge.authorities().size() == both.size()) {
+      Thread.sleep(50);
+    }
+
+    assertThat(peer.review()).as("after drop").isFalse();
+    assertThat(judge.stillTrusts(brief)).as("at the catalog after drop").isFalse();
   }
 
   private static X509Certificate reissue(X509Certificate model, Instant expiry, KeyFolder folder)
