@@ -6,7 +6,7 @@ Found by an independent test of teams that share a cluster.
 
 **Cause.** `ZonePlan` kept the token that first needed a subject, and a relay ordered an expression again only if its agent took it for a question.
 
-**Fix.** An expression is charged to the set of tokens that need it, and each set has a share of its own (`ExpressionOrder.tokenOfBoth`). That share holds only what all of them need, so none can overfill it alone.
+**Fix.** An expression is charged to the set of tokens that need it, and each set has a share of its own (`TokenSet`). That share holds only what all of them need, so none can overfill it alone.
 An agent takes a set's number for one more token, so no message has changed. A token joins a set when its query is put, and leaves at the next full plan.
 
 The relay orders an expression whose token has changed in reply to each of the agent's next four reports. Where tokens compete, it also reminds the agent of every charge after five reports, and then at doubling intervals (`TokenChanges`). That covers lost orders and a change of relay.
@@ -15,4 +15,4 @@ The relay orders an expression whose token has changed in reply to each of the a
 
 **Test.** `SharedAggregateTest`.
 
-**Cost.** A pass over the subjects every sixth beat, and four datagrams to each server for a change. A reminder orders 16 expressions for each report, and there are about 15 in the day after a change. Tokens that share aggregates have more shares together than they had, which makes each share of a full report smaller. Numbers are hashes, so two pairs with a token in common have one share about once in 3,000 times, and larger sets more often. Agents before version 11 keep the first token.
+**Cost.** A pass over the subjects every sixth beat, and four datagrams to each server for a change. A reminder orders 16 expressions for each report, and there are about 15 in the day after a change. Tokens that share aggregates have more shares together than they had, which makes each share of a full report smaller. Sets' numbers [often collided](bug-2711-large-sets-of-tokens-share-a-number.md) at first. Agents before version 11 keep the first token.

@@ -1,8 +1,8 @@
 package io.leeway.relay.evidence;
 
 import static io.leeway.protocol.datagram.ExpressionOrder.TOKEN_OF_QUESTIONS;
-import static io.leeway.protocol.datagram.ExpressionOrder.tokenOfBoth;
 
+import io.leeway.protocol.datagram.TokenSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -22,21 +22,21 @@ public final class Charges {
    * does, as in maintenance, it stands for those that need it of any.
    */
   public int tokenOf(int source, long expression) {
-    int ofAny = TOKEN_OF_QUESTIONS;
-    int ofSource = TOKEN_OF_QUESTIONS;
-    boolean isNeeded = false;
     List<Need> needs = needsOf(expression);
+    if (needs.size() <= 1) {
+      return needs.isEmpty() ? 0 : needs.get(0).token;
+    }
+    TokenSet ofAny = new TokenSet();
+    TokenSet ofSource = new TokenSet();
+    boolean isNeeded = false;
     for (Need need : needs) {
-      ofAny = tokenOfBoth(ofAny, need.token);
+      ofAny.add(need.token);
       if (source >= 0 && need.sources.get(source)) {
-        ofSource = tokenOfBoth(ofSource, need.token);
+        ofSource.add(need.token);
         isNeeded = true;
       }
     }
-    if (needs.isEmpty()) {
-      return 0;
-    }
-    return isNeeded ? ofSource : ofAny;
+    return (isNeeded ? ofSource : ofAny).number();
   }
 
   /** Returns whether standing queries use more than one share. */

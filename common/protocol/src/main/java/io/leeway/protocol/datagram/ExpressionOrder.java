@@ -16,21 +16,6 @@ public record ExpressionOrder(
   /** Stands for the token of one-off questions, which get only the room that the others leave. */
   public static final int TOKEN_OF_QUESTIONS = (1 << 28) - 1;
 
-  /** No single token's number has this bit. */
-  private static final int OF_SEVERAL_TOKENS = 1 << 28;
-
-  /**
-   * Returns the number to charge for what two tokens, or sets of them, both need. Each set has a
-   * share of its own, which holds only what all its tokens need, so none can overfill it alone. A
-   * set gets the same number whatever the order of its tokens, and however often they are repeated.
-   */
-  public static int tokenOfBoth(int one, int other) {
-    if (one == other || other == TOKEN_OF_QUESTIONS) {
-      return one;
-    }
-    return one == TOKEN_OF_QUESTIONS ? other : (one & other) | OF_SEVERAL_TOKENS;
-  }
-
   /**
    * An expression to start on.
    *

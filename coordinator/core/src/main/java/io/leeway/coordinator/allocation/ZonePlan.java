@@ -17,11 +17,12 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.TokenSet;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.seal.Sha256;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -91,7 +92,7 @@ public final class ZonePlan {
   private final Map<String, Integer> tokens = new HashMap<>();
 
   /** By a subject's number, the tokens that the relay has been told need it. */
-  private final Int2IntMap sharers = new Int2IntOpenHashMap();
+  private final Int2ObjectMap<TokenSet> sharers = new Int2ObjectOpenHashMap<>();
 
   private BitSet removed = new BitSet();
   private List<Plan.Regrouping> regrouped = new ArrayList<>();
@@ -214,8 +215,10 @@ public final class ZonePlan {
         byNumber.add(null);
       }
       byNumber.set(number, planned);
-      sharers.put(number, tokenOf(term));
-      added.add(new Plan.Addition(number, subject, sharers.get(number)));
+      TokenSet needers = new TokenSet();
+      addTokensOf(term, needers);
+      sharers.put(number, needers);
+      added.add(new Plan.Addition(number, subject, needers.number()));
       addedSinceUs = Math.min(addedSinceUs, term.sinceUs());
     } else if (planned != null) {
       promote(planned, term);
@@ -242,7 +245,10 @@ public final class ZonePlan {
 
   /** The relay has the subject already, so it is promoted even if its token has no room left. */
   private void promote(PlannedSubject planned, LiveTerm term) {
-    shareAmong(planned, ExpressionOrder.tokenOfBoth(sharers.get(planned.number()), tokenOf(term)));
+    TokenSet needers = sharers.get(planned.number());
+    int told = needers.number();
+    addTokensOf(term, needers);
+    tellIfChanged(planned, told, needers.number());
     if (!ofQuestions.get(planned.number())) {
       return;
     }
@@ -263,25 +269,25 @@ public final class ZonePlan {
         if (heir != null) {
           chargeTo(planned, heir);
         }
-        int token = ExpressionOrder.TOKEN_OF_QUESTIONS;
-        for (LiveTerm term : planned.terms()) {
-          token = ExpressionOrder.tokenOfBoth(token, tokenOf(term));
+        TokenSet needers = new TokenSet();
+        planned.terms().forEach(term -> addTokensOf(term, needers));
+        int told = sharers.get(planned.number()).number();
+        if (needers.number() != ExpressionOrder.TOKEN_OF_QUESTIONS && needers.number() != told) {
+          sharers.put(planned.number(), needers);
+          tellIfChanged(planned, told, needers.number());
         }
-        shareAmong(planned, token);
       }
     }
   }
 
-  /** Returns the number that stands for all the tokens whose queries need a term. */
-  private int tokenOf(LiveTerm term) {
-    return term.queries()
+  private void addTokensOf(LiveTerm term, TokenSet needers) {
+    term.queries()
         .mapToInt(it -> tokens.computeIfAbsent(it.standing().owner(), ZonePlan::numberOfToken))
-        .reduce(ExpressionOrder.TOKEN_OF_QUESTIONS, ExpressionOrder::tokenOfBoth);
+        .forEach(needers::add);
   }
 
-  private void shareAmong(PlannedSubject planned, int token) {
-    if (token != ExpressionOrder.TOKEN_OF_QUESTIONS
-        && sharers.put(planned.number(), token) != token) {
+  private void tellIfChanged(PlannedSubject planned, int told, int token) {
+    if (token != told) {
       promoted.add(new Plan.Promotion(planned.number(), token));
     }
   }

@@ -22,6 +22,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,17 +110,7 @@ class SharedAggregateTest {
 
   @Test
   void anAlertFiresThoughTheTokenThatHadItFirstOverfillsTheReport() {
-    Scrape.Builder page = new Scrape.Builder(name -> true);
-    Random random = new Random(1);
-    for (int metric = 0; metric < 12; metric++) {
-      for (int key = 0; key < (metric == 0 ? 120 : 100); key++) {
-        String name = new UUID(random.nextLong(), random.nextLong()).toString();
-        page.add("m" + metric, Labels.of("i", name), key + random.nextDouble());
-      }
-      put("first", "q" + metric, "sum by (i) (m" + metric + ") > 118");
-    }
-    fleet.show(server, page.build());
-    assertThat(fleet.answers("q0", 3)).last().extracting(Answer::reason).isEqualTo(OVER_LIMIT);
+    overfillTheReport(List.of("first"));
 
     put("second", "same", "sum by (i) (m0) > 118");
     fleet.runBeats(2);
@@ -127,6 +118,44 @@ class SharedAggregateTest {
     assertThat(fleet.answers("same", 15))
         .extracting(answer -> answer.result().alert())
         .containsOnly(AlertState.FIRING);
+  }
+
+  /** Bug 2711. */
+  @Test
+  void anAlertOfManyTokensFiresThoughManyOthersOverfillTheReport() {
+    overfillTheReport(IntStream.range(0, 8).mapToObj(n -> "loud-" + n).toList());
+
+    for (int team = 0; team < 8; team++) {
+      assertThat(fleet.submit(new Command.DeleteQuery("loud-" + team + "-0"))).isTrue();
+      put("quiet-" + team, "same-" + team, "sum by (i) (m0) > 118");
+    }
+    fleet.runBeats(12);
+
+    assertThat(fleet.answers("same-0", 15))
+        .extracting(answer -> answer.result().alert())
+        .containsOnly(AlertState.FIRING);
+  }
+
+  /** Gives each token the same twelve alerts, of which the one on m0 does not fit. */
+  private void overfillTheReport(List<String> owners) {
+    Scrape.Builder page = new Scrape.Builder(name -> true);
+    Random random = new Random(1);
+    for (int metric = 0; metric < 12; metric++) {
+      for (int key = 0; key < (metric == 0 ? 120 : 100); key++) {
+        String name = new UUID(random.nextLong(), random.nextLong()).toString();
+        page.add("m" + metric, Labels.of("i", name), key + random.nextDouble());
+      }
+      Query alert = Query.parse("sum by (i) (m" + metric + ") > 118");
+      for (String owner : owners) {
+        assertThat(fleet.submit(new Command.PutQuery(owner + "-" + metric, alert, owner))).isTrue();
+      }
+      fleet.runBeats(2);
+    }
+    fleet.show(server, page.build());
+    assertThat(fleet.answers(owners.get(0) + "-0", 3))
+        .last()
+        .extracting(Answer::reason)
+        .isEqualTo(OVER_LIMIT);
   }
 
   private void loseOrders(int count) {
