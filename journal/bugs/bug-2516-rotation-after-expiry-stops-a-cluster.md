@@ -11,6 +11,6 @@ A coordinator keeps a session that it cannot replace, until an authority that it
 
 **Rejected.** To hang up at the expiry itself would only stop the cluster sooner.
 
-**Tests.** `ExpiredCertificateTest.addingAnAuthorityBreaksNoConnection` and `MemberTlsTest.aSessionThatCannotBeReplacedLastsUntilItsAuthorityIsDropped`.
+**Tests.** `ExpiredCertificateTest.addingAnAuthorityBreaksNoConnection` and `MemberTlsTest.aSessionThatCannotBeReplacedLastsUntilItsAuthorityIsDropped`. With real processes, every answer was bounded through `add` and `switch`.
 
 **Cost.** A connection with an expired certificate lasts until `drop`, and not only until `add`.

@@ -105,7 +105,9 @@ public final class Credentials {
     return new PeerCertificate(authority, shown);
   }
 
-  /** Whether a connection may go on, whose handshake accepted a certificate that may have expired. */
+  /**
+   * Whether a connection may go on, whose handshake accepted a certificate that may have expired.
+   */
   public boolean stillTrusts(X509Certificate shown) {
     return RoleTrust.isSignedBy(authority.get(), shown);
   }

@@ -78,7 +78,10 @@ final class OpenConnections {
           hangUpIf(
               shown -> shown.isDialled() && shown.peersProcessKey() == null && isOutdated(shown));
         } else if (reviews == lastTurn * REVIEWS_PER_TURN) {
-          hangUpIf(shown -> !credentials.stillTrusts(shown.peers()) && !isVouchedFor(shown.peersProcessKey()));
+          hangUpIf(
+              shown ->
+                  !credentials.stillTrusts(shown.peers())
+                      && !isVouchedFor(shown.peersProcessKey()));
         }
       }
     } catch (InterruptedException e) {
@@ -112,7 +115,8 @@ final class OpenConnections {
   }
 
   private boolean isOutdated(Shown shown) {
-    return !shown.own().equals(credentials.ownKey().certificate()) || !credentials.stillTrusts(shown.peers());
+    return !shown.own().equals(credentials.ownKey().certificate())
+        || !credentials.stillTrusts(shown.peers());
   }
 
   private void closeIfUntrusted(ServerCnxn client) {
