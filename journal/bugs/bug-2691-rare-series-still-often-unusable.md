@@ -18,4 +18,15 @@ One new server is blamed for each holder that the count has lost, and no more th
 **Tests.** In `RecordedHoldersTest`: `theCeilingThatASharedTermFirstGivesLeavesNoLossToHandOn`, `serversThatRecordsHaveClearedHandOnNoLoss` and `serversThatJoinAsHoldersStopAreNotBlamed`.
 `serversThatReplaceMostHoldersAtOnceAreMissedUntilTheyReport` checks what must not be lost.
 
+**On real processes.** The workload of `bench generate --series --living --sources 12000 --queries 5000 --seed 44014 --seconds 30 --warmup 50` was cut to a third of those alerts and one in 23 of the other queries, and run with two coordinators on six cores of a busy machine.
+
+| one run each | usable | the alerts on one customer |
+| --- | --- | --- |
+| before, with a debug log | 89.03% | 81.86% |
+| only the limit on new servers, likewise | 99.84% | 99.89% |
+| all three, likewise, while other programs on those cores made zones late | 95.50% | 98.56% |
+| all three | 99.97% | 100% |
+
+No run had an offence, but each **failed** because its replay fell 2 to 4 s behind. The whole workload was not run again.
+
 **Cost.** A server that joins just as another stops having the series, and stays a member, is no longer taken for its successor. A coordinator with a tolerant query of series copies one bit for each server at each instant.

@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a tolerance fares when the relays' records are old, or take time to come. */
 class RecordedHoldersTest {
@@ -161,6 +162,14 @@ class RecordedHoldersTest {
     assertThat(fleet.answers("total", 3)).noneMatch(Answer::mayBeActedOn);
     fleet.runBeats(4);
     assertThat(fleet.latest("total").mayBeActedOn()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2723: a server that was already warming up is not taken for a holder")
+  void serversThatJoinedBeforeMostHoldersLeftAreMissed() {
+    replaceMostHolders(/* beatsLater= */ 1);
+
+    assertThat(fleet.answers("total", 3)).noneMatch(Answer::mayBeActedOn);
   }
 
   @Test
