@@ -8,6 +8,8 @@ Found by an independent test of the fix of [bug 2611](bug-2611-page-waits-for-a-
 
 **Fix.** `OwnGroups` evaluates each part of the rule that can give a server's group. A term to which only that server adds is read as it was reported, and any other over all its members. If no part can give the group, and its server is not missing, the condition certainly fails.
 
+**Failed attempt.** The first version acted only where the tolerance left a group unknown. On real processes four pages stayed, since the tolerance cleared them but last values could not.
+
 **Tests.** In `PagesEndOnEvidenceTest`, `aRecoveredServersSumEndsItsPageThoughAnotherPartOfItsRuleHasNoServerLeft` has six rules. `aServersPageStaysWhileTheServerThatItIsComparedWithIsDead` guards the other side.
 
 **Cost.** Those parts are evaluated once more at each answer in which such a group is otherwise unknown.

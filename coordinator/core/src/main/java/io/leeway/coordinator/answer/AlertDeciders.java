@@ -237,7 +237,7 @@ public final class AlertDeciders {
 
   /**
    * Returns a function that decides a group which only other servers' absence leaves unknown. While
-   * a term has no member left, even the members that reported leave the unlisted groups unknown.
+   * a term has no member left, neither the reported values nor the last ones can end its page.
    */
   private static UnaryOperator<Value> byOwnServers(Evaluation evaluation) {
     Silence silence = evaluation.silence();
@@ -247,10 +247,15 @@ public final class AlertDeciders {
     OwnGroups own = silence.ownGroups(evaluation.coverage().missing());
     return value -> {
       Condition condition = value.condition();
-      return condition != null
-              && condition.overTolerated() == Truth.UNKNOWN
-              && (condition.overReported() == Truth.FALSE || silence.isAnyTermBlank())
-              && own.certainlyFails(value.labels())
+      boolean isHeldUp =
+          condition != null
+              && condition.overAll() == Truth.UNKNOWN
+              && switch (condition.overTolerated()) {
+                case TRUE -> false;
+                case FALSE -> silence.isAnyTermBlank();
+                case UNKNOWN -> silence.isAnyTermBlank() || condition.overReported() == Truth.FALSE;
+              };
+      return isHeldUp && own.certainlyFails(value.labels())
           ? new Value(value.labels(), value.result(), Condition.FALSE)
           : value;
     };
