@@ -212,8 +212,20 @@ public record Query(
 
   /** The same, whichever of their metrics were declared when each was compiled. */
   public boolean meansTheSameAs(Query other) {
+    return Objects.equals(alert, other.alert) && evaluatesTheSameAs(other);
+  }
+
+  /** Returns whether both are one alert, but for any change of "for" or "keep_firing_for". */
+  public boolean differsOnlyInWaitsFrom(Query other) {
+    return alert != null
+        && other.alert != null
+        && Objects.equals(alert.threshold(), other.alert.threshold())
+        && alert.countsSilence() == other.alert.countsSilence()
+        && evaluatesTheSameAs(other);
+  }
+
+  private boolean evaluatesTheSameAs(Query other) {
     return expression.toString().equals(other.expression.toString())
-        && Objects.equals(alert, other.alert)
         && manner().equals(other.manner())
         && (alert == null || tolerance.equals(other.tolerance));
   }

@@ -43,14 +43,16 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   private static final int FEW_GROUPS = 20;
 
   private static final class Followed {
-    final long sinceUs;
+    final StandingQuery query;
     final AlertPages pages;
+    final OpenRows open;
 
     /** As the evidence alone has it. */
     Answer latest;
 
-    Followed(long sinceUs, AlertPages pages, Answer latest) {
-      this.sinceUs = sinceUs;
+    Followed(StandingQuery query, AlertPages pages, OpenRows open, Answer latest) {
+      this.query = query;
+      this.open = open;
       this.pages = pages;
       this.latest = latest;
     }
@@ -100,13 +102,25 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       return undecided(answer);
     }
     Followed followed = byQuery.get(query.id());
-    if (followed == null || followed.sinceUs != query.sinceUs()) {
-      followed = new Followed(query.sinceUs(), new AlertPages(recalls), answer);
+    if (followed == null || followed.query.sinceUs() != query.sinceUs()) {
+      OpenRows open =
+          followed != null && followed.query.query().differsOnlyInWaitsFrom(query.query())
+              ? followed.open
+              : new OpenRows();
+      followed = new Followed(query, new AlertPages(recalls), open, answer);
       byQuery.put(query.id(), followed);
     } else if (answer.timestampUs() < followed.latest.timestampUs()) {
       return undecided(answer);
     }
     followed.latest = answer;
+    List<Page> restored =
+        followed.open.restore(
+            replica.catalog().pages().of(query.id()),
+            replica.catalog().settings().timetable().beatUs());
+    if (!restored.isEmpty()) {
+      queue(query, restored);
+      return undecided(answer);
+    }
     try {
       AlertPages.Review review =
           followed.pages.review(query, answer, replica.catalog(), latestTimeUs.getAsLong());

@@ -233,6 +233,53 @@ class PagesEndOnEvidenceTest {
     assertThat(fleet.latest("q").result().alert()).isEqualTo(state);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "max(temp) > 80, '', keep_firing_for 2s",
+    "temp > 80, '', keep_firing_for 2s",
+    "max(temp) > 80, for 4s, for 6s",
+    "temp > 80, for 4s keep_firing_for 2s, for 2s"
+  })
+  void newWaitsEndNoPageOfADeadServer(String condition, String before, String after) {
+    SourceHost culprit = serverAt("culprit", "ams", 95);
+    SourceHost innocent = serverAt("innocent", "ams", 50);
+    serverAt("well", "ams", 50);
+    fleet.put("q", "%s %s tolerate 2 missing".formatted(condition, before));
+    fleet.runBeats(8);
+    innocent.kill();
+    Runnable mend = fleet.world.network().impair((from, to) -> from == culprit, Conditions.CUT);
+    fleet.runBeats(4);
+
+    fleet.put("q", "%s %s tolerate 2 missing".formatted(condition, after));
+    assertThat(fleet.answers("q", 10)).noneMatch(it -> it.result().alert() == AlertState.CLEAR);
+    assertThat(pages()).hasSize(1);
+
+    show(culprit, 50);
+    mend.run();
+    fleet.runBeats(8);
+    assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2730: only a coordinator's memory has the rows from before the edit")
+  void newWaitsEndNoPageOfADeadServerThoughTheCoordinatorsRestart() {
+    SourceHost culprit = serverAt("culprit", "ams", 95);
+    serverAt("well", "ams", 50);
+    fleet.put("q", "max(temp) > 80 tolerate 1 missing");
+    fleet.runBeats(4);
+    culprit.kill();
+    fleet.runBeats(4);
+
+    fleet.submit(
+        new Command.PutQuery(
+            "q", Query.parse("max(temp) > 80 keep_firing_for 2s tolerate 1 missing")));
+    fleet.world.coordinators().forEach(Host::kill);
+    fleet.world.coordinators().forEach(Host::start);
+    fleet.runBeats(20);
+
+    assertThat(pages()).hasSize(1);
+  }
+
   /** A site without servers may be misspelt, so the alert itself stays unknown (bug 1669). */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -342,6 +389,7 @@ class PagesEndOnEvidenceTest {
         "temp{site='ams'} > 80 or on (part) temp{site='fra'} > 80"
       })
   void aRecoveredServersSumEndsItsPageThoughAnotherPartOfItsRuleHasNoServerLeft(String rule) {
+    SourceHost first = serverAt("first", "ams", 95);
     SourceHost recovers = serverAt("recovers", "ams", 95);
     SourceHost dies = serverAt("dies", "ams", 95);
     serverAt("stays", "ams", 95);
@@ -351,10 +399,15 @@ class PagesEndOnEvidenceTest {
     fleet.runBeats(4);
     only.kill();
     fleet.runBeats(4);
-    dies.kill();
-    fleet.runBeats(4);
+    assertThat(pagedServers()).hasSize(4);
+
+    show(first, 50);
+    fleet.runBeats(6);
     assertThat(pagedServers()).hasSize(3);
 
+    // The missing are now more than the rule tolerates.
+    dies.kill();
+    fleet.runBeats(4);
     show(recovers, 50);
     fleet.runBeats(6);
 
