@@ -238,7 +238,7 @@ public final class ConfigFile {
     return new StatsdInput(
         section.optional("listen", this::address).orElseGet(() -> address(STATSD_ADDRESS)),
         labels(section),
-        pushedNames(section),
+        PushedNames.of(metricNames(section).patterns()),
         section.map("gauges", identity()),
         section.map("rates", identity()),
         staleness(section, Staleness.DEFAULT),
@@ -259,7 +259,7 @@ public final class ConfigFile {
         section.optional("listen", this::address).orElseGet(() -> address(OTLP_ADDRESS)),
         new OtlpConfig(
             labels(section),
-            pushedNames(section),
+            PushedNames.ofOtlp(metricNames(section).patterns()),
             staleness(section, OtlpConfig.DEFAULT_STALENESS),
             // With whole_collections, a metric that loses a series stays known, which saves one
             // collection: a minute, by default. It is off because the series may only be in another
@@ -288,10 +288,6 @@ public final class ConfigFile {
   private static MetricNames metricNames(Section section) {
     List<String> patterns = section.list("metrics", MetricNames::checkPattern);
     return patterns.isEmpty() ? MetricNames.ANY : new MetricNames(patterns);
-  }
-
-  private static MetricNames pushedNames(Section section) {
-    return PushedNames.of(metricNames(section).patterns());
   }
 
   private static Duration timeout(String text) {

@@ -1,5 +1,7 @@
 package io.leeway.daemon.config;
 
+import static java.util.stream.Collectors.joining;
+
 import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.series.MetricNames;
 import java.util.List;
@@ -14,6 +16,27 @@ final class PushedNames {
 
   static MetricNames of(List<String> patterns) {
     return new MetricNames(patterns.stream().flatMap(PushedNames::patternsOf).distinct().toList());
+  }
+
+  /** OTLP may also move a name's {@code total} or {@code ratio} to its end, after any unit. */
+  static MetricNames ofOtlp(List<String> patterns) {
+    return of(patterns.stream().flatMap(PushedNames::withMovedWords).toList());
+  }
+
+  private static Stream<String> withMovedWords(String pattern) {
+    boolean isPrefix = pattern.endsWith("*");
+    List<String> words = List.of(pattern.replace("*", "").split("[^a-zA-Z0-9:]+"));
+    Stream.Builder<String> patterns = Stream.<String>builder().add(pattern);
+    for (String moved : List.of("total", "ratio")) {
+      if (words.contains(moved)) {
+        String rest = words.stream().filter(it -> !it.equals(moved)).collect(joining("_"));
+        patterns.add(
+            isPrefix || rest.isEmpty()
+                ? rest + "*"
+                : rest + (moved.equals("ratio") ? "_ratio" : "_*"));
+      }
+    }
+    return patterns.build();
   }
 
   private static Stream<String> patternsOf(String pattern) {

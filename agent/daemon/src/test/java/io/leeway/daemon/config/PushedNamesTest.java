@@ -16,6 +16,17 @@ class PushedNamesTest {
   }
 
   @Test
+  void anOtlpNameCoversItsMetricWhenAWordMovesToTheEnd() {
+    List<String> sent = List.of("egress.total", "orders.total.value", "cpu_total", "hit.ratio.l1");
+
+    assertThat(PushedNames.ofOtlp(sent))
+        .accepts("egress_bytes_total", "orders_value_total", "cpu_seconds_total", "hit_l1_ratio")
+        .accepts("egress_total", "orders_total_value")
+        .rejects("egress", "orders_count", "cpus_total", "hit_count");
+    assertThat(PushedNames.ofOtlp(MetricNames.ANY.patterns())).isEqualTo(MetricNames.ANY);
+  }
+
+  @Test
   void theDefaultStaysAsItIs() {
     assertThat(PushedNames.of(MetricNames.ANY.patterns())).isEqualTo(MetricNames.ANY);
   }
