@@ -128,7 +128,7 @@ There was no time for `drills`, `series`, `attacks`, `upheavals`, lossy links or
 
 | cause | whose | what happened |
 | --- | --- | --- |
-| bystanders | not traced, perhaps 977 | `bystanders_stay_bounded` had 140 breaches. Only the first was read. It came 1.8 s after one credential began to put nested queries. |
+| bystanders | crowding, 977 | `bystanders_stay_bounded` had 140 breaches: 35 queries at four watchers, all of the beat 1.8 s after one credential began to put nested queries. Those of the watcher that was read were true and `source_late`, with nobody missing. Each process of agents had stalled for 0.17 to 0.26 s within 1.5 s of that beat, against 0.02 s at most three beats earlier. It is no regression: on three busy cores, the same seed failed at the same beat at 525e24b5 (236 breaches, over two beats) and at 0414671e (144, and two in the drill before). |
 | emptied windows | the product's, [2670](bugs/bug-2670-upgrade-empties-windows.md) | All four watchers had a rate `warming_up` after its agents were upgraded. |
 | late withdrawals | not traced, perhaps 976 | The Python client did not withdraw 153 answers in time. The eight that were read were bounded, with `act_on`, and expired at one instant. |
 
