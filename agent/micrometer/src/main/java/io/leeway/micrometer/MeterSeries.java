@@ -135,10 +135,14 @@ final class MeterSeries implements Instrument {
 
   /** The registry gives every timer the base unit "seconds". */
   private static String nameOf(Meter.Id id) {
-    String name = PrometheusNames.of(id.getName().replaceFirst("^[0-9]", "_"));
-    String unit = id.getBaseUnit();
+    String name = spelt(id.getName());
+    String unit = id.getType() == Meter.Type.OTHER ? null : id.getBaseUnit();
     String whole = unit == null ? name : withSuffix(name, PrometheusNames.of("_" + unit));
     return RESERVED_SUFFIXES.matcher(whole).replaceFirst("");
+  }
+
+  private static String spelt(String name) {
+    return PrometheusNames.of(name.replaceFirst("^[0-9]", "_"));
   }
 
   private static String withSuffix(String name, String suffix) {
@@ -148,7 +152,7 @@ final class MeterSeries implements Instrument {
   private static Labels labelsOf(Meter.Id id) {
     Map<String, String> labels = new HashMap<>();
     for (Tag tag : id.getTags()) {
-      labels.merge(PrometheusNames.of(tag.getKey()), tag.getValue(), PrometheusNames::join);
+      labels.merge(spelt(tag.getKey()), tag.getValue(), PrometheusNames::join);
     }
     return Labels.of(labels);
   }

@@ -153,6 +153,32 @@ class MeterSeriesTest {
     assertThat(probe.read(name)).isEqualTo("[statistic, " + statistic + "]=2.0");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"OTHER", "GAUGE", "COUNTER", "DISTRIBUTION_SUMMARY"})
+  void aCustomMeterHasItsUnitOnlyWhereThePrometheusRegistryGivesIt(Meter.Type type) {
+    PrometheusMeterRegistry scraped = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    series.add(
+        Meter.builder("custom", type, List.of(new Measurement(() -> 2, Statistic.VALUE)))
+            .baseUnit("bytes")
+            .register(scraped));
+    String name = namesIn(scraped).get(0);
+    probe.want(name);
+    sample();
+
+    assertThat(probe.read(name)).isEqualTo("[statistic, VALUE]=2.0");
+  }
+
+  @Test
+  void aTagThatBeginsWithADigitHasTheLabelThatThePrometheusRegistryGivesIt() {
+    PrometheusMeterRegistry scraped = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    series.add(Gauge.builder("depth", () -> 2).tag("5xx", "y").register(scraped));
+    probe.want("depth");
+    sample();
+
+    assertThat(scraped.scrape()).contains("depth{_xx=\"y\"} 2");
+    assertThat(probe.read("depth")).isEqualTo("[_xx, y]=2.0");
+  }
+
   @Test
   void runningTasksHaveTheBucketsThatThePrometheusRegistryGivesThem() {
     PrometheusMeterRegistry scraped = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
