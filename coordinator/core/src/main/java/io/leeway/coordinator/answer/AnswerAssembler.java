@@ -244,7 +244,13 @@ public final class AnswerAssembler {
     Result unlisted = Result.ofGroups(rests, coverage);
     if (!listed.isEmpty()) {
       Stream<Result> inDoubt = rests.stream().filter(rest -> rest.status() != Status.BOUNDED);
-      return Result.ofGroups(Stream.concat(listed.stream(), inDoubt).toList(), coverage);
+      Result whole = Result.ofGroups(Stream.concat(listed.stream(), inDoubt).toList(), coverage);
+      // An alert still knows which groups have gone, when none of those that it lists has a value.
+      return whole.status() == Status.UNAVAILABLE
+              && standing.query().alert() != null
+              && hasData(parts)
+          ? Result.ofGroups(Stream.concat(listed.stream(), rests.stream()).toList(), coverage)
+          : whole;
     } else if (unlisted.reason() == Reason.CATALOG_UNCONFIRMED
         || (standing.query().alert() != null && hasData(parts))) {
       return unlisted;
