@@ -8,7 +8,7 @@ Shown on real processes by an independent test of tolerances.
 
 **Fix.** `Lineage` follows each key through the formula to the groups of the answer. Each of those is judged on all the keys that go into it, as a whole term is. A histogram's cells count the holders of its most widely held bucket.
 
-Where one inner group can decide the result, as under a `min`, a `max` or a count of a comparison, `DepletedGroups` has the formula evaluated again. Each group that lacks too many then has its missing holders as they were last heard. A holder with no record is taken to be like those of the foremost group. A value that this moves beyond its bound is not usable, and a verdict that it reverses is unknown. A sum, a mean or a plain count of groups is judged as its whole term is.
+Where one inner group can decide the result, as under a `min`, a `max` or a count of a comparison, `DepletedGroups` has the formula evaluated again. Each group that lacks too many then has its missing holders as they were last heard. A holder with no record is taken to be like those of the foremost group, unless [its own has emptied](bug-2725-a-lone-holder-decided-a-max.md). A value that this moves beyond its bound is not usable, and a verdict that it reverses is unknown. A sum, a mean or a plain count of groups is judged as its whole term is.
 
 **What was rejected.** Judging each inner group by itself. `max(sum by (shard) (lag))` would then be unknown for as long as one replica of any shard was dead.
 

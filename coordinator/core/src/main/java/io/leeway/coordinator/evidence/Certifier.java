@@ -705,7 +705,7 @@ public final class Certifier {
                 Evaluation.supposing(asked, other, members, agree), asked.bound());
       }
       evaluation = doubted.equals(terms) ? evaluation : evaluation.map(Result::blamingMaintenance);
-      boolean hasFailed = group.groupQuery().hasUnjudged(asked, terms.get(0));
+      boolean hasFailed = group.groupQuery().hasUnjudged(asked, terms);
       boolean mayHideReboot = Unjudged.mayHideReboot(asked, terms);
       evaluation = hasFailed || mayHideReboot ? evaluation.clearingOnlyOverAll() : evaluation;
       if (!hasFailed

@@ -22,6 +22,7 @@ import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 
@@ -44,11 +45,14 @@ record DepletedGroups(Query query, int index, TermResult result, Held held, Lost
 
   /** Returns whether the query could show that a sum has fallen to nothing with its holders. */
   boolean mindsEmptySums() {
-    return held.hasGroups()
-        && term().reduction() == Reduction.SUM
-        && mayShareGroups(term())
-        && (canDecide(query.expression(), index) || mayFireOnAFall())
-        && (term().keys().equals(JOB) || !held.areGroupsOfEachServer());
+    return term().reduction() == Reduction.SUM
+        && hasLastingGroups()
+        && (canDecide(query.expression(), index) || mayFireOnAFall());
+  }
+
+  /** Returns whether a group that has gone with its only holder could decide the result. */
+  boolean mindsLoneHolders() {
+    return hasLastingGroups() && canDecide(query.expression(), index);
   }
 
   /** Returns the term's result with a sum of 0 for each group that has lost all its holders. */
@@ -61,9 +65,14 @@ record DepletedGroups(Query query, int index, TermResult result, Held held, Lost
     return with(List.of(new KeyedSummary(zeros, null)));
   }
 
-  /** Returns the term's result with the missing holders of those groups as they were last heard. */
-  TermResult ifCutOff(List<KeyedSummary> records) {
-    SortedMap<Key, Integer> unrecorded = lost.beyond(query.tolerance(), held);
+  /**
+   * Returns the term's result with the missing holders of those groups as they were last heard.
+   *
+   * @param emptied the last values of the groups that have lost all their holders
+   */
+  TermResult ifCutOff(List<KeyedSummary> records, Map<Key, KeyedValue> emptied) {
+    SortedMap<Key, Integer> unrecorded =
+        lost.beyond(query.tolerance(), held, !lost.emptiedIn(held).isEmpty() && mindsLoneHolders());
     if (unrecorded.isEmpty() || !canDecide(query.expression(), index)) {
       return result;
     }
@@ -79,18 +88,21 @@ record DepletedGroups(Query query, int index, TermResult result, Held held, Lost
       added.add(new KeyedSummary(some, null));
     }
     if (!term().isOfHistogram()) {
-      added.add(standInsFor(unrecorded));
+      added.add(standInsFor(unrecorded, emptied));
     }
     return with(added);
   }
 
-  /** A holder with no record is taken to be like those of the foremost group. */
-  private KeyedSummary standInsFor(SortedMap<Key, Integer> holders) {
+  /**
+   * A holder with no record is taken to be like its emptied group's last, or those of the foremost
+   * group.
+   */
+  private KeyedSummary standInsFor(SortedMap<Key, Integer> holders, Map<Key, KeyedValue> emptied) {
     Combination how = term().reduction().combination();
-    double each =
+    double foremost =
         result.overReported().listed().stream()
             .filter(group -> !group.range().isOpen())
-            .map(group -> group.range().middle() / (how.adds() ? Math.max(1, group.possibly()) : 1))
+            .map(this::valueOfEachHolder)
             .max(
                 Comparator.comparingDouble(
                     one -> how.adds() ? Math.abs(one) : how.direction() * one))
@@ -99,11 +111,19 @@ record DepletedGroups(Query query, int index, TermResult result, Held held, Lost
     holders.forEach(
         (key, count) -> {
           if (count > 0) {
+            KeyedValue last = emptied.get(key);
+            double each =
+                last == null || last.range().isOpen() ? foremost : valueOfEachHolder(last);
             double value = how.adds() ? count * each : each;
             values.add(new KeyedValue(key, value, value, count, count));
           }
         });
     return new KeyedSummary(values, null);
+  }
+
+  private double valueOfEachHolder(KeyedValue group) {
+    boolean adds = term().reduction().combination().adds();
+    return group.range().middle() / (adds ? Math.max(1, group.possibly()) : 1);
   }
 
   private TermResult with(List<KeyedSummary> added) {
@@ -114,6 +134,13 @@ record DepletedGroups(Query query, int index, TermResult result, Held held, Lost
     all.add(result.overReported());
     added.forEach(all::add);
     return result.withReported(all.uncut());
+  }
+
+  /** Returns whether the groups are like services, and not like pods that go with their servers. */
+  private boolean hasLastingGroups() {
+    return held.hasGroups()
+        && mayShareGroups(term())
+        && (term().keys().equals(JOB) || !held.areGroupsOfEachServer());
   }
 
   private Term term() {

@@ -7,7 +7,9 @@ import io.leeway.model.formula.Formula;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,7 @@ public final class GroupQuery {
   private @Nullable Query asked;
   private int widest = -1;
   private @Nullable RestingHolders resting;
-  private @Nullable Unjudged unjudged;
+  private @Nullable Map<Integer, Unjudged> unjudgedByTerm;
   private Holders ownHolders = new Holders(null);
   private @Nullable Holders holdersWithLoans;
 
@@ -61,15 +63,25 @@ public final class GroupQuery {
     return widest;
   }
 
-  /** As {@link Unjudged#observe}. Only an alert with a tolerance passes over any server. */
-  boolean hasUnjudged(Query query, TermResult first) {
+  /**
+   * As {@link Unjudged#observe}, for any term. Only an alert with a tolerance passes over any
+   * server.
+   */
+  boolean hasUnjudged(Query query, List<TermResult> terms) {
     if (query.alert() == null || query.tolerance().isNone()) {
       return false;
     }
-    if (unjudged == null) {
-      unjudged = new Unjudged();
+    if (unjudgedByTerm == null) {
+      unjudgedByTerm = new HashMap<>(2);
     }
-    return unjudged.observe(query, first);
+    boolean hasAny = false;
+    for (int index = 0; index < terms.size(); index++) {
+      if (index == 0 || query.expression().formula().reads(index)) {
+        hasAny |=
+            unjudgedByTerm.computeIfAbsent(index, Unjudged::new).observe(query, terms.get(index));
+      }
+    }
+    return hasAny;
   }
 
   /** Returns null unless the query is an alert with an {@code absent}. */

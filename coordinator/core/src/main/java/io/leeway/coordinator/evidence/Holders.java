@@ -18,6 +18,8 @@ import io.leeway.model.query.Tolerance;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -101,6 +103,7 @@ final class Holders {
    * @param counted the loss that falls of the count have shown
    * @param unmeasured those that went missing as a ceiling gave way to a true count. Each may be a
    *     holder, but there is no loss to hand on when it returns
+   * @param emptied the last values of the groups that have gone with their holders
    * @param fleet all the servers of the roster
    * @param unheard the members that have been missing from every result since {@code firstUs}
    * @param rested those that may have taken series into maintenance, and have not reported since
@@ -116,6 +119,7 @@ final class Holders {
       boolean isCeiling,
       LostSeries counted,
       Servers unmeasured,
+      Map<Key, KeyedValue> emptied,
       Servers fleet,
       Servers unheard,
       Servers resting,
@@ -133,6 +137,7 @@ final class Holders {
           hasOnlyACeiling(result),
           lost.suspects().without(missing).isEmpty() ? lost : LostSeries.NONE,
           Servers.NONE,
+          Map.of(),
           sources.fleet().get(),
           missing,
           sources.resting(),
@@ -169,6 +174,7 @@ final class Holders {
           hasOnlyACeiling(result),
           hasOneCell ? lost.ofOneCellEach() : lost,
           unmeasuredNow,
+          lastValuesOf(lost.emptiedIn(now)),
           sources.fleet().get(),
           areSame ? unheard : unheard.within(servers),
           restingNow,
@@ -199,11 +205,23 @@ final class Holders {
           false,
           LostSeries.NONE,
           Servers.NONE,
+          Map.of(),
           fleet,
           missingServers,
           resting,
           rested,
           wasHeld);
+    }
+
+    private Map<Key, KeyedValue> lastValuesOf(List<Key> keys) {
+      Map<Key, KeyedValue> values = keys.isEmpty() ? Map.of() : new HashMap<>();
+      for (Key key : keys) {
+        KeyedValue last = held.holdersOf(key) > 0 ? held.groups().get(key) : emptied.get(key);
+        if (last != null) {
+          values.put(key, last);
+        }
+      }
+      return values;
     }
 
     /** A shared term gives such a count until its relays list the query's key. */
@@ -336,9 +354,10 @@ final class Holders {
     }
     Held held = seen.held();
     Servers uncounted = held.isCounted() ? seen.uncounted() : Servers.NONE;
+    DepletedGroups groups = new DepletedGroups(query, index, result, held, seen.lost());
     boolean mayLackWholeGroup =
         (!uncounted.isEmpty() || !seen.lost().emptiedIn(held).isEmpty())
-            && new DepletedGroups(query, index, result, held, seen.lost()).mindsEmptySums();
+            && (groups.mindsEmptySums() || groups.mindsLoneHolders());
     if (!mayLackWholeGroup
         && seen.lost().plus(LostSeries.atWorst(uncounted, held)).isWhollyWithin(tolerance, held)) {
       return seen.lost();
@@ -371,6 +390,7 @@ final class Holders {
           lost.isWithin(query.tolerance(), seen.held())
               ? mayHoldAll(seen, query.expression(), term.getKey(), hasSeries)
               : lost.suspects();
+      needed = needed.with(mayHoldAGroup(query, term.getKey(), results.get(term.getKey()), seen));
       if (!needed.isEmpty()) {
         lacking.add(term.getKey());
         isWarmingUp &=
@@ -381,6 +401,17 @@ final class Holders {
     }
     return new Lack(
         lacking, !lacking.isEmpty() && isWarmingUp, groups, alternativesTo(results, query, terms));
+  }
+
+  /** Returns the servers whose awaited records may show a decisive group that nobody has seen. */
+  private Servers mayHoldAGroup(Query query, int index, TermResult result, Seen seen) {
+    RecordedSeries records = recordsByTerm.get(index);
+    return records == null
+            || query.expression().isRanking()
+            || !new DepletedGroups(query, index, result, seen.held(), seen.lost())
+                .mindsLoneHolders()
+        ? Servers.NONE
+        : records.awaitedAt(seen.instantUs()).within(seen.uncounted());
   }
 
   private List<List<TermResult>> alternativesTo(
@@ -396,7 +427,8 @@ final class Holders {
           ifCutOff.set(
               index,
               groups.ifCutOff(
-                  records == null ? List.of() : records.valuesOf(loss.lost().suspects())));
+                  records == null ? List.of() : records.valuesOf(loss.lost().suspects()),
+                  loss.seen().emptied()));
         });
     return Stream.of(ifStopped, ifCutOff).filter(other -> !other.equals(results)).toList();
   }

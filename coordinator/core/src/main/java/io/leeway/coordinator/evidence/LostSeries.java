@@ -204,12 +204,16 @@ record LostSeries(Servers suspects, int cells, Map<Key, Integer> byKey) {
         .collect(toMap(Map.Entry::getKey, one -> one.getValue().wasOneServersOwn()));
   }
 
-  /** Returns how many holders each key has lost that lacks too many, and had more than one. */
-  SortedMap<Key, Integer> beyond(Tolerance tolerance, Held held) {
+  /**
+   * Returns how many holders each key has lost that lacks too many.
+   *
+   * @param mindsLone whether a key that had only one holder may be among them
+   */
+  SortedMap<Key, Integer> beyond(Tolerance tolerance, Held held, boolean mindsLone) {
     SortedMap<Key, Integer> beyond = new TreeMap<>();
     byKey.forEach(
         (key, lost) -> {
-          if (!isWithin(tolerance, held, key)) {
+          if (!isWithin(tolerance, held, key) || (mindsLone && held.holdersOf(key) == 0)) {
             beyond.put(key, Math.min(lost, suspects.count()));
           }
         });

@@ -5,15 +5,17 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
 import io.leeway.model.reduction.Extreme;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.List;
 
-/** Finds the servers that a tolerance must not pass over when it clears an alert. */
+/** Finds the servers of one term that a tolerance must not pass over when it clears an alert. */
 final class Unjudged {
 
   /** Finds the servers that stay in a changing set for between one span and two. */
@@ -40,6 +42,7 @@ final class Unjudged {
   /** A sum is clear over servers that keep failing only if they are at most one in so many. */
   private static final int MEMBERS_PER_FAILING = 4;
 
+  private final int index;
   private final Stayers failing = new Stayers();
 
   /** Those that have had no value since a failure, although a window has passed. */
@@ -52,6 +55,10 @@ final class Unjudged {
   private final Servers[] bySpell = {
     Servers.NONE, Servers.NONE, Servers.NONE, Servers.NONE, Servers.NONE
   };
+
+  Unjudged(int index) {
+    this.index = index;
+  }
 
   /** Returns whether a rule about reboots lacks the very samples that would show one. */
   static boolean mayHideReboot(Query query, List<TermResult> terms) {
@@ -68,35 +75,39 @@ final class Unjudged {
    * Returns whether enough servers to fire the alert have exporters that keep failing before their
    * windows can fill. An alert on each series also counts one that has long been down.
    */
-  boolean observe(Query query, TermResult first) {
-    Reduction reduction = query.expression().terms().get(0).reduction();
-    boolean isOfEach = reduction instanceof TopK;
+  boolean observe(Query query, TermResult result) {
+    Term term = query.expression().terms().get(index);
+    Reduction reduction = term.reduction();
+    boolean isOfEach =
+        reduction instanceof TopK
+            || (Labels.areOpen(term.keys())
+                && Labels.areOpen(query.expression().formula().labels()));
     boolean hasAnyToFollow =
-        isOfEach || !bySpell[0].isEmpty() || !first.missingMembers().living().isEmpty();
-    if (first.isSettled() && hasAnyToFollow) {
-      Servers now = Servers.of(first.missingMembers(), Reason.VALUE_UNKNOWN::equals);
-      followSpells(now, first);
+        isOfEach || !bySpell[0].isEmpty() || !result.missingMembers().living().isEmpty();
+    if (result.isSettled() && hasAnyToFollow) {
+      Servers now = Servers.of(result.missingMembers(), Reason.VALUE_UNKNOWN::equals);
+      followSpells(now, result);
       if (isOfEach && Liveness.looksForTheDead(query)) {
         // An expected server that never starts has no lease to run out.
-        now = now.with(Servers.of(first.missingMembers(), Reason.NOT_ENROLLED::equals));
+        now = now.with(Servers.of(result.missingMembers(), Reason.NOT_ENROLLED::equals));
       }
-      failing.follow(now, first.instantUs(), AnswerTimes.LASTING_FAILURE_US);
-      unfilled.follow(bySpell[0], first.instantUs(), query.expression().reachUs());
+      failing.follow(now, result.instantUs(), AnswerTimes.LASTING_FAILURE_US);
+      unfilled.follow(bySpell[0], result.instantUs(), query.expression().reachUs());
     }
     int flapping = bySpell[bySpell.length - 1].within(unfilled.lasting).count();
     int passedOver =
-        isOfEach || reduction instanceof Extreme ? 0 : first.members() / MEMBERS_PER_FAILING;
+        isOfEach || reduction instanceof Extreme ? 0 : result.members() / MEMBERS_PER_FAILING;
     return (isOfEach && !failing.lasting.isEmpty())
         || flapping > passedOver
-        || mayHideDeath(query, first);
+        || mayHideDeath(query, result);
   }
 
   /** A relay excuses a server that may only be late, which does not show that it lives. */
-  private static boolean mayHideDeath(Query query, TermResult first) {
-    return first.missing() > 0
+  private static boolean mayHideDeath(Query query, TermResult result) {
+    return result.missing() > 0
         && requireNonNull(query.alert()).forUs() == 0
         && Liveness.looksForTheDead(query)
-        && first.missingMembers().parts().stream().anyMatch(MissingMembers.Part::wereHeard);
+        && result.missingMembers().parts().stream().anyMatch(MissingMembers.Part::wereHeard);
   }
 
   private void followSpells(Servers failed, TermResult result) {

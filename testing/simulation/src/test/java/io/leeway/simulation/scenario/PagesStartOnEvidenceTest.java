@@ -51,6 +51,20 @@ class PagesStartOnEvidenceTest {
     assertThat(fleet.latest("q").result().missingSources()).containsExactly("server");
   }
 
+  @Test
+  void anExcusedServerIsNotTakenToLiveByAnAlertsSecondAggregate() {
+    fleet.put(
+        "q", "max(temp{instance='other'}) > 90 or min(leeway_source_up) < 1 tolerate 1 missing");
+    fleet.runBeats(4);
+    fleet.world.network().impair((from, to) -> to == server, Conditions.CUT);
+    server.clock().slew(20_000);
+
+    assertThat(fleet.answers("q", 4))
+        .filteredOn(answer -> answer.missing() > 0)
+        .extracting(answer -> answer.result().alert())
+        .containsOnly(AlertState.UNKNOWN);
+  }
+
   @ParameterizedTest
   @CsvSource({"-100, 10", "0, 10", "50, 10", "100, 10", "300, 10", "600, 10", "100, 0", "300, 5"})
   void nobodyIsPagedAsDeadWhenARelayReturnsFromACut(long afterBeatMs, int moreServers) {
