@@ -12,6 +12,9 @@ The promise cannot be kept for late zones alone either: every zone of a coordina
 **An attempt that was not kept.** An answer that already missed a late zone's members had both its ends opened, and kept `reported`. `noIntervalLeavesItOut` then passed, and so did `MissingMembersTest`, `ScenariosTest` and ten seeds of the simulation.
 It did not cover groups, answers that miss nobody, or a zone that is known to have no relay. It breaks the promise above at each failover, and the audit, which checks that promise, was not run on it. It is the place to start if that promise may be given up.
 
+**A second attempt failed the audit.** It opened both ends of every answer and group to which a late zone could add a member, and kept `reported`. `noIntervalLeavesItOut` passed.
+But in `testing/audit/run --seed 1 --only drills`, 182 of 2,531 sums broke `the_missing_cost_their_own_range`. Three other checks failed too and were not traced, and so did one test of `LateListTest`. It still left out zones that have no relay.
+
 **The bench's judge** had been eased for this bug, and excused a new server wherever an answer's unnamed missing might have covered its site. It now excuses only the zones that a widened answer names
 (`ZoneSites`, `LivingJudgeTest.aNewServerMayBeLeftOutOnlyIfItsZoneIsNamedAsUnheard`). A second reader saw that this had dropped the demand that the rest of the site be missing, and restored it with its `UnnamedZonesTest`. The run of seed 44012 cannot be judged again, since its answers named no zones.
 

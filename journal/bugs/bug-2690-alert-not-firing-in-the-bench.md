@@ -8,11 +8,11 @@ Found by [a measurement](../cost-of-the-fixes.md) of `8b587f37`, in the run whos
 It then [asks the missing agents what they read](bug-1620-wait-spans-an-unseen-failure.md), and fires if the condition held with their readings. The judge took that for a firing across a failure.
 [Bug 2691](bug-2691-rare-series-still-often-unusable.md) made such beats common. By the code, a late report whose better answer no client saw would do the same.
 
-This was provoked with 600 living servers, 60 alerts on single customers with thresholds 1% below their sums, and 25 servers cut off for two beats. A replay had 50 offences that began with the same words.
+This was provoked with 600 living servers, 60 alerts on single customers with thresholds 1% below their sums, and 25 servers cut off for two beats. A replay and a run of real processes each had 50 offences that began with the same words.
 The record of the first offence was not kept, so it is not proved to have had this cause.
 
 **Fix.** A beat at which the condition fails over those that reported still forbids a firing at that beat. It forbids a later one unless the condition held with the true readings of the servers that it names as missing.
-A server that was dead or had not filled its window adds nothing. The same replay then had no offence.
+A server that was dead or had not filled its window adds nothing. The same replay then had no offence, and nor had the real run's record.
 
 **Test.** `LivingJudgeTest.aLaterFiringMayCountWhatAMissingMemberReadButThatOfTheSameBeatMayNot`. `aBeatAtWhichTooManyAreMissingPausesAnAlertsWait` still refuses a firing across a true failure.
 
