@@ -6,6 +6,8 @@ Found by a review of the documents and the journal. [SECURITY](../../SECURITY.md
 
 **Test.** `JoinTest.aStolenTokenEnrolsNoMadeUpServer`.
 
+**A failed attempt.** `JoinServer` was made to give a key only for a token that names its id. The honest server of `JoinTest.aServerJoinsKeepsItsIdRenewsItsKeyAndRecoversFromARevocation` was then never counted. It sends the same request as the thief.
+
 **Why no design mends it.** Take one run in which the owner starts a server with the token, and one in which a thief starts the same program with a copy. The cluster gets the same bytes in both, and must count the server in the first. Each part follows from that.
 
 - **The number.** An owner may start a whole zone with one token, so any lower limit leaves real servers out. A token made with `--id` is the limit of one.

@@ -15,4 +15,8 @@ Equal parts alone were rejected, since tokens with a few queries would keep days
 The index of tracks is still divided among queries, and a read is warned if that has cost it a track. The tests are `HistoryTest.oneTokensManyQueriesDoNotShortenAnothersHistory` and `pagesPassAmongTokensWithNoGapInAnyTrack`.
 
 **One search.** It runs in one turn of the coordinator's thread, which `TermRegistryTest.aNewQuerysSearchHoldsTheThreadNoLongerThanAnEvaluationMay` shows. A lower limit is no fix: that test's ordinary pattern takes 1.8 million of the 2.5 million steps
-that are allowed, with 60,000 servers, and would be refused. A design exists, which is to keep a new query warming up while its members are found a zone at a time. It has not been tried. The catalog also finds a query's groups while it applies the put, and that would have to be divided too.
+that are allowed, with 60,000 servers, and would be refused.
+
+**A failed attempt.** A prototype of `TermRegistry` held a new query back while its members were found a zone at a time. With six zones of 10,000 servers and a pattern of 1.9 million steps, its longest turn fell from about 325 ms of processor time to 55 to 72, in four runs.
+That meets the test's condition, but a user would gain nothing. Admission makes the same search in one turn before the put (292 to 341 ms), and so does the catalog when it applies a put with `by` (312 to 365 ms).
+The catalog's verdict must come in log order, so it cannot be put off without holding up every later entry. The prototype was dropped.
