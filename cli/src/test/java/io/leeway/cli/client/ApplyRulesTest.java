@@ -508,7 +508,7 @@ class ApplyRulesTest {
 
     apply(dir.resolve("a.yml").toString());
 
-    assertThat(coordinator.received.get("POST /v1/ask")).contains(".*:.*");
+    assertThat(coordinator.received.get("POST /v1/ask")).contains("[^:]*:.*");
     assertThat(textOf("Busy")).startsWith("(load or a:busy) > 3");
   }
 

@@ -24,8 +24,11 @@ public final class NameSeries {
 
   public static final int PARTS = 16;
 
-  /** The pattern of the names that are usually left to recording rules. */
-  public static final String WITH_A_COLON = ".*:.*";
+  /**
+   * The pattern of the names that are usually left to recording rules. Only this spelling may be
+   * answered with {@link NameDigests}, since earlier releases use another and cannot read those.
+   */
+  public static final String WITH_A_COLON = "[^:]*:.*";
 
   private NameSeries() {}
 

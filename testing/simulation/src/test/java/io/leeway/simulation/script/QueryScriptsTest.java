@@ -689,6 +689,20 @@ class QueryScriptsTest {
             + "\nbeat 20\nexpect gone: unknown");
   }
 
+  /** Bug 2712. */
+  @Test
+  void aCoordinatorThatKnowsNoDigestsIsGivenTheNames() {
+    String names = IntStream.range(0, 300).mapToObj(n -> "job:m" + n + "=1").collect(joining(" "));
+    run(
+        "the earlier watch",
+        threeServers("temp=10", names)
+            + """
+            query names sum(__leeway_metrics{__leeway_word=~".*:.*"}) within 1
+            beat 8
+            expect names: bounded, holds 300
+            """);
+  }
+
   @Test
   void aServerWithManyNamesStopsNoReaderOfAnother() {
     String names = IntStream.range(0, 600).mapToObj(n -> "job:m" + n + "=1").collect(joining(" "));
