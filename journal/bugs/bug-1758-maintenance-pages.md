@@ -10,4 +10,4 @@ Found by an independent test of a team's first week.
 
 **Test.** `absent-in-maintenance.test`, and `OwnAlertsTest`.
 
-**Cost.** Series that vanish just as an unrelated maintenance begins are reported only when it ends.
+**Cost.** Series that vanish just as an unrelated maintenance begins were reported only when it ended, until [bug 2735](bug-2735-bystanders-maintenance-holds-back-absent.md).

@@ -58,6 +58,8 @@ record CatalogChangeRouter(
     } else if (command instanceof PageChange.Write write) {
       pages.onWritten(write);
       write.rows().forEach(row -> sharing.answered().onPageWritten(row.query()));
+    } else if (command instanceof PageChange.ExplainAbsence absence) {
+      pages.absences().onExplained(absence.query());
     } else if (!(command instanceof Refuse
         || command instanceof PageChange
         || command instanceof RecordRead
@@ -123,8 +125,13 @@ record CatalogChangeRouter(
 
   private void syncQuery(String id) {
     StandingQuery query = replica.catalog().queryOrQuestion(id);
+    LiveQuery known = registry.query(id);
+    if (known != null) {
+      pages
+          .absences()
+          .onQueryChanged(id, known.standing().query(), query == null ? null : query.query());
+    }
     if (query != null) {
-      LiveQuery known = registry.query(id);
       if (known != null && !known.standing().query().meansTheSameAs(query.query())) {
         latestAnswers.withdraw(query);
       }

@@ -175,10 +175,19 @@ final class LastValues {
       if (position >= keyCounts.length) {
         keyCounts = Arrays.copyOf(keyCounts, sources.length);
       }
-      if (keys < keyCounts[position] && (keys == 0 || isPickedFrom)) {
+      if (earlier != null && !hasValue(position)) {
+        earlier.keepAnyLoss(sources[position].id, key, keys);
+      }
+      keepAnyLoss(position, keys);
+      keyCounts[position] = (byte) Math.min(keys, FEW + 1);
+    }
+
+    private void keepAnyLoss(int position, int keys) {
+      if (position < keyCounts.length
+          && keys < keyCounts[position]
+          && (keys == 0 || isPickedFrom)) {
         keepAsGone(position);
       }
-      keyCounts[position] = (byte) Math.min(keys, FEW + 1);
     }
 
     private void keepAsGone(int position) {
@@ -391,6 +400,15 @@ final class LastValues {
     // A session that ended at once still has the one before it, which knows more.
     earlier = ended.earlier != null ? ended.earlier : ended;
     gone = ended.gone;
+  }
+
+  /** Takes how many keys a source has first given in the next session, since it may have fewer. */
+  private void keepAnyLoss(String server, long key, int keys) {
+    Integer position = positions.get(server);
+    OfQuestion question = byQuestion.get(key);
+    if (position != null && question != null) {
+      question.keepAnyLoss(position, keys);
+    }
   }
 
   private Optional<Recalled.LastValue> ofAnySession(Recall.Item item) {

@@ -236,8 +236,8 @@ public final class AlertDeciders {
   }
 
   /**
-   * Returns a function that decides a group which only other servers' absence leaves unknown. While
-   * a term has no member left, neither the reported values nor the last ones can end its page.
+   * Returns a function that decides a group which only other servers' absence leaves unknown. Last
+   * values cannot end its page if they are lost, or while a term has no member left.
    */
   private static UnaryOperator<Value> byOwnServers(Evaluation evaluation) {
     Silence silence = evaluation.silence();
@@ -252,7 +252,7 @@ public final class AlertDeciders {
               && condition.overAll() == Truth.UNKNOWN
               && switch (condition.overTolerated()) {
                 case TRUE -> false;
-                case FALSE -> silence.isAnyTermBlank();
+                case FALSE -> true;
                 case UNKNOWN -> silence.isAnyTermBlank() || condition.overReported() == Truth.FALSE;
               };
       return isHeldUp && own.certainlyFails(value.labels())

@@ -42,6 +42,9 @@ final class LastHolders {
 
     boolean wasHeardWithout;
 
+    /** Whether its maintenance began just as the series were seen to go. */
+    boolean isSuspected;
+
     Inquiry(int zone, long heldUs, Recall.Item item) {
       this.zone = zone;
       this.heldUs = heldUs;
@@ -57,6 +60,11 @@ final class LastHolders {
         isHolder = true;
         lastHeldUs = Math.max(lastHeldUs, last.isOnlyNamed() ? UNDATED : last.instantUs());
       }
+    }
+
+    /** Returns whether it is suspected, though its relay does not show that it had the series. */
+    boolean mayBeBystander() {
+      return isSuspected && !isHolder && unanswered.isEmpty();
     }
 
     /** Returns whether it had the series at a known time, which need not have been the last. */
@@ -79,6 +87,7 @@ final class LastHolders {
   /** Until then, the term is in doubt while a relay has not replied. */
   private final long awaitedUntilUs;
 
+  private boolean wereSeen;
   private @Nullable Roster known;
   private @Nullable FormerHolders inService;
 
@@ -96,7 +105,10 @@ final class LastHolders {
   static LastHolders of(TermResult result) {
     KeyedSummary values = result.summary().values();
     int holders = IntStream.range(0, values.size()).map(values::possibly).max().orElse(1);
-    return new LastHolders(result.instantUs(), holders, result.instantUs(), Long.MIN_VALUE);
+    LastHolders seen =
+        new LastHolders(result.instantUs(), holders, result.instantUs(), Long.MIN_VALUE);
+    seen.wereSeen = true;
+    return seen;
   }
 
   /** Starts without having seen the series, which are known to have lasted until an instant. */
@@ -165,9 +177,17 @@ final class LastHolders {
       }
     }
     if (byServer.values().stream()
-        .anyMatch(inquiry -> inquiry.mayHaveBeenSucceeded() && !wasSucceeded(inquiry))) {
+        .filter(inquiry -> inquiry.mayHaveBeenSucceeded() || inquiry.mayBeBystander())
+        .anyMatch(inquiry -> !wasSucceeded(inquiry))) {
       inService = inService == null ? new FormerHolders(term, requireNonNull(known)) : inService;
       inService.ask(query, instantUs, last -> hasSeries(last, pick), relays);
+    }
+  }
+
+  /** Takes servers that count as holders until one in service is found to have been the last. */
+  void suspect(Set<String> servers) {
+    if (wereSeen) {
+      byServer.forEach((id, inquiry) -> inquiry.isSuspected = servers.contains(id));
     }
   }
 
@@ -182,6 +202,9 @@ final class LastHolders {
    */
   private boolean wasSucceeded(Inquiry inquiry) {
     long inServiceUs = inService == null ? Long.MIN_VALUE : inService.latestUs();
+    if (inquiry.mayBeBystander()) {
+      return inServiceUs >= heldUs;
+    }
     return inquiry.mayHaveBeenSucceeded()
         && (inquiry.lastHeldUs < Math.max(inServiceUs, latestRestingUs)
             || (inquiry.lastHeldUs == inServiceUs && inquiry.wasHeardWithout));

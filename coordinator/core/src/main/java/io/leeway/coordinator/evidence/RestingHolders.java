@@ -135,8 +135,11 @@ final class RestingHolders {
     if (!suspects.containsAll(earlier)) {
       warmingUpIn(result).filter(earlier::contains).forEach(suspects::add);
     }
+    last.suspect(suspects);
     suspects.removeIf(last::wasSucceeded);
-    if (result.isSettled() && !result.isBlank()) {
+    // The catalog's record is read again until then, since it may be on its way after an edit.
+    boolean isStarting = !holders.containsKey(term) && last.awaitsRecordsAt(result.instantUs());
+    if (result.isSettled() && !result.isBlank() && !isStarting) {
       restingBefore.remove(term);
       holders.put(term, suspects);
     }

@@ -189,9 +189,15 @@ final class AlertPages {
     private AlertDecision decide(Answer.Group group) {
       Page row = pages.rowOf(query.id(), group.labels());
       Sighting seen = sightings.of(group.result());
-      boolean isUndecided = seen.decision().finding().holds() == Truth.UNKNOWN && !seen.fires();
+      Finding found = seen.decision().finding();
       boolean isOver =
-          isUndecided && (ownServers.showsEndOf(row) || sightings.hasLostItsSubject(row, seen));
+          !seen.fires()
+              && switch (found.holds()) {
+                case TRUE -> false;
+                case UNKNOWN ->
+                    ownServers.showsEndOf(row) || sightings.hasLostItsSubject(row, seen);
+                case FALSE -> found.holdsOverAll() != Truth.FALSE && ownServers.showsEndOf(row);
+              };
       advance(row, isOver ? Sighting.clear(seen.instantUs()) : seen);
       if (row.isActive()) {
         return tell(seen, under(row, seen));

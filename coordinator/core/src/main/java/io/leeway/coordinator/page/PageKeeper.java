@@ -60,6 +60,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
 
   private final CatalogReplica replica;
   private final Recalls recalls;
+  private final AbsenceRecords absences;
   private final GapInquiries gaps;
   private final ReplayInquiries replays;
   private final LongSupplier latestTimeUs;
@@ -84,6 +85,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       FailureListener failures) {
     this.replica = replica;
     this.recalls = new Recalls(self, links);
+    this.absences = new AbsenceRecords(replica);
     this.gaps = new GapInquiries(self, links);
     this.replays = new ReplayInquiries(self, links, failures);
     this.latestTimeUs = latestTimeUs;
@@ -175,6 +177,11 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   public void onReplaced() {
     byQuery.clear();
     due.clear();
+    absences.onReplaced();
+  }
+
+  public AbsenceRecords absences() {
+    return absences;
   }
 
   public PastValues pastValues() {

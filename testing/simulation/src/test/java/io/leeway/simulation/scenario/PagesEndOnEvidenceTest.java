@@ -438,6 +438,39 @@ class PagesEndOnEvidenceTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "topk(3, temp) > 80; false",
+        "bottomk(3, 100 - temp) < 20; false",
+        "temp > on () group_left () 1.2 * avg(temp); true",
+        "temp > 1.5 * scalar(min(temp)); true"
+      })
+  void aServersPageEndsThoughAnotherCulpritsLastValueIsLost(String rule, boolean needsMaintenance) {
+    SourceHost dies = serverAt("dies", "ams", 99);
+    SourceHost recovers = serverAt("recovers", "ams", 98);
+    serverAt("well", "ams", 50);
+    serverAt("cool", "ams", 40);
+    fleet.put("q", rule + " tolerate 1 missing allow no series");
+    fleet.runBeats(4);
+    dies.kill();
+    fleet.runBeats(4);
+    fleet.world.coordinators().forEach(Host::kill);
+    fleet.world.coordinators().forEach(Host::start);
+    fleet.runBeats(10);
+    assertThat(pagedServers()).containsExactly("dies", "recovers");
+
+    show(recovers, 45);
+    if (needsMaintenance) {
+      fleet.submit(
+          new FleetChange.StartMaintenance("w", List.of("recovers"), null, 600_000_000, ""));
+    }
+    fleet.runBeats(8);
+
+    assertThat(pagedServers()).containsExactly("dies");
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 90, 130, 450})
   void theDeathOfAnotherServerThatItsRuleNeedsEndsNoPage(int hotParts) {
     fleet.show(

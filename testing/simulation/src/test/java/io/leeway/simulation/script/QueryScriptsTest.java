@@ -576,6 +576,76 @@ class QueryScriptsTest {
     assertNewAbsentIs("unknown", "page b other=1\nbeat 6\nrest a");
   }
 
+  @Test
+  void anAbsentFiresIfItsLastHolderLostItsSeriesDuringARestartOfTheCoordinators() {
+    run(
+        "loss in a restart",
+        """
+        page a db_up=1
+        page b db_up=1
+        source a site=ams
+        source b site=ams
+        query db absent(db_up)
+        beat 8
+        rest a
+        beat 6
+        page b other=1
+        restart
+        beat 20
+        expect db: firing
+        """);
+  }
+
+  @Test
+  void anAbsentFiresThoughAnotherServerEntersMaintenanceAsItsSeriesGo() {
+    run(
+        "bystander",
+        threeServers("db_up=1", "other=1")
+            + """
+            query db absent(db_up)
+            beat 8
+            rest b
+            beat 1
+            page a other=1
+            beat 8
+            expect db: firing
+            """);
+  }
+
+  @Test
+  void anAbsentStaysUnknownThroughAnEditAfterARestartOfRelays() {
+    assertAbsentIsUnknownAfter(
+        """
+        rest a
+        beat 3
+        explained gone a
+        page a other=1
+        restart-relays
+        beat 4
+        query gone db_up > 5 or absent(db_up) tolerate 1 missing allow no series
+        """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2734: a backup has no record of the holder")
+  void anAbsentIsUnknownIfItIsPutAgainAsByARestoreAfterARestartOfRelays() {
+    run(
+        "restored",
+        threeServers("db_up=1", "other=1")
+            + """
+            query before absent(db_up)
+            beat 8
+            rest a
+            beat 4
+            page a other=1
+            restart-relays
+            restart
+            query restored absent(db_up)
+            beat 20
+            expect restored: unknown
+            """);
+  }
+
   private void assertNewAbsentIs(String state, String afterHolding) {
     run(
         "former holder",
