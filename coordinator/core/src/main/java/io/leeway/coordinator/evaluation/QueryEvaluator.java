@@ -579,8 +579,12 @@ public final class QueryEvaluator {
    * enough after a start, since only the others know who has been heard beyond its roster.
    */
   private boolean isIsolated() {
-    return (!isConfirmed() || context.zoneLists().hasLearntNothing())
-        && context.isCutOffSince(instantUs);
+    if (!isConfirmed()) {
+      return context.isCutOffSince(instantUs);
+    }
+    // With no relay to wait for, the answer is given before any peer's next heartbeat has come.
+    long beatUs = context.catalog().settings().timetable().beatUs();
+    return context.zoneLists().hasLearntNothing() && context.isCutOffSince(instantUs - beatUs);
   }
 
   private Reason whyNoGroups(LiveQuery query) {
