@@ -178,16 +178,39 @@ final class LastValues {
       if (earlier != null && !hasValue(position)) {
         earlier.keepAnyLoss(sources[position].id, key, keys);
       }
+      if (!hasValue(position)) {
+        keepAnyInheritedLoss(sources[position].id, keys);
+      }
       keepAnyLoss(position, keys);
       keyCounts[position] = (byte) Math.min(keys, FEW + 1);
     }
 
     private void keepAnyLoss(int position, int keys) {
-      if (position < keyCounts.length
-          && keys < keyCounts[position]
-          && (keys == 0 || isPickedFrom)) {
+      if (position < keyCounts.length && isLoss(keyCounts[position], keys)) {
         keepAsGone(position);
       }
+    }
+
+    /** A source that was silent as a session began may return with fewer series. */
+    private void keepAnyInheritedLoss(String server, int keys) {
+      Recall.Item item = new Recall.Item(server, key);
+      Recalled.LastValue last =
+          (earlier == null ? inherited : earlier.inherited).get(item.inAnySession());
+      if (last == null
+          || !isLoss(last.values().size(), keys)
+          || gone.find(item.beforeLoss())
+              .filter(it -> it.instantUs() > last.instantUs())
+              .isPresent()) {
+        return;
+      }
+      List<KeyedValue> lost = isPickedFrom ? last.values() : Recalled.SOME_SERIES;
+      if (lost.size() <= FEW) {
+        gone.add(new Recalled.LastValue(item.beforeLoss(), last.instantUs(), last.count(), lost));
+      }
+    }
+
+    private boolean isLoss(int keysBefore, int keys) {
+      return keys < keysBefore && (keys == 0 || isPickedFrom);
     }
 
     private void keepAsGone(int position) {

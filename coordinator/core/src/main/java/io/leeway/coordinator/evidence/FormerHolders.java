@@ -11,11 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Asks the relays, a few zones at a time, when a term's members in service last had its series. */
 final class FormerHolders {
-  /** No further zone is begun while so many servers' records are awaited. */
-  private static final int MOST_AWAITED = 2_000;
+  /** No further zone is begun while so many records are awaited, two of each server. */
+  private static final int MOST_AWAITED = 4_000;
 
   private static final class Request {
     final int zone;
@@ -60,7 +61,7 @@ final class FormerHolders {
               reply -> {
                 awaited.remove(item);
                 reply
-                    .filter(hasSeries)
+                    .filter(last -> !last.isOnlyNamed() && hasSeries.test(last))
                     .ifPresent(last -> latestUs = Math.max(latestUs, last.instantUs()));
               })) {
         request.askAtUs = instantUs + AnswerTimes.RECALL_US;
@@ -72,7 +73,9 @@ final class FormerHolders {
     long question = term.questions().apply(members.zone()).key();
     members.positions().stream()
         .mapToObj(members.zone()::member)
-        .map(server -> new Recall.Item(server.id(), question).beforeLoss())
+        .map(server -> new Recall.Item(server.id(), question))
+        // One that is silent has not been heard to lose them, so only its last values show them.
+        .flatMap(item -> Stream.of(item.beforeLoss(), item.inAnySession()))
         .forEach(item -> awaited.put(item, new Request(members.zone().number())));
   }
 }

@@ -2,6 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
@@ -33,12 +34,16 @@ final class LastHolders {
     /** It is a holder if it had the series at this instant or after it. */
     final long heldUs;
 
+    final Recall.Item latest;
     final Set<Recall.Item> unanswered;
     long askAtUs = Long.MIN_VALUE;
     boolean isHolder;
 
     /** When a holder last had the series. One that only names their metrics may have them still. */
     long lastHeldUs = Long.MIN_VALUE;
+
+    /** When it was last heard with them, whatever the names of its metrics say. */
+    long heardWithUs = Long.MIN_VALUE;
 
     boolean wasHeardWithout;
 
@@ -48,17 +53,20 @@ final class LastHolders {
     Inquiry(int zone, long heldUs, Recall.Item item) {
       this.zone = zone;
       this.heldUs = heldUs;
-      this.unanswered = new LinkedHashSet<>(List.of(item.inAnySession(), item.beforeLoss()));
+      this.latest = item.inAnySession();
+      this.unanswered = new LinkedHashSet<>(List.of(latest, item.beforeLoss()));
     }
 
-    void take(Recalled.LastValue last, @Nullable Pick pick) {
+    /** Takes a record, of which the instant does not matter if it shows series never lost. */
+    void take(Recalled.LastValue last, @Nullable Pick pick, boolean isOfAnyAge) {
       if (!hasSeries(last, pick)) {
         wasHeardWithout |= last.count() > 0;
-      } else if (last.instantUs() >= heldUs) {
+      } else if (isOfAnyAge || last.instantUs() >= heldUs) {
         // A reply that only names the metrics has no instant, so it counts only if nothing is
         // known.
         isHolder = true;
         lastHeldUs = Math.max(lastHeldUs, last.isOnlyNamed() ? UNDATED : last.instantUs());
+        heardWithUs = last.isOnlyNamed() ? heardWithUs : Math.max(heardWithUs, last.instantUs());
       }
     }
 
@@ -67,9 +75,18 @@ final class LastHolders {
       return isSuspected && !isHolder && unanswered.isEmpty();
     }
 
-    /** Returns whether it had the series at a known time, which need not have been the last. */
+    /** Returns whether it had the series at some time, which need not have been the last. */
     boolean mayHaveBeenSucceeded() {
-      return isHolder && heldUs == Long.MIN_VALUE && lastHeldUs != UNDATED && unanswered.isEmpty();
+      return isHolder && (heldUs == Long.MIN_VALUE || lastHeldUs < heldUs) && unanswered.isEmpty();
+    }
+
+    /** Returns whether a record has the values with which the server was last heard. */
+    boolean isLatest(Recalled.LastValue last) {
+      return last.item().equals(latest) && !last.isOnlyNamed();
+    }
+
+    boolean isUndated() {
+      return lastHeldUs == UNDATED;
     }
   }
 
@@ -85,10 +102,12 @@ final class LastHolders {
   private final long heldAtStartUs;
 
   /** Until then, the term is in doubt while a relay has not replied. */
-  private final long awaitedUntilUs;
+  private long awaitedUntilUs;
 
   private boolean wereSeen;
+  private boolean areAllFound;
   private @Nullable Roster known;
+  private List<MissingMembers.Part> missing = List.of();
   private @Nullable FormerHolders inService;
 
   /** The latest known instant at which one that has been in maintenance had the series. */
@@ -118,18 +137,29 @@ final class LastHolders {
 
   /**
    * Starts with nothing known of the series. A server whose maintenance begins later counts only if
-   * it had them until about this instant, or each former holder in turn would hold back a page.
+   * it had them until about this instant or until it fell silent, or each former holder in turn
+   * would hold back a page.
    */
   static LastHolders unknownAt(long instantUs, long lagUs) {
     return new LastHolders(
         instantUs - lagUs, 1, Long.MIN_VALUE, instantUs + AnswerTimes.FIRST_REPORTS_US);
   }
 
-  /** Turns to those of the term's servers that a roster has in maintenance. */
-  void follow(Roster roster, ResolvedTerm term) {
-    if (roster == known) {
-      return;
+  /**
+   * Turns to those of the term's servers that a roster has in maintenance. If one that was missing
+   * is now among them, its record is awaited, since it may have fallen silent with the series.
+   */
+  void follow(Roster roster, ResolvedTerm term, TermResult result) {
+    if (roster != known) {
+      follow(roster, term);
+      if (missing.stream().flatMap(MissingMembers.Part::ids).anyMatch(byServer::containsKey)) {
+        awaitedUntilUs = result.instantUs() + AnswerTimes.FIRST_REPORTS_US;
+      }
     }
+    missing = result.missingMembers().parts();
+  }
+
+  private void follow(Roster roster, ResolvedTerm term) {
     long fromUs = known == null ? heldAtStartUs : heldUs;
     known = roster;
     Set<String> resting = roster.inMaintenance(List.of(term.term()));
@@ -166,8 +196,9 @@ final class LastHolders {
                 /* isSmall= */ true,
                 reply -> {
                   inquiry.unanswered.remove(item);
-                  reply.ifPresent(last -> inquiry.take(last, pick));
-                  if (inquiry.mayHaveBeenSucceeded()) {
+                  reply.ifPresent(
+                      last -> inquiry.take(last, pick, inquiry.isLatest(last) && knowsNothing()));
+                  if (inquiry.mayHaveBeenSucceeded() && !inquiry.isUndated()) {
                     latestRestingUs = Math.max(latestRestingUs, inquiry.lastHeldUs);
                   }
                 });
@@ -184,10 +215,11 @@ final class LastHolders {
     }
   }
 
-  /** Takes servers that count as holders until one in service is found to have been the last. */
+  /** Takes servers that count as holders until others are found to have been the last. */
   void suspect(Set<String> servers) {
     if (wereSeen) {
       byServer.forEach((id, inquiry) -> inquiry.isSuspected = servers.contains(id));
+      areAllFound = !resting().isEmpty();
     }
   }
 
@@ -203,11 +235,24 @@ final class LastHolders {
   private boolean wasSucceeded(Inquiry inquiry) {
     long inServiceUs = inService == null ? Long.MIN_VALUE : inService.latestUs();
     if (inquiry.mayBeBystander()) {
-      return inServiceUs >= heldUs;
+      return areAllFound || inServiceUs >= heldUs;
     }
     return inquiry.mayHaveBeenSucceeded()
         && (inquiry.lastHeldUs < Math.max(inServiceUs, latestRestingUs)
             || (inquiry.lastHeldUs == inServiceUs && inquiry.wasHeardWithout));
+  }
+
+  /**
+   * Returns whether only the names of its metrics speak for a server in maintenance, though one in
+   * service was heard with the series more recently.
+   */
+  boolean isOnlyNamedBesideAHolder(String server) {
+    Inquiry inquiry = byServer.get(server);
+    return inquiry != null
+        && inquiry.mayHaveBeenSucceeded()
+        && inquiry.isUndated()
+        && inService != null
+        && inService.latestUs() > inquiry.heardWithUs;
   }
 
   /** Returns the last holders if all of them are in maintenance, and otherwise nobody. */
@@ -220,6 +265,10 @@ final class LastHolders {
           }
         });
     return found.size() >= holders ? found : Set.of();
+  }
+
+  private boolean knowsNothing() {
+    return heldAtStartUs == Long.MIN_VALUE;
   }
 
   boolean awaitsRecordsAt(long instantUs) {

@@ -90,7 +90,7 @@ final class RestingHolders {
         requireNonNullElseGet(lastHolders.get(term), () -> unseen(result.instantUs(), records));
     if (!result.isBlank()) {
       lastHolders.put(term, last);
-      last.follow(roster, records.terms().get(term));
+      last.follow(roster, records.terms().get(term), result);
     }
     if (!result.isBlank() && result.isSettled()) {
       last.ask(
@@ -127,16 +127,15 @@ final class RestingHolders {
     Set<String> suspects = new HashSet<>(resting);
     suspects.removeAll(restingBefore.getOrDefault(term, resting));
     suspects.addAll(last.resting());
-    Set<String> earlier =
-        requireNonNullElseGet(
-            holders.get(term),
-            () -> records.view().catalog().pages().plannedAbsenceOf(records.query()));
+    Set<String> recorded = records.view().catalog().pages().plannedAbsenceOf(records.query());
+    Set<String> earlier = holders.getOrDefault(term, recorded);
     earlier.stream().filter(resting::contains).forEach(suspects::add);
     if (!suspects.containsAll(earlier)) {
       warmingUpIn(result).filter(earlier::contains).forEach(suspects::add);
     }
     last.suspect(suspects);
     suspects.removeIf(last::wasSucceeded);
+    suspects.removeIf(id -> last.isOnlyNamedBesideAHolder(id) && !recorded.contains(id));
     // The catalog's record is read again until then, since it may be on its way after an edit.
     boolean isStarting = !holders.containsKey(term) && last.awaitsRecordsAt(result.instantUs());
     if (result.isSettled() && !result.isBlank() && !isStarting) {

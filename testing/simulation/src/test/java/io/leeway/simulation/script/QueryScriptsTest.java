@@ -646,6 +646,85 @@ class QueryScriptsTest {
             """);
   }
 
+  @Test
+  void anAbsentFiresIfItsLastHolderWasSilentThroughARestartOfTheCoordinators() {
+    assertAbsentFiresBesideARestingHolder(
+        "cut b\nbeat 2\nrestart\nbeat 10\npage b other=1\nmend b");
+  }
+
+  @Test
+  void anAbsentFiresIfItsLastHolderReturnedWithoutItsSeriesBeforeARestartOfTheCoordinators() {
+    assertAbsentFiresBesideARestingHolder(
+        "cut b\nbeat 2\nrestart\nbeat 10\npage b other=1\nmend b\nrestart");
+  }
+
+  @Test
+  void anAbsentFiresThoughARelayHasOnlyTheNamesOfAFormerHolderInMaintenance() {
+    assertAbsentFiresBesideARestingHolder("restart-relays\nbeat 10\npage b other=1\nrestart");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2760: no relay knows that another server had the series later")
+  void anAbsentFiresIfItsLastHolderLostItsSeriesDuringARestartOfRelaysAndCoordinators() {
+    assertAbsentFiresBesideARestingHolder("page b other=1\nrestart-relays\nrestart");
+  }
+
+  @Test
+  void anAbsentWithNoWaitDoesNotPageAsItsSilentHolderEntersMaintenance() {
+    assertAbsentIsUnknownAfter(
+        "query plain absent(db_up)\nbeat 6\ncut a\nbeat 8\nrest a\nbeat 8\npages none");
+  }
+
+  @Test
+  void anAbsentFiresIfItsHolderIsRetiredFromASharedWindow() {
+    assertAbsentFiresInASharedWindowAfter("retire a");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2762: the catalog records any one server of the window")
+  void anAbsentFiresIfItsHolderIsRetiredFromASharedWindowAfterARestart() {
+    assertAbsentFiresInASharedWindowAfter("explained db b\nrestart\nbeat 10\nretire a");
+  }
+
+  @Test
+  void anAbsentThatIsPutAgainIsUnknownThoughAnotherServerLostItsSeriesEarlier() {
+    run(
+        "put again",
+        threeServers("db_up=1", "db_up=1")
+            + """
+            query db absent(db_up)
+            beat 8
+            page b other=1
+            beat 4
+            rest a
+            beat 4
+            query db absent(other)
+            beat 6
+            query db absent(db_up)
+            beat 14
+            expect db: unknown
+            pages none
+            """);
+  }
+
+  private static void assertAbsentFiresInASharedWindowAfter(String steps) {
+    run(
+        "shared window",
+        threeServers("db_up=1", "other=1")
+            + "query db absent(db_up)\nbeat 8\nrest a b\nbeat 8\ncut a\npages none\n"
+            + steps
+            + "\nbeat 8\nexpect db: firing");
+  }
+
+  private static void assertAbsentFiresBesideARestingHolder(String steps) {
+    run(
+        "resting former holder",
+        threeServers("db_up=1", "db_up=1")
+            + "query db absent(db_up)\nbeat 8\nrest a\nbeat 4\n"
+            + steps
+            + "\nbeat 14\nexpect db: firing");
+  }
+
   private void assertNewAbsentIs(String state, String afterHolding) {
     run(
         "former holder",
