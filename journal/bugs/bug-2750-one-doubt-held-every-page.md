@@ -8,6 +8,6 @@ Found by an independent test of the connectors, with real processes. The fix of 
 
 **Fix.** The series that such an alert does not list count towards its status, as they already did while a server was missing.
 
-**Test.** `pages-end-beside-a-doubt.test`, which failed before.
+**Test.** `pages-end-beside-a-doubt.test`, which failed before. With real processes, the two servers' pages ended and the dead sender's stayed.
 
 **Cost.** Such an answer is now widened, where it was unavailable. Its alert is still unknown.

@@ -130,8 +130,10 @@ final class OtlpReceiver {
       unheard.othersUnknown(Unknown.NOT_EVALUATED);
     }
     requireNonNull(feeds).unheard().publish(unheard.build(), nowUs);
-    senders.values().stream().filter(sender -> sender.isForgotten(nowUs)).forEach(Sender::forget);
+    List<Sender> forgotten = senders.values().stream().filter(it -> it.isForgotten(nowUs)).toList();
+    forgotten.forEach(Sender::forget);
     senders.values().removeIf(sender -> sender.isForgotten(nowUs));
+    forgotten.forEach(gone -> senders.values().forEach(sender -> sender.onOtherForgotten(gone)));
     splitters.keySet().removeIf(it -> splitters.size() > MAX_SPLITTERS && !senders.containsKey(it));
   }
 
@@ -172,9 +174,9 @@ final class OtlpReceiver {
     senders.forEach(
         (resource, other) -> {
           if (mayBeNew && other != sender && other.job().equals(sender.job())) {
-            other.onRivalStarted(collection.resource());
+            other.onRivalStarted(collection.resource(), sender);
           } else if (standIns.contains(resource)) {
-            other.onRivalReturned();
+            other.onRivalReturned(sender);
           }
         });
   }

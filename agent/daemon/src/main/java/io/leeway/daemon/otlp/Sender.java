@@ -60,6 +60,7 @@ final class Sender implements AutoCloseable {
   private final SenderConduct conduct;
   private final SenderClock clock = new SenderClock();
   private final SenderSeries series;
+  private final Succession succession;
   private final List<Held> held = new ArrayList<>();
   private @Nullable Feed feed;
 
@@ -92,6 +93,7 @@ final class Sender implements AutoCloseable {
     this.conduct = new SenderConduct(config, first.arrival(), splitters);
     this.series = new SenderSeries(config.staleness());
     this.heardAtUs = first.arrival().atUs();
+    this.succession = new Succession(config.staleness().maxSilenceUs(), heardAtUs);
   }
 
   SenderSeries series() {
@@ -124,6 +126,7 @@ final class Sender implements AutoCloseable {
       wasLastAccepted = false;
       return false;
     }
+    succession.onAccepted(heardAtUs);
     boolean isFirst = !wasLastAccepted;
     wasLastAccepted = true;
     boolean isInDoubt = isFirst && !config.wholeCollections();
@@ -144,14 +147,20 @@ final class Sender implements AutoCloseable {
   }
 
   /** Notes that another process of the job has started, perhaps in this one's place. */
-  void onRivalStarted(UUID rival) {
+  void onRivalStarted(UUID resource, Sender rival) {
     mayBeReplaced = true;
-    rivals.add(rival);
+    rivals.add(resource);
+    succession.onStarted(rival.succession);
   }
 
   /** Notes that a process for which this one may have stood in has been heard again. */
-  void onRivalReturned() {
+  void onRivalReturned(Sender rival) {
     mayBeReplaced = true;
+    succession.onReturned(rival.succession);
+  }
+
+  void onOtherForgotten(Sender other) {
+    succession.onForgotten(other.succession);
   }
 
   /**
@@ -207,8 +216,12 @@ final class Sender implements AutoCloseable {
 
   /** Closes a sender that has long been silent. Only a successor suggests that it was to end. */
   void forget() {
-    if (feed != null && !mayBeReplaced) {
-      feed.noteForgotten(metricsOf(series.names()), config.staleness().forgetAfterUs());
+    if (feed != null) {
+      feed.noteForgottenProcess(
+          metricsOf(series.names()),
+          config.staleness().forgetAfterUs(),
+          job(),
+          succession.successorAtUs());
     }
     close();
   }
@@ -246,6 +259,7 @@ final class Sender implements AutoCloseable {
   private void publish(Held collection) {
     if (feed == null) {
       feed = store.addFeed(feedConfig);
+      feed.noteNewProcess(job());
       // Points are forgotten by when they arrived, and windows go by when they were made.
       feed.forgetCountersAfter(config.staleness().forgetAfterUs() - EXPORT_US);
     }

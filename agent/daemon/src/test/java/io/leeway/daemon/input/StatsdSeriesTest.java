@@ -9,6 +9,8 @@ import io.leeway.agent.series.SeriesProbe;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Constant;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -21,6 +23,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -176,6 +179,62 @@ class StatsdSeriesTest {
 
     assertThat(keepSending(20, low, "free:1|g", "size:2|g")).isEqualTo("0.5");
     assertThat(keepSending(1_800, low)).isEqualTo(SeriesProbe.IN_DOUBT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("testsOfDepth")
+  void aDeadSendersDoubtFollowsEitherSideOfATest(ServerExpression test) {
+    ServerExpression each = new Aggregation(Aggregation.Function.MAX, LabelChoice.ALL, test);
+    String[] living = {"cap:100|g|#q:a,team:t", "cap:100|g|#q:b,team:t", "depth:1|g|#q:b,w:1"};
+    String held = keepSending(20, each, living[0], living[1], living[2], "depth:200|g|#q:a,w:1");
+    assertThat(held).matches("\\[q, a[^=]*=[12]00.0");
+
+    assertThat(keepSending(320, each, living))
+        .isEqualTo(held.replaceAll("=.*", "=" + SeriesProbe.IN_DOUBT));
+    assertThat(keepSending(3, each, living[0], living[1], living[2], "depth:1|g|#q:a,w:1"))
+        .isEmpty();
+  }
+
+  static List<ServerExpression> testsOfDepth() {
+    ServerExpression depth = SeriesSelector.of("depth");
+    ServerExpression cap = SeriesSelector.of("cap");
+    LabelChoice queue = LabelChoice.only(List.of("q"));
+    Matching withTeam = new Matching(queue, Matching.Cardinality.GROUP_LEFT, List.of("team"));
+    return List.of(
+        matched(Operator.GREATER, Matching.oneToOne(queue), depth, cap),
+        matched(Operator.GREATER, withTeam, depth, cap),
+        matched(Operator.LESS, Matching.oneToOne(queue), cap, depth),
+        matched(Operator.AND, Matching.oneToOne(queue), cap, isHigh("depth")),
+        Binary.of(Operator.OR, isHigh("cap"), isHigh("depth")));
+  }
+
+  @Test
+  void aDeadSenderHoldsNoFaultOfTheOtherSideOfAnOr() {
+    ServerExpression either = Binary.of(Operator.OR, isHigh("heat"), isHigh("depth"));
+    ServerExpression each = new Aggregation(Aggregation.Function.MAX, LabelChoice.ALL, either);
+    keepSending(20, each, "heat:200|g", "depth:1|g");
+
+    assertThat(keepSending(320, each, "heat:1|g")).isEmpty();
+  }
+
+  @Test
+  void aDoubtAboutTheRightOfAnAndEndsWhenItsLeftFails() {
+    ServerExpression both = Binary.of(Operator.AND, isHigh("heat"), isHigh("depth"));
+    ServerExpression each = new Aggregation(Aggregation.Function.MAX, LabelChoice.ALL, both);
+    keepSending(20, each, "heat:200|g", "depth:200|g");
+
+    assertThat(keepSending(320, each, "heat:200|g")).isEqualTo(SeriesProbe.IN_DOUBT);
+    assertThat(keepSending(3, each, "heat:1|g")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2348: an aggregate goes on without a dead sender's series")
+  void aServersMaximumStaysInDoubtWhenItsSenderDies() {
+    ServerExpression deepest = Aggregation.of(Aggregation.Function.MAX, SeriesSelector.of("depth"));
+    ServerExpression deep = SeriesProbe.eachAbove(deepest, new Constant(100));
+    keepSending(20, deep, "depth:200|g|#q:a", "depth:1|g|#q:b");
+
+    assertThat(keepSending(320, deep, "depth:1|g|#q:b")).isEqualTo(SeriesProbe.IN_DOUBT);
   }
 
   @Test
@@ -418,6 +477,15 @@ class StatsdSeriesTest {
       readAfter(1, expression);
     }
     return probe.read(expression);
+  }
+
+  private static ServerExpression isHigh(String metric) {
+    return Binary.of(Operator.GREATER, SeriesSelector.of(metric), new Constant(100));
+  }
+
+  private static ServerExpression matched(
+      Operator operator, Matching matching, ServerExpression left, ServerExpression right) {
+    return new Binary(operator, left, right, matching);
   }
 
   /** Counts the events of the last ten minutes. */

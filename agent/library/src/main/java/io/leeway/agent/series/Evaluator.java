@@ -266,11 +266,15 @@ final class Evaluator {
         });
   }
 
-  void onForgotten(Set<String> metrics, boolean mayBeIdle, long silenceUs) {
+  void onForgotten(Set<String> metrics, Departure departure, long silenceUs) {
     change(
         () ->
             roots.forEach(
-                root -> root.onForgotten(metrics, mayBeIdle, silenceUs, clock.monotonicUs())));
+                root -> root.onForgotten(metrics, departure, silenceUs, clock.monotonicUs())));
+  }
+
+  void onSenderStarted(String job) {
+    change(() -> roots.forEach(root -> root.onSenderStarted(job, clock.monotonicUs())));
   }
 
   Stream<String> metricsOfFeeds() {

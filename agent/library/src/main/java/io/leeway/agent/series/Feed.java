@@ -202,15 +202,33 @@ public final class Feed implements AutoCloseable {
 
   /** Says that series of these metrics are about to go only since they were silent for so long. */
   public void noteForgotten(Set<String> ofSilentSenders, long silenceUs) {
-    if (!ofSilentSenders.isEmpty()) {
-      evaluator.onForgotten(ofSilentSenders, false, silenceUs);
+    noteForgottenProcess(ofSilentSenders, silenceUs, "", Long.MIN_VALUE);
+  }
+
+  /**
+   * As {@link #noteForgotten}, for one process of a job.
+   *
+   * @param successorAtUs when the latest that may have taken its place started, or {@link
+   *     Long#MIN_VALUE}
+   */
+  public void noteForgottenProcess(
+      Set<String> names, long silenceUs, String job, long successorAtUs) {
+    if (!names.isEmpty()) {
+      evaluator.onForgotten(names, new Departure(false, job, successorAtUs), silenceUs);
+    }
+  }
+
+  /** Says that this feed is of a new process, which may take the place of a forgotten one. */
+  public void noteNewProcess(String job) {
+    if (!job.isEmpty()) {
+      evaluator.onSenderStarted(job);
     }
   }
 
   /** As {@link #noteForgotten}, for totals that a live sender leaves silent between events. */
   public void noteForgottenTotals(Set<String> idle, long silenceUs) {
     if (!idle.isEmpty()) {
-      evaluator.onForgotten(idle, true, silenceUs);
+      evaluator.onForgotten(idle, new Departure(true, "", Long.MIN_VALUE), silenceUs);
     }
   }
 

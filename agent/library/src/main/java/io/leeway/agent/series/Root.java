@@ -13,6 +13,7 @@ import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.Readings;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -56,7 +57,7 @@ final class Root {
   private boolean hasPlainValues;
 
   /** Only a condition on each series has these. */
-  private final @Nullable SilentFaults silentFaults;
+  private final List<SilentFaults> silentFaults;
 
   private List<Labels> doubted = List.of();
 
@@ -74,7 +75,10 @@ final class Root {
     this.server = server;
     this.log = demand.log();
     this.rank = rank;
-    this.silentFaults = Streak.isKeptOf(expression) ? new SilentFaults(expression) : null;
+    this.silentFaults =
+        Streak.isKeptOf(expression)
+            ? TestedPart.allOf(expression).stream().map(SilentFaults::new).toList()
+            : List.of();
   }
 
   Demand demand() {
@@ -174,10 +178,12 @@ final class Root {
     }
   }
 
-  void onForgotten(Set<String> metrics, boolean mayBeIdle, long silenceUs, long nowUs) {
-    if (silentFaults != null) {
-      silentFaults.onForgotten(metrics, mayBeIdle, silenceUs, nowUs);
-    }
+  void onForgotten(Set<String> metrics, Departure departure, long silenceUs, long nowUs) {
+    silentFaults.forEach(part -> part.onForgotten(metrics, departure, silenceUs, nowUs));
+  }
+
+  void onSenderStarted(String job, long nowUs) {
+    silentFaults.forEach(part -> part.onSenderStarted(job, reachUs(), nowUs));
   }
 
   /** Logs the expression's result, if that is new. */
@@ -210,8 +216,8 @@ final class Root {
   /** Logs the node's series and those in doubt, which may have any value or none. */
   private void logValues(Node top, Graph graph) {
     doubted =
-        silentFaults != null && !top.readsGauge() && graph.mayHaveSenders()
-            ? silentFaults.take(top, reachUs(), graph.nowUs())
+        !silentFaults.isEmpty() && !top.readsGauge() && graph.mayHaveSenders()
+            ? seriesInDoubt(top, graph.nowUs())
             : List.of();
     if (doubted.isEmpty()) {
       logPresent(top.series, top.values, graph);
@@ -225,6 +231,17 @@ final class Root {
       values.set(i, Arithmetic.UNKNOWN);
     }
     logPresent(all, values, graph);
+  }
+
+  private List<Labels> seriesInDoubt(Node top, long nowUs) {
+    Set<Labels> found = new LinkedHashSet<>();
+    silentFaults.forEach(part -> found.addAll(part.take(top, reachUs(), nowUs)));
+    if (found.isEmpty()) {
+      return List.of();
+    }
+    Set<Labels> holding = SilentFaults.presentIn(top);
+    found.removeAll(holding);
+    return found.stream().limit(ExpressionReading.MAX_KEYS - holding.size()).toList();
   }
 
   private long reachUs() {

@@ -3,15 +3,13 @@ package io.leeway.agent.series;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
-import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
-import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.ExpressionReading;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,20 +19,28 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers the series of which one condition held when their sender fell silent. An input forgets
- * such series, which is no evidence that their trouble has ended. Each stays in doubt until it is
- * heard again or a newer series may have taken its place, and for a day at most.
+ * Remembers the series of which one condition held when the sender of one of its parts fell silent.
+ * An input forgets such series, which is no evidence that their trouble has ended. Each stays in
+ * doubt until it is heard again or a newer series or process may have taken its place, and for a
+ * day at most.
  */
 final class SilentFaults {
   private static final long LONGEST_DOUBT_US = 86_400_000_000L;
   private static final long NEVER = Long.MIN_VALUE;
-  private static final Set<Operator> CEILINGS =
-      Set.of(Operator.LESS, Operator.LESS_OR_EQUAL, Operator.EQUAL);
+  private static final int MAX_NOTICES = 64;
+
+  /**
+   * When an input forgot series of the part's metrics, and whether no result has shown that yet.
+   */
+  private record Notice(long atUs, boolean isNews) {}
 
   private static final class Fault {
     final long listedAtUs;
     final long beganAtUs;
     long doubtedUntilUs = NEVER;
+
+    /** The jobs of the senders with which it may have gone, and which have no successor yet. */
+    Set<String> vacancies = Set.of();
 
     /** Whether it may have gone with a series that no live sender leaves silent. */
     boolean mayHaveLostSender;
@@ -56,8 +62,7 @@ final class SilentFaults {
     }
   }
 
-  /** The positions of the operands that lead from the condition to the part that it tests. */
-  private final List<Integer> path = new ArrayList<>();
+  private final TestedPart tests;
 
   /** The metrics for want of whose events the condition may hold. */
   private final List<String> wanted;
@@ -73,36 +78,20 @@ final class SilentFaults {
 
   private long[] listedAtUs = {};
 
-  // An input last forgot series of the condition's metrics at this time, after so long a silence.
-  private long forgottenAtUs = NEVER;
+  private final Map<Departure, Notice> notices = new LinkedHashMap<>(0);
+
+  /** The silence after which series were last forgotten. */
   private long silenceUs;
-  private boolean isForgettingNews;
 
-  // These say the same of the series that cannot have been idle.
-  private long lostAtUs = NEVER;
-  private boolean isLossNews;
-
-  /** The condition is an expression that lists each series of which it holds. */
-  SilentFaults(ServerExpression condition) {
-    ServerExpression part = condition;
-    boolean isOfEachSeries = false;
-    while (!isOfEachSeries && part instanceof Aggregation listing) {
-      isOfEachSeries = listing.by().equals(LabelChoice.ALL);
-      part = listing.operand();
-      path.add(0);
-    }
-    boolean admitsLowValues = false;
-    while (part instanceof Binary test && isATest(test.operator())) {
-      int side = test.left().isScalar() ? 1 : 0;
-      admitsLowValues = CEILINGS.contains(side == 0 ? test.operator() : test.operator().mirrored());
-      part = test.operands().get(side);
-      path.add(side);
-    }
+  SilentFaults(TestedPart tests) {
+    this.tests = tests;
+    ServerExpression part = tests.expression();
     metrics = part.metrics();
     boolean mayHoldWhileIdle =
-        admitsLowValues
+        tests.admitsLowValues()
             && part.parts().stream()
-                .noneMatch(it -> it instanceof Binary guard && isATest(guard.operator()));
+                .noneMatch(
+                    it -> it instanceof Binary guard && TestedPart.isATest(guard.operator()));
     isShare = part.parts().stream().anyMatch(SilentFaults::dividesBySeriesAlone);
     if (!mayHoldWhileIdle) {
       wanted = List.of();
@@ -114,57 +103,76 @@ final class SilentFaults {
     }
   }
 
-  void onForgotten(Set<String> forgotten, boolean mayBeIdle, long afterUs, long nowUs) {
-    if ((mayBeIdle ? wanted : metrics).stream().anyMatch(forgotten::contains)) {
-      forgottenAtUs = nowUs;
+  void onForgotten(Set<String> forgotten, Departure departure, long afterUs, long nowUs) {
+    if ((departure.mayBeIdle() ? wanted : metrics).stream().anyMatch(forgotten::contains)) {
       silenceUs = afterUs;
-      isForgettingNews = true;
-      if (!mayBeIdle) {
-        lostAtUs = nowUs;
-        isLossNews = true;
+      notices.remove(departure);
+      notices.put(departure, new Notice(nowUs, true));
+      notices.keySet().removeIf(oldest -> notices.size() > MAX_NOTICES);
+    }
+  }
+
+  /** A new process of a job ends doubts, once it has had time to show that their faults go on. */
+  void onSenderStarted(String job, long reachUs, long nowUs) {
+    notices.keySet().removeIf(departure -> departure.job().equals(job));
+    for (Fault fault : faults.values()) {
+      if (fault.vacancies.contains(job)) {
+        fault.vacancies = fault.vacancies.stream().filter(it -> !it.equals(job)).collect(toSet());
+        if (fault.vacancies.isEmpty()) {
+          fault.doubtedUntilUs = Math.min(fault.doubtedUntilUs, nowUs + reachUs + silenceUs);
+        }
       }
     }
   }
 
-  /** Takes the condition's node, whose value is known, and returns the series in doubt. */
+  /**
+   * Takes the condition's node, whose value is known, and returns the series in doubt. Another side
+   * of an {@code or} may hold of some.
+   */
   List<Labels> take(Node top, long reachUs, long nowUs) {
-    Node subject = top;
-    for (int position : path) {
-      subject = subject.operand(position);
-    }
+    Node subject = tests.place().under(top);
     noteSeriesOf(subject, nowUs);
     // A forgotten series leaves a window only later.
-    boolean mayBeForgotten = isForgettingNews || forgottenAtUs > nowUs - 2 * reachUs;
-    boolean mayBeLost = isLossNews || lostAtUs > nowUs - 2 * reachUs;
-    isForgettingNews = false;
-    isLossNews = false;
+    notices.values().removeIf(it -> !it.isNews() && it.atUs() <= nowUs - 2 * reachUs);
+    notices.replaceAll((departure, notice) -> new Notice(notice.atUs(), false));
     Set<Labels> holding = presentIn(top);
     if (holding.size() > ExpressionReading.MAX_KEYS) {
       return List.of();
-    } else if (holding.equals(faults.keySet())) {
+    } else if (!holding.isEmpty()) {
+      tests.branches().forEach(branch -> holding.removeIf(branch.feedsUnder(top).negate()));
+    }
+    if (holding.equals(faults.keySet())) {
       faults.values().forEach(fault -> fault.doubtedUntilUs = NEVER);
       return List.of();
     }
-    int[] heard = subject.values.presentIndexes();
-    for (int i : heard) {
-      if (holding.contains(tested[i])) {
-        faults.computeIfAbsent(tested[i], first -> new Fault(listedAtUs[i], nowUs));
-      } else {
-        faults.remove(tested[i]);
+    Map<Labels, Long> heard = new HashMap<>();
+    for (int i : subject.values.presentIndexes()) {
+      heard.merge(tests.place().keyOf(tested[i]), listedAtUs[i], Math::max);
+    }
+    for (Labels series : holding) {
+      Long sinceUs = heard.get(tests.place().keyOf(series));
+      if (sinceUs != null) {
+        faults.computeIfAbsent(series, first -> new Fault(sinceUs, nowUs));
       }
     }
-    long newestUs = Arrays.stream(heard).mapToLong(i -> listedAtUs[i]).max().orElse(NEVER);
+    faults
+        .keySet()
+        .removeIf(it -> !holding.contains(it) && heard.containsKey(tests.place().keyOf(it)));
+    // A left side that has gone too is judged as a part of its own.
+    tests.partners().forEach(left -> faults.keySet().removeIf(left.feedsUnder(top).negate()));
+    long newestUs = heard.values().stream().reduce(NEVER, Math::max);
+    boolean mayBeLost = notices.keySet().stream().anyMatch(departure -> !departure.mayBeIdle());
     faults.forEach(
         (series, fault) -> {
           // A successor may start first, and cause the fault by taking the work away.
-          boolean mayBeReplaced =
-              newestUs > Math.max(fault.listedAtUs, fault.beganAtUs - reachUs - silenceUs);
+          long earliestUs = fault.beganAtUs - reachUs - silenceUs;
           fault.mayHaveLostSender =
               mayBeLost || (fault.mayHaveLostSender && fault.doubtedUntilUs != NEVER);
-          if (holding.contains(series) || mayBeReplaced) {
+          if (holding.contains(series) || newestUs > Math.max(fault.listedAtUs, earliestUs)) {
             fault.doubtedUntilUs = NEVER;
-          } else if (fault.doubtedUntilUs == NEVER && mayBeForgotten) {
-            fault.doubtedUntilUs = nowUs + LONGEST_DOUBT_US;
+          } else if (fault.doubtedUntilUs == NEVER) {
+            fault.vacancies = jobsWithoutASuccessorSince(earliestUs);
+            fault.doubtedUntilUs = fault.vacancies.isEmpty() ? NEVER : nowUs + LONGEST_DOUBT_US;
           }
         });
     faults
@@ -178,6 +186,14 @@ final class SilentFaults {
         .keySet()
         .removeIf(it -> faults.size() > ExpressionReading.MAX_KEYS && !holding.contains(it));
     return faults.keySet().stream().filter(series -> !holding.contains(series)).toList();
+  }
+
+  /** A successor may have none of the tested series, as when a release has mended the errors. */
+  private Set<String> jobsWithoutASuccessorSince(long earliestUs) {
+    return notices.keySet().stream()
+        .filter(departure -> departure.successorAtUs() <= earliestUs)
+        .map(Departure::job)
+        .collect(toSet());
   }
 
   /** A share is NaN once all of its series are idle, but it may be low while only some are. */
@@ -230,13 +246,9 @@ final class SilentFaults {
             node.operands().stream().flatMap(SilentFaults::presentInOrBelow));
   }
 
-  private static boolean isATest(Operator operator) {
-    return operator.kind() == Operator.Kind.FILTER || operator.kind() == Operator.Kind.SET;
-  }
-
-  private static Set<Labels> presentIn(Node node) {
+  static Set<Labels> presentIn(Node node) {
     return Arrays.stream(node.values.presentIndexes())
         .mapToObj(i -> node.series[i])
-        .collect(toSet());
+        .collect(toCollection(HashSet::new));
   }
 }
