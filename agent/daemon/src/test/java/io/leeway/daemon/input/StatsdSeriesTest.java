@@ -10,6 +10,7 @@ import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
@@ -169,6 +170,34 @@ class StatsdSeriesTest {
         .doesNotContain("Infinity")
         .isNotEmpty();
     assertThat(keepSending(1_800, low, "all:2|c")).isEmpty();
+  }
+
+  @Test
+  void aRelabelledShareWithNoSuccessesStaysInDoubt() {
+    ServerExpression share = Binary.of(Operator.DIVIDE, events("ok", true), events("all", true));
+    ServerExpression low =
+        SeriesProbe.eachAbove(new Constant(0.9), new LabelReplace(share, "q", "x$1", "q", "(.*)"));
+    keepSending(1_200, low, "ok:1|c|#q:a", "all:2|c|#q:a");
+
+    assertThat(keepSending(1_800, low, "all:2|c|#q:a"))
+        .isEqualTo("[q, xa]=" + SeriesProbe.IN_DOUBT);
+    assertThat(keepSending(1_800, low)).isEmpty();
+  }
+
+  @Test
+  void aShareOfSidesThatDifferInALabelStaysInDoubtWithNoSuccesses() {
+    Matching butCode =
+        new Matching(
+            LabelChoice.allBut(List.of("code")), Matching.Cardinality.GROUP_LEFT, List.of());
+    ServerExpression low =
+        SeriesProbe.eachAbove(
+            new Constant(9),
+            new Binary(Operator.DIVIDE, events("ok", true), events("bad", true), butCode));
+    keepSending(1_200, low, "ok:1|c|#code:200", "bad:1|c|#code:500");
+
+    assertThat(keepSending(1_800, low, "bad:1|c|#code:500"))
+        .isEqualTo("[code, 200]=" + SeriesProbe.IN_DOUBT);
+    assertThat(keepSending(1_800, low)).isEmpty();
   }
 
   @Test

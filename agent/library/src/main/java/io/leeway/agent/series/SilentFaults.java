@@ -4,6 +4,9 @@ import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.LabelJoin;
+import io.leeway.protocol.expression.LabelReplace;
+import io.leeway.protocol.expression.Matching.Cardinality;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -15,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +58,10 @@ final class SilentFaults {
     }
 
     /** Returns whether any of these series of the operands may go into the fault's own. */
-    boolean mayBeFedBy(Set<Labels> operands, Labels own) {
+    boolean mayBeFedBy(Set<Labels> operands, Labels own, Predicate<String> mayDiffer) {
       if (!operands.contains(feeder)) {
-        feeder = operands.stream().filter(own::agreeWith).findAny().orElse(null);
+        feeder =
+            operands.stream().filter(it -> own.agreeWith(it, mayDiffer)).findAny().orElse(null);
       }
       return feeder != null;
     }
@@ -69,6 +74,9 @@ final class SilentFaults {
 
   /** Whether the tested part divides by series alone. */
   private final boolean isShare;
+
+  /** The labels in which a result of the tested part may differ from a series that goes into it. */
+  private final Predicate<String> mayDifferFromOperands;
 
   private final List<String> metrics;
   private final Map<Labels, Fault> faults = new LinkedHashMap<>(0);
@@ -93,6 +101,7 @@ final class SilentFaults {
                 .noneMatch(
                     it -> it instanceof Binary guard && TestedPart.isATest(guard.operator()));
     isShare = part.parts().stream().anyMatch(SilentFaults::dividesBySeriesAlone);
+    mayDifferFromOperands = label -> part.parts().stream().anyMatch(it -> mayChange(it, label));
     if (!mayHoldWhileIdle) {
       wanted = List.of();
     } else if (isShare && part.parts().stream().anyMatch(SilentFaults::hasOffset)) {
@@ -205,7 +214,7 @@ final class SilentFaults {
             it ->
                 !holding.contains(it.getKey())
                     && !it.getValue().mayHaveLostSender
-                    && !it.getValue().mayBeFedBy(operands, it.getKey()));
+                    && !it.getValue().mayBeFedBy(operands, it.getKey(), mayDifferFromOperands));
   }
 
   private void noteSeriesOf(Node subject, long nowUs) {
@@ -223,6 +232,18 @@ final class SilentFaults {
     return part instanceof Binary quotient
         && quotient.operator() == Operator.DIVIDE
         && quotient.right().parts().stream().noneMatch(ServerExpression::isScalar);
+  }
+
+  /** A rewrite of one side's series does not count, since its result lasts as long as they do. */
+  private static boolean mayChange(ServerExpression part, String label) {
+    if (part instanceof Binary pair) {
+      return pair.matching().cardinality() != Cardinality.ONE_TO_ONE
+          && !pair.matching().on().keeps(label);
+    }
+    boolean rewrites =
+        (part instanceof LabelReplace replace && replace.target().equals(label))
+            || (part instanceof LabelJoin join && join.target().equals(label));
+    return rewrites && part.parts().stream().anyMatch(Binary.class::isInstance);
   }
 
   private static boolean hasOffset(ServerExpression part) {
