@@ -26,6 +26,7 @@ import io.leeway.workload.record.RecordFolder;
 import io.leeway.workload.record.RetirementRow;
 import io.leeway.workload.record.Run;
 import io.leeway.workload.record.TrafficRow;
+import io.leeway.workload.series.Customers;
 import io.leeway.workload.series.Exporter;
 import io.leeway.workload.series.Exporters;
 import io.leeway.workload.series.MetricName;
@@ -195,6 +196,16 @@ final class HandMadeLivingRun {
         .orElseThrow();
   }
 
+  /** Returns how many bytes a second these servers would send for a customer, if all were alive. */
+  double rateOf(String customer, double stampS, String ids) {
+    int step = (int) stampS;
+    return ids(ids).stream()
+            .mapToInt(IDS::indexOf)
+            .mapToDouble(at -> sentBy(step, at, customer) - sentBy(step - WINDOW_S, at, customer))
+            .sum()
+        / WINDOW_S;
+  }
+
   Verdict judge(Path parent) throws IOException {
     RecordFolder record = RecordFolder.create(Files.createTempDirectory(parent, "run"));
     Values values = Values.create(record.path(), outline, FLEET.size());
@@ -232,6 +243,17 @@ final class HandMadeLivingRun {
   private double bitsBy(int step, int source) {
     Exporter exporter = exporterAt(step, source);
     return 8 * (total(exporter, MetricName.TRANSMITTED) - total(exporter, MetricName.ORIGIN_BYTES));
+  }
+
+  private double sentBy(int step, int source, String customer) {
+    return exporterAt(step, source).families().stream()
+        .filter(family -> family.metric() == MetricName.BYTES_SENT)
+        .flatMapToDouble(
+            family ->
+                IntStream.range(0, family.series().size())
+                    .filter(at -> customer.equals(family.series().get(at).get(Customers.LABEL)))
+                    .mapToDouble(at -> family.values()[at]))
+        .sum();
   }
 
   private static double total(Exporter exporter, MetricName metric) {

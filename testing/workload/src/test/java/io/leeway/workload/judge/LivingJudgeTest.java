@@ -314,6 +314,20 @@ class LivingJudgeTest {
   }
 
   @Test
+  void aLaterFiringMayCountNeitherADeadMemberNorMoreThanALivingOneRead() throws IOException {
+    HandMadeLivingRun any = HandMadeLivingRun.ofPool("a", Input.SERIES);
+    String living = "steady newcomer mover other";
+    double whole = any.rateOf("customer-0", 34.2, living);
+    passes(firingAfterABeatWithout("other", 4, 34.2, whole * 0.999));
+    commits(Offence.ALERT, firingAfterABeatWithout("other", 4, 34.2, whole * 1.0001));
+
+    double withoutTheDead = any.rateOf("customer-0", 23.4, living);
+    assertThat(any.rateOf("customer-0", 23.4, "crasher")).isGreaterThan(withoutTheDead * 0.001);
+    passes(firingAfterABeatWithout("crasher", 5, 23.4, withoutTheDead * 0.999));
+    commits(Offence.ALERT, firingAfterABeatWithout("crasher", 5, 23.4, withoutTheDead * 1.001));
+  }
+
+  @Test
   void aRecordMustAccountForEveryChange() {
     HandMadeLivingRun run = ofPool("a", Input.GAUGES);
     run.agents.removeIf(row -> row.run() == 1);
@@ -340,6 +354,22 @@ class LivingJudgeTest {
             new SeriesQuestion.MemoryAlert(Selector.EVERYONE, List.of(), (before + after) / 2, 1))
         .answer(34.2, widened(null, null, first, "unknown"))
         .answer(36, widened(null, null, second, "firing"));
+  }
+
+  /** The condition holds at the second beat, so that only the first can forbid the firing. */
+  private static HandMadeLivingRun firingAfterABeatWithout(
+      String missing, int members, double firstS, double threshold) {
+    HandMadeLivingRun run =
+        new HandMadeLivingRun(
+            new SeriesQuestion.CustomerAlert(Selector.EVERYONE, "customer-0", 2, threshold, 1));
+    double secondS = firstS + 1.8;
+    assertThat(run.rateOf("customer-0", secondS, "steady newcomer mover other"))
+        .isGreaterThan(threshold);
+    List<String> dead = missing.equals("crasher") ? List.of(missing) : List.of();
+    Headcount first = new Headcount(members, 1, List.of(missing), null, false);
+    Headcount second = new Headcount(members, dead.size(), dead, null, false);
+    return run.answer(firstS, widened(null, null, first, "unknown"))
+        .answer(secondS, widened(null, null, second, "firing"));
   }
 
   /** The condition holds at both beats, but at the first only of the member that is missing. */
