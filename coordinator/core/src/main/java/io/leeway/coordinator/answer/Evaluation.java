@@ -257,11 +257,20 @@ public final class Evaluation {
    * others report may still clear, so that their pages end.
    */
   public Evaluation clearingOnlyOverAll() {
-    return mapValues(
-        value ->
-            value.condition() != null && value.labels().equals(Labels.NONE)
-                ? new Value(value.labels(), value.result(), value.condition().failingOnlyOverAll())
-                : value);
+    return mapValues(Evaluation::failingOnlyOverAllIfUnlabelled);
+  }
+
+  /** As {@link #clearingOnlyOverAll}, but a listed group without labels may still clear too. */
+  public Evaluation clearingTheRestOnlyOverAll() {
+    return rest == null
+        ? clearingOnlyOverAll()
+        : new Evaluation(values, gone, failingOnlyOverAllIfUnlabelled(rest), termsWithData, silence);
+  }
+
+  private static Value failingOnlyOverAllIfUnlabelled(Value value) {
+    return value.condition() != null && value.labels().equals(Labels.NONE)
+        ? new Value(value.labels(), value.result(), value.condition().failingOnlyOverAll())
+        : value;
   }
 
   boolean hasData(int term) {

@@ -705,9 +705,15 @@ public final class Certifier {
                 Evaluation.supposing(asked, other, members, agree), asked.bound());
       }
       evaluation = doubted.equals(terms) ? evaluation : evaluation.map(Result::blamingMaintenance);
-      boolean hasFailed = group.groupQuery().hasUnjudged(asked, terms);
+      List<Integer> unjudged = group.groupQuery().termsWithUnjudged(asked, terms);
+      boolean hasFailed = !unjudged.isEmpty();
       boolean mayHideReboot = Unjudged.mayHideReboot(asked, terms);
-      evaluation = hasFailed || mayHideReboot ? evaluation.clearingOnlyOverAll() : evaluation;
+      if (hasFailed || mayHideReboot) {
+        evaluation =
+            !mayHideReboot && Unjudged.spareTheUnlabelled(expression.formula(), unjudged)
+                ? evaluation.clearingTheRestOnlyOverAll()
+                : evaluation.clearingOnlyOverAll();
+      }
       if (!hasFailed
           && (lack.isOfAll() ? lack.isWarmingUp() : mayHideReboot)
           && terms.stream()

@@ -7,6 +7,7 @@ import io.leeway.model.formula.Formula;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,24 +65,24 @@ public final class GroupQuery {
   }
 
   /**
-   * As {@link Unjudged#observe}, for any term. Only an alert with a tolerance passes over any
-   * server.
+   * Returns the terms of which {@link Unjudged#observe} is true. Only an alert with a tolerance
+   * passes over any server.
    */
-  boolean hasUnjudged(Query query, List<TermResult> terms) {
+  List<Integer> termsWithUnjudged(Query query, List<TermResult> terms) {
     if (query.alert() == null || query.tolerance().isNone()) {
-      return false;
+      return List.of();
     }
     if (unjudgedByTerm == null) {
       unjudgedByTerm = new HashMap<>(2);
     }
-    boolean hasAny = false;
+    List<Integer> found = new ArrayList<>(0);
     for (int index = 0; index < terms.size(); index++) {
-      if (index == 0 || query.expression().formula().reads(index)) {
-        hasAny |=
-            unjudgedByTerm.computeIfAbsent(index, Unjudged::new).observe(query, terms.get(index));
+      if ((index == 0 || query.expression().formula().reads(index))
+          && unjudgedByTerm.computeIfAbsent(index, Unjudged::new).observe(query, terms.get(index))) {
+        found.add(index);
       }
     }
-    return hasAny;
+    return found;
   }
 
   /** Returns null unless the query is an alert with an {@code absent}. */

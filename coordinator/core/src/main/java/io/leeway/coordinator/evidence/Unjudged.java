@@ -5,15 +5,19 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.SetOperation;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.Extreme;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Finds the servers of one term that a tolerance must not pass over when it clears an alert. */
 final class Unjudged {
@@ -69,6 +73,22 @@ final class Unjudged {
                     term.missing() > 0
                         && !Servers.of(term.missingMembers(), Reason.WARMING_UP::equals).isEmpty())
         && Liveness.looksForReboots(query.expression().syntax());
+  }
+
+  /**
+   * Returns whether some terms have no part in the group without labels, because other sides of an
+   * {@code or} give that.
+   */
+  static boolean spareTheUnlabelled(Formula formula, List<Integer> terms) {
+    List<Formula> unlabelled = sidesOf(formula).filter(side -> side.labels().isEmpty()).toList();
+    return !unlabelled.isEmpty()
+        && unlabelled.stream().noneMatch(side -> terms.stream().anyMatch(side::reads));
+  }
+
+  private static Stream<Formula> sidesOf(Formula formula) {
+    return formula instanceof SetOperation or && or.operator() == Operator.OR
+        ? or.operands().stream().flatMap(Unjudged::sidesOf)
+        : Stream.of(formula);
   }
 
   /**
