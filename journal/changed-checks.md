@@ -184,3 +184,14 @@ This reading is independent of the changes. The recorder is kept outside this re
 | its `no_page_is_lost` | **A little looser than its reason.** One skipped beat at which the condition only *may* have failed puts off the demand for a page by three beats. `pages_end_only_on_evidence` still judges each end. |
 | its `writes_survive` and `pages_end_only_on_evidence` | Stricter. Each had been blind to one forgery. |
 | its forgeries | Each changed one is still a real breach. One that finds nothing to falsify now counts as not made, and no longer as unnoticed, so quote both numbers. |
+
+## With the fixes of bugs 2516, 2690 and 2712
+
+This reading is independent of the changes.
+
+| check | verdict |
+| --- | --- |
+| the bench's `SeriesQuery.noteValueOfAlert` | More lenient, and rightly. The readings, and who was alive to take them, come from the workload and the record of its agents. The answer only names its missing, and `RollCall` checks those names. A later firing passes only if the condition truly held at the earlier beat. `aLaterFiringMayCountNeitherADeadMemberNorMoreThanALivingOneRead` was added: it refuses a threshold 0.01% above the true sum, and fails if the judge counts a dead server. **A little looser than the manual,** which has replays only for a `for` of 10 s or more, since the judge cannot tell a replay from a late report. |
+| `ExpiredCertificateTest` | Stricter. It wanted the same verdict before and after `add`. It now wants trust at both, and none in a resumed session or after `drop`. Its loop repeats only the set-up, and ends at the test's timeout. |
+| `ApplyRulesTest` | As strict. It expects the new spelling of the same pattern, which the old one does not contain. |
+| `UpIT` | As strict. It waits for the same line, and shows what was printed if that never comes. |

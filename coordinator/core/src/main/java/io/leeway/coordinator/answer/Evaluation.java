@@ -264,7 +264,8 @@ public final class Evaluation {
   public Evaluation clearingTheRestOnlyOverAll() {
     return rest == null
         ? clearingOnlyOverAll()
-        : new Evaluation(values, gone, failingOnlyOverAllIfUnlabelled(rest), termsWithData, silence);
+        : new Evaluation(
+            values, gone, failingOnlyOverAllIfUnlabelled(rest), termsWithData, silence);
   }
 
   private static Value failingOnlyOverAllIfUnlabelled(Value value) {

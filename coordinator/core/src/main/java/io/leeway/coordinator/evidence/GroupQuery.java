@@ -78,7 +78,9 @@ public final class GroupQuery {
     List<Integer> found = new ArrayList<>(0);
     for (int index = 0; index < terms.size(); index++) {
       if ((index == 0 || query.expression().formula().reads(index))
-          && unjudgedByTerm.computeIfAbsent(index, Unjudged::new).observe(query, terms.get(index))) {
+          && unjudgedByTerm
+              .computeIfAbsent(index, Unjudged::new)
+              .observe(query, terms.get(index))) {
         found.add(index);
       }
     }
