@@ -6,8 +6,10 @@ Found once by an independent test that recorded every answer under faults.
 
 **Cause.** An open interval over sharp values was always put down to a value that is too large. But a histogram's quantile is also open where buckets were merged or left out.
 
-**Fix.** An answer with a histogram's quantile has that reason only if one of its values is open. Otherwise it is `too_wide`.
+**Fix.** An answer with a histogram's quantile has that reason only if a value outside its histograms is open. Otherwise it is `too_wide`.
 
-**Test.** `HistogramEdgesTest.aQuantileThatUnlikeBucketsLeaveOpenIsTooWideAndNotTooLarge`. The run that first showed it was not repeated.
+**Failed attempt.** At first any open value kept the reason. An independent test on real processes still saw it with two servers in one zone, whose relay leaves their unlike buckets open.
 
-**Cost.** Arithmetic on such a quantile that overflows is called `too_wide` too.
+**Test.** `HistogramEdgesTest.aQuantileThatUnlikeBucketsLeaveOpenIsTooWideAndNotTooLarge`, and `soIsOneWhoseUnlikeBucketsAreInOneZone`. The run that first showed it was not repeated.
+
+**Cost.** Arithmetic on such a quantile that overflows is called `too_wide` too, and so is a bucket with an infinite count.

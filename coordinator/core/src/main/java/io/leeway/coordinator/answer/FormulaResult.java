@@ -340,7 +340,9 @@ final class FormulaResult {
     List<TermSummary> summaries = operands.stream().map(one -> one.result().summary()).toList();
     return !summaries.stream().allMatch(TermSummary::isSharp)
         || (expression.hasHistogram()
-            && summaries.stream()
+            && IntStream.range(0, summaries.size())
+                .filter(term -> !expression.terms().get(term).isOfHistogram())
+                .mapToObj(summaries::get)
                 .flatMap(summary -> summary.values().listed().stream())
                 .noneMatch(value -> value.range().isOpen()));
   }

@@ -53,6 +53,17 @@ class HistogramEdgesTest {
   }
 
   @Test
+  void soIsOneWhoseUnlikeBucketsAreInOneZone() {
+    fleet.show(server, "waits", "le", Map.of("0.1", 10.0, "1", 20.0, "+Inf", 30.0));
+    fleet.show(
+        fleet.addServer("a2", "a"), "waits", "le", Map.of("0.25", 10.0, "2", 20.0, "+Inf", 30.0));
+    fleet.put("slow", "histogram_quantile(0.5, sum by (le) (waits)) within 1%");
+    fleet.runBeats(3);
+
+    assertThat(fleet.answers("slow", 3)).extracting(Answer::reason).containsOnly(Reason.TOO_WIDE);
+  }
+
+  @Test
   void aMedianThatJumpsOverTheBucketOfZerosIsTrueAtOnce() {
     fleet.show(server, "offset", "bucket", Map.of(NEGATIVE, 1000.0, ZERO, 10.0, POSITIVE, 10.0));
     fleet.show(fleet.addServer("b1", "b"), "offset", "bucket", Map.of(ZERO, 100.0, POSITIVE, 1.0));
