@@ -13,3 +13,5 @@ Shown on real processes by an independent test of the fix of [bug 2352](bug-2352
 **Test.** `tolerance-of-a-lone-service.test`.
 
 **Cost.** Such a result is not usable while that server is missing, if its group could change it. After a put or a restart beside a missing server, it is not usable until that server's record comes. Relays are asked about that server for a `min` or a `max` of groups too.
+
+An independent test on real processes showed that a missing server also becomes the only holder of a group that the others have since given up. So after a rollout, `count(max by (release) (x) > 1)` is not usable until that server returns or is retired.
