@@ -6,7 +6,7 @@ Seen once by an independent test of alerts, with real processes, and then repeat
 
 **Cause.** The catalog treats any change of an alert as a new condition. It closes the open pages and has them wait for nobody, so the tolerance passed over the dead server.
 
-**Fix.** A coordinator keeps the open rows that it last saw (`OpenRows`). After an edit of only the waits, it writes them back as open, with their lists of the excused, before it holds any answer against them. Their wait starts again.
+**Fix.** Each coordinator keeps a copy of the open rows (`OpenRows`). After an edit of only the waits, it writes them back as open, with their lists of the excused, before it holds any answer against them. Their wait starts again.
 
 **Why the rest stays.** The catalog could keep the rows itself. But that changes the effect of a stored command, so it needs a new stored version, and coordinators of two builds would disagree about the rows.
 

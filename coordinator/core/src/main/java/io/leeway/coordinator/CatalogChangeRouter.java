@@ -126,6 +126,7 @@ record CatalogChangeRouter(
   private void syncQuery(String id) {
     StandingQuery query = replica.catalog().queryOrQuestion(id);
     LiveQuery known = registry.query(id);
+    pages.onQueryChanged(id);
     if (known != null) {
       pages
           .absences()

@@ -43,16 +43,14 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   private static final int FEW_GROUPS = 20;
 
   private static final class Followed {
-    final StandingQuery query;
+    final long sinceUs;
     final AlertPages pages;
-    final OpenRows open;
 
     /** As the evidence alone has it. */
     Answer latest;
 
-    Followed(StandingQuery query, AlertPages pages, OpenRows open, Answer latest) {
-      this.query = query;
-      this.open = open;
+    Followed(long sinceUs, AlertPages pages, Answer latest) {
+      this.sinceUs = sinceUs;
       this.pages = pages;
       this.latest = latest;
     }
@@ -66,6 +64,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   private final LongSupplier latestTimeUs;
   private final FailureListener failures;
   private final Map<String, Followed> byQuery = new HashMap<>();
+  private final OpenRows open = new OpenRows();
 
   /** The queries whose rows or missing values have changed since they were reviewed. */
   private final Set<String> stale = new LinkedHashSet<>();
@@ -104,21 +103,14 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       return undecided(answer);
     }
     Followed followed = byQuery.get(query.id());
-    if (followed == null || followed.query.sinceUs() != query.sinceUs()) {
-      OpenRows open =
-          followed != null && followed.query.query().differsOnlyInWaitsFrom(query.query())
-              ? followed.open
-              : new OpenRows();
-      followed = new Followed(query, new AlertPages(recalls), open, answer);
+    if (followed == null || followed.sinceUs != query.sinceUs()) {
+      followed = new Followed(query.sinceUs(), new AlertPages(recalls), answer);
       byQuery.put(query.id(), followed);
     } else if (answer.timestampUs() < followed.latest.timestampUs()) {
       return undecided(answer);
     }
     followed.latest = answer;
-    List<Page> restored =
-        followed.open.restore(
-            replica.catalog().pages().of(query.id()),
-            replica.catalog().settings().timetable().beatUs());
+    List<Page> restored = open.toRestore(query.id(), replica.catalog());
     if (!restored.isEmpty()) {
       queue(query, restored);
       return undecided(answer);
@@ -144,12 +136,17 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   public void onWritten(PageChange.Write write) {
     long nowUs = latestTimeUs.getAsLong();
     for (PageChange.Row written : write.rows()) {
+      open.onWritten(written.query(), rowReplacedBy(written), replica.catalog());
       Followed followed = byQuery.get(written.query());
       if (followed != null) {
         followed.pages.onRow(rowReplacedBy(written), nowUs);
         stale.add(written.query());
       }
     }
+  }
+
+  public void onQueryChanged(String id) {
+    open.onQueryChanged(id, replica.catalog());
   }
 
   /**
@@ -177,6 +174,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   public void onReplaced() {
     byQuery.clear();
     due.clear();
+    open.onReplaced(replica.catalog());
     absences.onReplaced();
   }
 

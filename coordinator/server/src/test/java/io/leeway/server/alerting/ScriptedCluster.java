@@ -320,6 +320,8 @@ final class ScriptedCluster {
     public void onApplied(Command command) {
       if (command instanceof PageChange.Write write) {
         keeper.onWritten(write);
+      } else if (command instanceof Command.PutQuery put) {
+        keeper.onQueryChanged(put.id());
       }
     }
 

@@ -260,6 +260,31 @@ class PagesEndOnEvidenceTest {
     assertThat(pages()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300_000, 600_000, 900_000, 1_200_000, 1_500_000})
+  void newWaitsEndNoPageOfADeadServerThoughTheCoordinatorsHaveYetToAnswer(long downUs) {
+    SourceHost culprit = serverAt("culprit", "ams", 95);
+    serverAt("well", "ams", 50);
+    fleet.put("q", "max(temp) > 80 tolerate 1 missing");
+    fleet.runBeats(4);
+    culprit.kill();
+    fleet.runBeats(4);
+
+    fleet.world.coordinators().forEach(Host::kill);
+    fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 5_400_000 + downUs);
+    fleet.world.coordinators().forEach(Host::start);
+    while (fleet.world.coordinators().stream()
+        .anyMatch(host -> !host.coordinatorApi().catalog().queries().containsKey("q"))) {
+      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 1_000);
+    }
+    fleet.submit(
+        new Command.PutQuery(
+            "q", Query.parse("max(temp) > 80 keep_firing_for 2s tolerate 1 missing")));
+    fleet.runBeats(20);
+
+    assertThat(pages()).hasSize(1);
+  }
+
   @Test
   @ExpectedToFail("Bug 2730: only a coordinator's memory has the rows from before the edit")
   void newWaitsEndNoPageOfADeadServerThoughTheCoordinatorsRestart() {
