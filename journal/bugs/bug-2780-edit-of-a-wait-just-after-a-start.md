@@ -8,6 +8,6 @@ Found by an independent test of the fix of [bug 2730](bug-2730-new-wait-ends-dea
 
 **Fix.** `OpenRows` follows the catalog's changes instead, for every alert, whether or not this coordinator answers it.
 
-**Test.** `PagesEndOnEvidenceTest.newWaitsEndNoPageOfADeadServerThoughTheCoordinatorsHaveYetToAnswer` failed before for two of its six moments.
+**Test.** `PagesEndOnEvidenceTest.newWaitsEndNoPageOfADeadServerThoughTheCoordinatorsHaveYetToAnswer` failed before for two of its six moments. `newWaitsEndNoPageOfADeadServerThoughTheCoordinatorsRestart`, which was expected to fail, passes too.
 
 **Cost.** Each coordinator keeps one more map entry for each open page.

@@ -286,8 +286,23 @@ class PagesEndOnEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2730: only a coordinator's memory has the rows from before the edit")
   void newWaitsEndNoPageOfADeadServerThoughTheCoordinatorsRestart() {
+    assertPageOutlastsEditAndRestart(() -> {});
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2730: a snapshot lacks the rows from before the edit")
+  void newWaitsEndNoPageOfADeadServerThoughTheCoordinatorsRestartFromASnapshot() {
+    assertPageOutlastsEditAndRestart(
+        () ->
+            fleet
+                .world
+                .log()
+                .compact(
+                    fleet.world.coordinators().get(0).coordinatorApi().catalog().toSnapshot()));
+  }
+
+  private void assertPageOutlastsEditAndRestart(Runnable afterEdit) {
     SourceHost culprit = serverAt("culprit", "ams", 95);
     serverAt("well", "ams", 50);
     fleet.put("q", "max(temp) > 80 tolerate 1 missing");
@@ -298,6 +313,7 @@ class PagesEndOnEvidenceTest {
     fleet.submit(
         new Command.PutQuery(
             "q", Query.parse("max(temp) > 80 keep_firing_for 2s tolerate 1 missing")));
+    afterEdit.run();
     fleet.world.coordinators().forEach(Host::kill);
     fleet.world.coordinators().forEach(Host::start);
     fleet.runBeats(20);
