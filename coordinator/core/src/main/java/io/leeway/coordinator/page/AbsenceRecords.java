@@ -1,5 +1,7 @@
 package io.leeway.coordinator.page;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.model.query.Expression;
@@ -31,15 +33,26 @@ public final class AbsenceRecords {
 
   /** Takes null for a query that has been deleted. */
   public void onQueryChanged(String id, Query before, @Nullable Query after) {
-    String server = serverByQuery.get(id);
-    if (server == null || !replica.catalog().pages().plannedAbsenceOf(id).isEmpty()) {
+    if (!wasDropped(id)) {
       return;
     }
     if (after == null || !testTheSameAbsence(before, after)) {
       serverByQuery.remove(id);
-    } else {
-      replica.submitUrgently(new PageChange.ExplainAbsence(id, server), outcome -> {});
+      return;
     }
+    // The edit may be an old one that is read from the log, and the record withdrawn since.
+    replica.whenCurrent(
+        isCurrent -> {
+          if (isCurrent && wasDropped(id)) {
+            String server = requireNonNull(serverByQuery.get(id));
+            replica.submitUrgently(new PageChange.ExplainAbsence(id, server), outcome -> {});
+          }
+        });
+  }
+
+  private boolean wasDropped(String id) {
+    return serverByQuery.containsKey(id)
+        && replica.catalog().pages().plannedAbsenceOf(id).isEmpty();
   }
 
   void onReplaced() {

@@ -627,6 +627,29 @@ class QueryScriptsTest {
   }
 
   @Test
+  void anAbsentFiresAfterARestartThoughItWasOnceEditedInAFormerHoldersMaintenance() {
+    run(
+        "old edit",
+        threeServers("db_up=1", "other=1")
+            + """
+            query db absent(db_up)
+            beat 8
+            rest a
+            beat 3
+            explained db a
+            query db absent(db_up) for 1s
+            page b db_up=1
+            beat 4
+            unexplained db
+            page b other=1
+            beat 4
+            restart
+            beat 11
+            expect db: firing
+            """);
+  }
+
+  @Test
   @ExpectedToFail("Bug 2734: a backup has no record of the holder")
   void anAbsentIsUnknownIfItIsPutAgainAsByARestoreAfterARestartOfRelays() {
     run(
