@@ -10,7 +10,7 @@ Found by an independent test of restarts and restores, with real processes. It i
 
 **Fix.** `FormerHolders` also asks for each server's last values. A relay compares a returning server's report with the values that it kept from earlier sessions. Names alone no longer count once a server in service is known to have had the series, unless the catalog records that server as the holder.
 
-**Why the rest stays.** No relay then has any record of the later holder, so the relays' evidence is the same as if the server in maintenance had been the last. To page whenever the catalog has no record was considered, and not tried in code. It has none for a server that died well before its maintenance, so every restart would page for those.
+**Why the rest stays.** No relay then has any record of the later holder, so the relays' evidence is the same as if the server in maintenance had been the last. An attempt in code paged whenever the relay had only names and the catalog no record. In the simulator, this case then fired, but so did an ordinary maintenance of the only holder, once relays and coordinators had restarted. There is no record before the rule's `for` has run, nor for a server that died well before its maintenance, so it was not kept.
 
 **Tests.** In `QueryScriptsTest`, `anAbsentFiresIfItsLastHolderWasSilentThroughARestartOfTheCoordinators`, `anAbsentFiresIfItsLastHolderReturnedWithoutItsSeriesBeforeARestartOfTheCoordinators` and `anAbsentFiresThoughARelayHasOnlyTheNamesOfAFormerHolderInMaintenance` failed before. `anAbsentFiresIfItsLastHolderLostItsSeriesDuringARestartOfRelaysAndCoordinators` is expected to fail.
 

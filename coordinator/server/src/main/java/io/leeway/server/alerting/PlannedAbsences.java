@@ -1,11 +1,14 @@
 package io.leeway.server.alerting;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.PageChange;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.roster.Roster;
 import io.leeway.server.alerting.AlertSnapshot.Entry;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,10 +62,13 @@ final class PlannedAbsences {
       return false;
     }
     String id = alert.query().id();
+    // An alert is clear until it has lacked data for as long as its "for".
+    long forUs = requireNonNull(alert.query().query().alert()).forUs();
+    Instant waitBegan = undecided.since().minus(forUs, ChronoUnit.MICROS);
     for (String server : roster.inMaintenance(alert.query().query().expression().terms())) {
       Instant began = restingSince.getOrDefault(server, UNSEEN);
       if (!began.equals(UNSEEN)
-          && Duration.between(began, undecided.since()).abs().compareTo(NOTICE) <= 0) {
+          && (areClose(began, undecided.since()) || areClose(began, waitBegan))) {
         seenToExplain.put(id, server);
         return true;
       } else if (server.equals(recorded.get(id))
@@ -71,6 +77,10 @@ final class PlannedAbsences {
       }
     }
     return false;
+  }
+
+  private static boolean areClose(Instant one, Instant other) {
+    return Duration.between(one, other).abs().compareTo(NOTICE) <= 0;
   }
 
   /** Returns what the catalog should be told, once the snapshot's alerts have been explained. */

@@ -164,6 +164,18 @@ class OwnAlertsTest {
     assertThat(raisedWhileUnknown(Reason.NO_SERIES, 1)).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"120, 0", "60, 1", "200, 1"})
+  void aMaintenanceExcusesAnAlertThatBecomesUnknownAsItsWaitEnds(int secondsClear, int alerts) {
+    List<Member> servers = List.of(new Member("web", new TreeMap<>()));
+    raisedWhile(Map.of(), 1);
+    roster = Roster.EMPTY.withZone(1, 0, "ams", servers, Map.of("web", Long.MAX_VALUE));
+    raisedWhile(Map.of(), secondsClear);
+
+    assertThat(raisedWhileUnknown(Reason.NO_SERIES, 300)).hasSize(alerts);
+    assertThat(absences.isEmpty()).isEqualTo(alerts > 0);
+  }
+
   @Test
   void aMaintenanceThatTookAnAlertsDataStillExcusesItAfterARestart() {
     List<Member> servers = List.of(new Member("web", new TreeMap<>()));
