@@ -8,6 +8,7 @@ import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.LabelReplace;
@@ -182,6 +183,83 @@ class StatsdSeriesTest {
     assertThat(keepSending(1_800, low, "all:2|c|#q:a"))
         .isEqualTo("[q, xa]=" + SeriesProbe.IN_DOUBT);
     assertThat(keepSending(1_800, low)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShareThatIsRelabelledAfterItsTestStaysInDoubtWithNoSuccesses(boolean isListedTwice) {
+    ServerExpression each = eachOf(new LabelReplace(lowShare(), "q", "x$1", "q", "(.*)"));
+    ServerExpression low =
+        isListedTwice
+            ? new Aggregation(Aggregation.Function.MAX, LabelChoice.allBut(List.of("x")), each)
+            : each;
+    String[] healthy = {"ok:2|c|#q:b", "all:2|c|#q:b"};
+    keepSending(1_200, low, "ok:1|c|#q:a", "all:2|c|#q:a", healthy[0], healthy[1]);
+
+    assertThat(keepSending(1_800, low, "all:2|c|#q:a", healthy[0], healthy[1]))
+        .isEqualTo("[q, xa]=" + SeriesProbe.IN_DOUBT);
+    assertThat(keepSending(1_800, low, healthy)).isEmpty();
+  }
+
+  @Test
+  void aShareThatIsScaledAfterItsTestStaysInDoubtUntilItRecovers() {
+    ServerExpression percent = Binary.of(Operator.MULTIPLY, new Constant(100), lowShare());
+    ServerExpression low = eachOf(Call.of(Call.Function.FLOOR, percent));
+    keepSending(1_200, low, "ok:1|c", "all:2|c");
+
+    assertThat(keepSending(1_800, low, "all:2|c")).isEqualTo(SeriesProbe.IN_DOUBT);
+    assertThat(keepSending(1_800, low, "ok:2|c", "all:2|c")).isEmpty();
+  }
+
+  @Test
+  void aSenderThatReturnsHealthyEndsTheDoubtOfARelabelledTest() {
+    assertDoubtLastsUntilAHealthyReturn(new LabelReplace(tooDeep(), "q", "x$1", "q", "(.*)"));
+  }
+
+  @Test
+  void aSenderThatReturnsHealthyEndsTheDoubtOfAJoinedTest() {
+    assertDoubtLastsUntilAHealthyReturn(
+        Binary.of(Operator.MULTIPLY, tooDeep(), SeriesSelector.of("info")));
+  }
+
+  @Test
+  void aSenderThatReturnsHealthyEndsTheDoubtOfACountOfFaults() {
+    ServerExpression count = Aggregation.of(Aggregation.Function.COUNT, tooDeep());
+    assertDoubtLastsUntilAHealthyReturn(Binary.of(Operator.GREATER, count, new Constant(0)));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2792: a rule that the coordinator computes goes on without a dead sender")
+  void aConditionThatIsSentAsASumStaysInDoubtWhenItsSenderDies() {
+    ServerExpression sum =
+        new Aggregation(
+            Aggregation.Function.SUM, LabelChoice.only(List.of("q")), eachOf(tooDeep()));
+    keepSending(20, sum, "depth:200|g|#q:a", "depth:1|g|#q:b");
+
+    assertThat(keepSending(600, sum, "depth:1|g|#q:b")).endsWith(SeriesProbe.IN_DOUBT);
+  }
+
+  private void assertDoubtLastsUntilAHealthyReturn(ServerExpression condition) {
+    ServerExpression each = eachOf(condition);
+    keepSending(20, each, "depth:200|g|#q:a", "depth:1|g|#q:b", "info:1|g|#q:a");
+
+    assertThat(keepSending(600, each, "depth:1|g|#q:b", "info:1|g|#q:a"))
+        .endsWith(SeriesProbe.IN_DOUBT);
+    assertThat(keepSending(20, each, "depth:1|g|#q:a", "depth:1|g|#q:b", "info:1|g|#q:a"))
+        .isEmpty();
+  }
+
+  private static ServerExpression tooDeep() {
+    return Binary.of(Operator.GREATER, SeriesSelector.of("depth"), new Constant(100));
+  }
+
+  private static ServerExpression lowShare() {
+    ServerExpression share = Binary.of(Operator.DIVIDE, events("ok", true), events("all", true));
+    return Binary.of(Operator.LESS, share, new Constant(0.9));
+  }
+
+  private static ServerExpression eachOf(ServerExpression condition) {
+    return new Aggregation(Aggregation.Function.MAX, LabelChoice.ALL, condition);
   }
 
   @Test

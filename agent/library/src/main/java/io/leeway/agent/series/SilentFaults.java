@@ -11,6 +11,7 @@ import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.ExpressionReading;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,6 +40,9 @@ final class SilentFaults {
   private record Notice(long atUs, boolean isNews) {}
 
   private static final class Fault {
+    /** Its labels in the condition's result, which may have been rewritten since the test. */
+    final Labels result;
+
     final long listedAtUs;
     final long beganAtUs;
     long doubtedUntilUs = NEVER;
@@ -52,7 +56,8 @@ final class SilentFaults {
     /** The series that last showed a share to have events. It saves a search for one. */
     @Nullable Labels feeder;
 
-    Fault(long listedAtUs, long beganAtUs) {
+    Fault(Labels result, long listedAtUs, long beganAtUs) {
+      this.result = result;
       this.listedAtUs = listedAtUs;
       this.beganAtUs = beganAtUs;
     }
@@ -81,10 +86,13 @@ final class SilentFaults {
   private final List<String> metrics;
   private final Map<Labels, Fault> faults = new LinkedHashMap<>(0);
 
-  /** The series that the condition tests, and when each was first among them. */
-  private Labels[] tested = Node.NO_SERIES;
+  private final Arrivals tested = new Arrivals();
 
-  private long[] listedAtUs = {};
+  /** Whether the tested part has a test inside it, which hides the series that are healthy. */
+  private final boolean hidesSeries;
+
+  /** Those of each of its selectors, if it does. */
+  private final List<Arrivals> selected = new ArrayList<>(0);
 
   private final Map<Departure, Notice> notices = new LinkedHashMap<>(0);
 
@@ -95,11 +103,10 @@ final class SilentFaults {
     this.tests = tests;
     ServerExpression part = tests.expression();
     metrics = part.metrics();
-    boolean mayHoldWhileIdle =
-        tests.admitsLowValues()
-            && part.parts().stream()
-                .noneMatch(
-                    it -> it instanceof Binary guard && TestedPart.isATest(guard.operator()));
+    hidesSeries =
+        part.parts().stream()
+            .anyMatch(it -> it instanceof Binary guard && TestedPart.isATest(guard.operator()));
+    boolean mayHoldWhileIdle = tests.admitsLowValues() && !hidesSeries;
     isShare = part.parts().stream().anyMatch(SilentFaults::dividesBySeriesAlone);
     mayDifferFromOperands = label -> part.parts().stream().anyMatch(it -> mayChange(it, label));
     if (!mayHoldWhileIdle) {
@@ -140,11 +147,13 @@ final class SilentFaults {
    */
   List<Labels> take(Node top, long reachUs, long nowUs) {
     Node subject = tests.place().under(top);
-    noteSeriesOf(subject, nowUs);
+    tested.note(subject, nowUs);
+    long selectedAtUs = hidesSeries ? latestSelectedUs(subject, nowUs) : NEVER;
     // A forgotten series leaves a window only later.
     notices.values().removeIf(it -> !it.isNews() && it.atUs() <= nowUs - 2 * reachUs);
     notices.replaceAll((departure, notice) -> new Notice(notice.atUs(), false));
-    Set<Labels> holding = presentIn(top);
+    Node verdict = tests.verdict().under(top);
+    Set<Labels> holding = presentIn(verdict);
     if (holding.size() > ExpressionReading.MAX_KEYS) {
       return List.of();
     } else if (!holding.isEmpty()) {
@@ -156,12 +165,15 @@ final class SilentFaults {
     }
     Map<Labels, Long> heard = new HashMap<>();
     for (int i : subject.values.presentIndexes()) {
-      heard.merge(tests.place().keyOf(tested[i]), listedAtUs[i], Math::max);
+      heard.merge(tests.place().keyOf(subject.series[i]), tested.atUs(i), Math::max);
     }
-    for (Labels series : holding) {
+    Set<Labels> listed = verdict == top ? holding : presentIn(top);
+    Labels[] results = tests.resultsUnder(top).series;
+    for (int i : verdict.values.presentIndexes()) {
+      Labels series = verdict.series[i];
       Long sinceUs = heard.get(tests.place().keyOf(series));
-      if (sinceUs != null) {
-        faults.computeIfAbsent(series, first -> new Fault(sinceUs, nowUs));
+      if (sinceUs != null && holding.contains(series) && listed.contains(results[i])) {
+        faults.computeIfAbsent(series, first -> new Fault(results[i], sinceUs, nowUs));
       }
     }
     faults
@@ -177,7 +189,7 @@ final class SilentFaults {
           long earliestUs = fault.beganAtUs - reachUs - silenceUs;
           fault.mayHaveLostSender =
               mayBeLost || (fault.mayHaveLostSender && fault.doubtedUntilUs != NEVER);
-          if (holding.contains(series) || newestUs > Math.max(fault.listedAtUs, earliestUs)) {
+          if (holding.contains(series) || newestUs > Math.max(fault.listedAtUs, earliestUs) || selectedAtUs > fault.beganAtUs) {
             fault.doubtedUntilUs = NEVER;
           } else if (fault.doubtedUntilUs == NEVER) {
             fault.vacancies = jobsWithoutASuccessorSince(earliestUs);
@@ -194,7 +206,10 @@ final class SilentFaults {
     faults
         .keySet()
         .removeIf(it -> faults.size() > ExpressionReading.MAX_KEYS && !holding.contains(it));
-    return faults.keySet().stream().filter(series -> !holding.contains(series)).toList();
+    return faults.entrySet().stream()
+        .filter(it -> !holding.contains(it.getKey()))
+        .map(it -> it.getValue().result)
+        .toList();
   }
 
   /** A successor may have none of the tested series, as when a release has mended the errors. */
@@ -217,15 +232,24 @@ final class SilentFaults {
                     && !it.getValue().mayBeFedBy(operands, it.getKey(), mayDifferFromOperands));
   }
 
-  private void noteSeriesOf(Node subject, long nowUs) {
-    if (subject.series != tested) {
-      long[] before = listedAtUs;
-      listedAtUs =
-          Arrays.stream(Origins.of(subject.series, tested))
-              .mapToLong(origin -> origin < 0 ? nowUs : before[origin])
-              .toArray();
-      tested = subject.series;
+  /** Returns when the newest series arrived that a selector of the tested part still has. */
+  private long latestSelectedUs(Node subject, long nowUs) {
+    List<Node> selectors = selectorsOf(subject).toList();
+    long latestUs = NEVER;
+    for (int i = 0; i < selectors.size(); i++) {
+      if (i == selected.size()) {
+        selected.add(new Arrivals());
+      }
+      selected.get(i).note(selectors.get(i), nowUs);
+      latestUs = Math.max(latestUs, selected.get(i).latestUs(selectors.get(i), nowUs));
     }
+    return latestUs;
+  }
+
+  private static Stream<Node> selectorsOf(Node node) {
+    return node instanceof SelectorNode
+        ? Stream.of(node)
+        : node.operands().stream().flatMap(SilentFaults::selectorsOf);
   }
 
   private static boolean dividesBySeriesAlone(ServerExpression part) {

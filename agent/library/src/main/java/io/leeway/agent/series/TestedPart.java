@@ -4,7 +4,10 @@ import static java.util.stream.Collectors.toSet;
 
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.LabelJoin;
+import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.ServerExpression;
@@ -19,6 +22,8 @@ import java.util.stream.Stream;
  * A part of a condition on each series that is no test itself, and without whose series the
  * condition may cease to hold.
  *
+ * @param verdict the outermost test if its results are then relabelled or scaled, and otherwise the
+ *     whole condition
  * @param admitsLowValues whether the test right above it is a ceiling
  * @param branches the sides of {@code or} that it is in
  * @param partners the left sides of the tests in whose right sides it is
@@ -26,6 +31,7 @@ import java.util.stream.Stream;
 record TestedPart(
     ServerExpression expression,
     Place place,
+    Place verdict,
     boolean admitsLowValues,
     List<Place> branches,
     List<Place> partners) {
@@ -88,18 +94,52 @@ record TestedPart(
   /** The condition is an expression that lists each series of which it holds. */
   static List<TestedPart> allOf(ServerExpression condition) {
     ServerExpression part = condition;
-    Place place = new Place(List.of(), List.of());
+    Place whole = new Place(List.of(), List.of());
+    Place place = whole;
     boolean isOfEachSeries = false;
     while (!isOfEachSeries && part instanceof Aggregation listing) {
       isOfEachSeries = listing.by().equals(LabelChoice.ALL);
       part = listing.operand();
       place = place.down(0);
     }
-    return new TestedPart(part, place, false, List.of(), List.of()).split().toList();
+    return new TestedPart(part, place, whole, false, List.of(), List.of()).unwrapped().split().toList();
+  }
+
+  /** Returns the node whose series are those of the verdict, in order, under their last labels. */
+  Node resultsUnder(Node top) {
+    Node node = top;
+    while (!verdict.path().isEmpty() && node instanceof AggregationNode) {
+      node = node.operand(0);
+    }
+    return node;
   }
 
   static boolean isATest(Operator operator) {
     return operator.kind() == Operator.Kind.FILTER || operator.kind() == Operator.Kind.SET;
+  }
+
+  /** Returns the test whose results this part only relabels or scales, or else this part. */
+  private TestedPart unwrapped() {
+    ServerExpression part = expression;
+    Place below = place;
+    while (mapsEachSeries(part)) {
+      int side = part.operands().get(0).isScalar() ? 1 : 0;
+      part = part.operands().get(side);
+      below = below.down(side);
+    }
+    return !below.equals(place) && part instanceof Binary test && isATest(test.operator())
+        ? new TestedPart(part, below, below, false, branches, partners)
+        : this;
+  }
+
+  private static boolean mapsEachSeries(ServerExpression part) {
+    if (part instanceof Binary pair) {
+      return pair.operator().kind() == Operator.Kind.ARITHMETIC
+          && pair.left().isScalar() != pair.right().isScalar();
+    }
+    return part instanceof LabelReplace
+        || part instanceof LabelJoin
+        || (part instanceof Call call && Functions.mapsEachSeries(call.function()));
   }
 
   private Stream<TestedPart> split() {
@@ -120,6 +160,7 @@ record TestedPart(
     return new TestedPart(
         test.operands().get(side),
         below,
+        verdict,
         CEILINGS.contains(side == 0 ? test.operator() : test.operator().mirrored()),
         isBranch ? with(branches, below) : branches,
         hasPartner ? with(partners, place.into(test, 0)) : partners);
