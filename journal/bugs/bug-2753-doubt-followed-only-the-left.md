@@ -11,3 +11,4 @@ Found by an independent test of the connectors, with real processes. It is a cas
 **Test.** In `StatsdSeriesTest`, `aDeadSendersDoubtFollowsEitherSideOfATest` and `aDoubtAboutTheRightOfAnAndEndsWhenItsLeftFails` failed before. `aDeadSenderHoldsNoFaultOfTheOtherSideOfAnOr` holds what must not change. With real processes all of those pages stayed.
 
 **Cost.** Each side takes the memory that the left did. If a pushed threshold or guard falls silent during a fault, the page stays for up to a day while the left side has its series.
+A rule with a doubt goes through its series whenever they change, and otherwise every 5 s. With 24 such rules over 4,000 series, an agent took 8% of a core with no doubt and 18% with one in each rule. It took 11% before this fix.

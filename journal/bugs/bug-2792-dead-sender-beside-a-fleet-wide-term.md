@@ -6,8 +6,8 @@ Found by an independent test of the fix of [bug 2753](bug-2753-doubt-followed-on
 
 **How it showed.** The sender of `depth` died at fault. The page of `depth > 100` stayed. Those of `depth > 100 and on() hour() >= 0` and `depth > 100 and on() vector(1)` ended.
 
-**Cause.** The coordinator computes such a rule, and asks agents for a sum in which each series is a group of its own. An agent keeps doubts only for a listing of the series of which a condition holds.
+**Cause.** The coordinator applies such a rule's test. For `sum by (instance, q) (depth) > 100 and on() hour() >= 0`, agents evaluate only the sum, so they cannot tell which series were at fault.
 
-**Why it stays.** No fix was tried in code. Agents are asked for the same sum by aggregates such as `quantile`, which a doubt would leave unknown for a day. To tell the two apart, the request must say which it is.
+**Why it stays.** No fix was tried in code. As for the aggregates of bug 2348, an agent would have to keep every silent series unknown, or be sent the test.
 
-**Test.** `StatsdSeriesTest.aConditionThatIsSentAsASumStaysInDoubtWhenItsSenderDies` is expected to fail.
+**Test.** `StatsdSeriesTest.aSeriesThatTheCoordinatorTestsStaysInDoubtWhenItsSenderDies` is expected to fail.

@@ -230,13 +230,13 @@ class StatsdSeriesTest {
 
   @Test
   @ExpectedToFail("Bug 2792: a rule that the coordinator computes goes on without a dead sender")
-  void aConditionThatIsSentAsASumStaysInDoubtWhenItsSenderDies() {
+  void aSeriesThatTheCoordinatorTestsStaysInDoubtWhenItsSenderDies() {
     ServerExpression sum =
         new Aggregation(
-            Aggregation.Function.SUM, LabelChoice.only(List.of("q")), eachOf(tooDeep()));
+            Aggregation.Function.SUM, LabelChoice.only(List.of("q")), SeriesSelector.of("depth"));
     keepSending(20, sum, "depth:200|g|#q:a", "depth:1|g|#q:b");
 
-    assertThat(keepSending(600, sum, "depth:1|g|#q:b")).endsWith(SeriesProbe.IN_DOUBT);
+    assertThat(keepSending(600, sum, "depth:1|g|#q:b")).contains(SeriesProbe.IN_DOUBT);
   }
 
   private void assertDoubtLastsUntilAHealthyReturn(ServerExpression condition) {

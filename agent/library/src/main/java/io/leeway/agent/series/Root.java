@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * the coordinators know.
  */
 final class Root {
+  private static final long REVIEW_US = 5_000_000;
   private static final Key[] NO_KEYS = {};
   private static final double[] NO_ENDS = {};
 
@@ -60,6 +61,9 @@ final class Root {
   private final List<SilentFaults> silentFaults;
 
   private List<Labels> doubted = List.of();
+
+  /** When doubts are next reviewed if no series changes. A review goes through every series. */
+  private long reviewAtUs;
 
   /** Older expressions have lower ranks. */
   private final long rank;
@@ -192,9 +196,10 @@ final class Root {
       return;
     }
     Node top = top();
-    if (logged && !top.changed && doubted.isEmpty()) {
+    if (logged && !top.changed && (doubted.isEmpty() || graph.nowUs() < reviewAtUs)) {
       return;
     }
+    reviewAtUs = graph.nowUs() + REVIEW_US;
     logged = true;
     hasPlainValues = false;
     if (top.problem == null) {

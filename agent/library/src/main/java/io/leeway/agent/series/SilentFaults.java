@@ -189,7 +189,9 @@ final class SilentFaults {
           long earliestUs = fault.beganAtUs - reachUs - silenceUs;
           fault.mayHaveLostSender =
               mayBeLost || (fault.mayHaveLostSender && fault.doubtedUntilUs != NEVER);
-          if (holding.contains(series) || newestUs > Math.max(fault.listedAtUs, earliestUs) || selectedAtUs > fault.beganAtUs) {
+          if (holding.contains(series)
+              || newestUs > Math.max(fault.listedAtUs, earliestUs)
+              || selectedAtUs > fault.beganAtUs) {
             fault.doubtedUntilUs = NEVER;
           } else if (fault.doubtedUntilUs == NEVER) {
             fault.vacancies = jobsWithoutASuccessorSince(earliestUs);

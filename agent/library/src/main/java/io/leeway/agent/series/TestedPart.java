@@ -102,7 +102,10 @@ record TestedPart(
       part = listing.operand();
       place = place.down(0);
     }
-    return new TestedPart(part, place, whole, false, List.of(), List.of()).unwrapped().split().toList();
+    return new TestedPart(part, place, whole, false, List.of(), List.of())
+        .unwrapped()
+        .split()
+        .toList();
   }
 
   /** Returns the node whose series are those of the verdict, in order, under their last labels. */
