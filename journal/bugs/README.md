@@ -698,3 +698,37 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2681](bug-2681-other-pages-wait-for-a-blank-term.md) | A recovered server keeps some pages while another part of the rule has no server left. |
 | [2690](bug-2690-alert-not-firing-in-the-bench.md) | The bench judged an alert's state wrong. |
 | [2691](bug-2691-rare-series-still-often-unusable.md) | Alerts on a rare series are often unusable while servers come and go. |
+| [2701](bug-2701-up-did-not-start.md) | `leeway up` once ended before it was up. |
+| [2702](bug-2702-no-members-after-a-start-without-relays.md) | After a start with no relay, answers named no missing server. |
+| [2710](bug-2710-groups-outgrow-their-share.md) | One token's queries could take over a third of a coordinator's heap. |
+| [2711](bug-2711-large-sets-of-tokens-share-a-number.md) | An alert that many tokens had was blinded by the queries of many others. |
+| [2712](bug-2712-digests-under-an-earlier-coordinator.md) | An upgraded agent with many names was left out of a reader by coordinators that were not upgraded. |
+| [2720](bug-2720-names-beyond-a-summary.md) | A reader of a recorded name misses it among very many names. |
+| [2721](bug-2721-many-digests-stop-every-reader.md) | Servers with many names stopped every reader of a recorded name. |
+| [2722](bug-2722-histogram-blamed-on-a-large-value.md) | An ordinary histogram's open quantile had the reason `value_too_large`. |
+| [2723](bug-2723-new-holders-are-not-counted.md) | A tolerance covers new servers that have most of the series. |
+| [2724](bug-2724-only-the-first-term-was-guarded.md) | An alert was clear over a failing server of its second aggregate. |
+| [2725](bug-2725-a-lone-holder-decided-a-max.md) | A max or a count of groups paged when one group's only server died. |
+| [2730](bug-2730-new-wait-ends-dead-servers-page.md) | A new `for` or `keep_firing_for` resolved a dead server's page. |
+| [2731](bug-2731-restart-holds-back-absent.md) | After a coordinator's restart, a former holder in maintenance held back a true `absent`. |
+| [2732](bug-2732-edit-after-relay-restart-fires-absent.md) | An edit paged an `absent` in maintenance, after the zone's relays had restarted. |
+| [2733](bug-2733-lost-last-value-holds-other-pages.md) | A recovered server kept its page of a `topk` while another culprit's last value was lost. |
+| [2734](bug-2734-restore-fires-absent.md) | A restore pages the `absent` of a server in maintenance. |
+| [2735](bug-2735-bystanders-maintenance-holds-back-absent.md) | An unrelated maintenance held back the page of series that went as it began. |
+| [2741](bug-2741-total-in-an-awaited-name.md) | A sum was bounded without a sender whose listed name has `total` in it. |
+| [2742](bug-2742-two-more-micrometer-names.md) | A tag and a custom meter of Micrometer's lacked their Prometheus names. |
+| [2750](bug-2750-one-doubt-held-every-page.md) | One series in doubt kept other servers' pages open. |
+| [2751](bug-2751-a-deploy-left-old-pages-open.md) | A rolling deploy that mended errors left the old process's pages open. |
+| [2752](bug-2752-a-siblings-restart-ended-a-page.md) | A dead worker's page ended when its sibling restarted. |
+| [2753](bug-2753-doubt-followed-only-the-left.md) | A dead sender's page ended if its rule had `on`, or its metric on the right. |
+| [2760](bug-2760-silent-holder-and-a-restart-hold-back-absent.md) | A rolling restart of coordinators let a former holder in maintenance hold back a true `absent`. |
+| [2761](bug-2761-dead-holders-maintenance-fires-absent.md) | Putting a dead holder in maintenance paged its `absent`. |
+| [2762](bug-2762-retired-holder-in-a-shared-window.md) | An `absent` did not page when its holder was retired from a window that others shared. |
+| [2770](bug-2770-relabelled-share-ends-its-page.md) | The page of a relabelled share ended when every request failed. |
+| [2775](bug-2775-page-stays-beside-a-failed-exporter.md) | A page without labels did not end while another side's exporter was down. |
+| [2780](bug-2780-edit-of-a-wait-just-after-a-start.md) | A new `for` just after a coordinator's start resolved a dead server's page. |
+| [2785](bug-2785-old-edit-holds-back-absent.md) | After a coordinator's restart, an old edit held back a true `absent`. |
+| [2786](bug-2786-long-wait-warns-in-maintenance.md) | Maintenance raised `LeewayAlertUnknown`, or paged, for a rule with a `for` of over 30 s. |
+| [2790](bug-2790-wrapped-share-ends-its-page.md) | A share's page ended when every request failed, if its test was relabelled or scaled. |
+| [2791](bug-2791-a-healthy-return-left-pages-open.md) | A page stayed open after its sender came back healthy. |
+| [2792](bug-2792-dead-sender-beside-a-fleet-wide-term.md) | A dead sender's page ends if its rule has a term that is not of its server. |
