@@ -55,6 +55,34 @@ The run of `0414671e` with 60,000 servers **failed**. Its replay lagged by 3.9 s
 
     ./leeway bench --series --living --sources 12000 --queries 5000 --seed 44014 --seconds 30 --warmup 50
 
+All six runs passed, with no offence. `0980dc39` has the fixes of bugs 2690, 2691 and [2710](bugs/bug-2710-groups-outgrow-their-share.md).
+
+| three runs each, alternately | `149041e4` | `0980dc39` |
+| --- | --- | --- |
+| usable, in percent | 99.57, 99.10, 99.82 | 99.68, 99.75, 99.25 |
+| the same, of alerts on one customer (`CustomerAlert`) | 100, 99.87, 100 | 99.99, 99.99, 100 |
+| of `TopCustomers` | 98.69, 96.89, 99.66 | 99.08, 99.61, 96.90 |
+| of `Percentage` | 98.44, 97.77, 99.35 | 98.85, 98.88, 98.30 |
+| of the worst of the other four kinds | 99.76, 99.22, 99.75 | 99.80, 99.74, 99.64 |
+| of all kinds, away from faults | 99.98, 99.98, 99.94 | 99.98, 99.97, 99.97 |
+| in the worst 10 s | 99.35, 98.63, 99.75 | 99.52, 99.63, 98.87 |
+| reports, in percent of streaming | 11.45, 13.57, 11.47 | 12.54, 11.09, 13.05 |
+| sources send, likewise | 16.53, 16.84, 16.93 | 16.94, 16.37, 16.59 |
+| age, p50, in seconds | 0.349, 0.364, 0.324 | 0.363, 0.392, 0.369 |
+| age, p99 | 0.615, 1.422, 0.473 | 0.747, 0.600, 0.976 |
+| central cores | 4.65, 5.08, 4.24 | 5.43, 4.80, 5.37 |
+| the fleet's cores | 2.10, 2.26, 2.03 | 2.48, 2.35, 2.34 |
+| the coordinators' allocation, in MB/s | 599, 686, 549 | 817, 764, 741 |
+| a coordinator's peak memory, in MB | 2,028, 1,439, 1,330 | 1,341, 2,092, 1,347 |
+| seconds that the cores waited for the host | 25, 24, 3 | 15, 4, 3 |
+
+The alerts on one customer are as usable as before the fixes. Both commits miss the targets of 99.9% usable and 10 for reports. The 14 s that are judged include a surge.
+By medians the fixes cost 15% more central cores, though the ranges overlap, and 11% more of the fleet's. These runs show no difference in the usable share, reports or peak memory.
+
+### Before the fixes of 2690 and 2691
+
+The same command was run earlier with `8b587f37`.
+
 | three runs each, alternately | `149041e4` | `8b587f37` |
 | --- | --- | --- |
 | offences | 0, 0, 0 | **1**, 0, 0 |

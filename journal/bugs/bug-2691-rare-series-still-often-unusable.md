@@ -27,6 +27,6 @@ One new server is blamed for each holder that the count has lost, and no more th
 | all three, likewise, while other programs on those cores made zones late | 95.50% | 98.56% |
 | all three | 99.97% | 100% |
 
-No run had an offence, but each **failed** because its replay fell 2 to 4 s behind. The whole workload was not run again.
+No run had an offence, but each **failed** because its replay fell 2 to 4 s behind. In [three later runs](../cost-of-the-fixes.md#servers-that-come-and-go-on-the-final-code) of the whole workload, which passed, those alerts were 99.99 to 100% usable.
 
 **Cost.** A server that joins just as another stops having the series, and stays a member, is no longer taken for its successor. A coordinator with a tolerant query of series copies one bit for each server at each instant.
