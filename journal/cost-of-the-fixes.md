@@ -105,7 +105,28 @@ The alerts on one customer are a sixth of the queries, and are counted in the wh
 
     testing/tools/reference-run.py kestrel --seed 7305 --seconds 76 --warmup 50
 
-**The second run of each commit failed** with no verdict, and the errors were not kept. In that of `149041e4` the relays took 6.4 cores. That of `8b587f37` came next, and ended early with a tenth of the usual processor time. The others had no offence, and were 100% bounded.
+All six runs passed. They had no offence and were 100% bounded, and every spike was told within 250 ms.
+
+| three runs each, alternately | `149041e4` | `4d4108bb` |
+| --- | --- | --- |
+| reports, in percent of streaming | 1.690, 1.803, 1.726 | 1.744, 1.716, 1.695 |
+| sources send, likewise | 11.31, 11.33, 11.31 | 11.37, 11.32, 11.31 |
+| off the present truth, in percent | 1.31, 1.30, 1.23 | 1.37, 1.31, 1.41 |
+| age, p50, in seconds | 0.137, 0.154, 0.144 | 0.192, 0.198, 0.188 |
+| age, p99 | 0.185, 0.182, 0.167 | 0.215, 0.231, 0.225 |
+| central cores | 1.74, 1.85, 1.88 | 2.29, 2.34, 2.26 |
+| of those, the relays' | 0.85, 0.91, 0.92 | 1.18, 1.22, 1.20 |
+| the fleet's cores | 2.17, 2.34, 2.47 | 2.77, 2.81, 2.78 |
+| cores of one zone's two relays | 0.022, 0.023, 0.021 | 0.028, 0.023, 0.030 |
+| peak memory of such a relay, in MB | 170, 173, 169 | 173, 173, 177 |
+| a coordinator's peak memory, in MB | 1,164, 1,161, 1,137 | 1,136, 1,108, 1,105 |
+| seconds that the cores waited for the host | 18, 7, 12 | 4, 30, 26 |
+
+By medians the fixes cost 24% more central cores, 19% more of the fleet's and 0.04 s of age at p99. So the target of 0.2 s, which `149041e4` meets, is missed. These runs show no difference in traffic.
+
+### Earlier runs, two of which failed
+
+The same command was run earlier with `8b587f37`. **The second run of each commit failed** with no verdict, and the errors were not kept. In that of `149041e4` the relays took 6.4 cores. That of `8b587f37` came next, and ended early with a tenth of the usual processor time. The others had no offence, and were 100% bounded.
 
 | first and third runs | `149041e4` | `8b587f37` |
 | --- | --- | --- |
