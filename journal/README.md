@@ -216,7 +216,7 @@ These explain today's design.
 | [audit-with-restored-checks](audit-with-restored-checks.md) | The second reading of the restored checks, and every run of the audit and the bench under them. |
 | [record-of-version-11](record-of-version-11.md) | Seven records of clients under faults, checked against the promises by an independent test. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 149041e4 cost together, for gauges and for series. |
-| [last-check](last-check.md) | The scripts of all bugs, ten new seeds of the recorder and the README, tried on the final code by an independent test. |
+| [last-check](last-check.md) | New seeds of the recorder on the final code, by an independent test, and the latest runs of the bugs' scripts. |
 | [check-of-the-release](check-of-the-release.md) | Every run of the audit and the recorder for 0.2.0, with the cause of each breach and the changes to the audit. |
 | [review-of-the-release](review-of-the-release.md) | Whether the changed tests and oracles are as strict as before, and whether each stated limit is beyond any design. |
 | [scripts-of-earlier-bugs](scripts-of-earlier-bugs.md) | The earlier bugs' scripts were run again, and each that a redesign stops has a test of the project. |

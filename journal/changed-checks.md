@@ -173,7 +173,7 @@ The third is slight: `TrueValue` is stricter where it excuses, but `GaugesAsSeri
 
 ## Before the last check
 
-This reading is independent of the changes. The recorder is kept outside this repository, and was changed during [its runs at 0414671e9](last-check.md#earlier-seeds).
+This reading is independent of the changes. The recorder is kept outside this repository, and was changed during [its runs at 0414671e9](last-check.md#earlier-checks).
 
 | check | verdict |
 | --- | --- |
@@ -195,3 +195,17 @@ This reading is independent of the changes.
 | `ExpiredCertificateTest` | Stricter. It wanted the same verdict before and after `add`. It now wants trust at both, and none in a resumed session or after `drop`. Its loop repeats only the set-up, and ends at the test's timeout. |
 | `ApplyRulesTest` | As strict. It expects the new spelling of the same pattern, which the old one does not contain. |
 | `UpIT` | As strict. It waits for the same line, and shows what was printed if that never comes. |
+
+## The recorder, before its last runs
+
+This reading is independent of the changes, which were made at 525e24b59 after eight forgeries had [gone unnoticed](last-check.md#earlier-checks). Nothing else in the recorder changed.
+
+| check | verdict |
+| --- | --- |
+| `tolerant_alerts_with_for_clear_truly` and `_fire_truly` | Stricter. The old tests stay, and each answer must now also be true over the members that its own coordinator heard, in the plain window. Values come from the record, but who was heard comes from the answers. Their forgeries are unchanged. In seed 93003 it noticed 82 of 84 forged clears, against 4 before. |
+| the forgery for `widened_series_are_true` | Right. It leaves out windows, which that check never judges. `widened_windows_are_true` has its own. |
+| the forgery for `no_window_bridges_a_long_gap` | Right. It takes a third of a counted window's samples out of the record, which is a breach, where the old one often was none. It removes them for every member, so it does not show that one server's gap is noticed. |
+| the forgery for `no_evidence_is_missing`, without the gauge | Narrower, and rightly, since only a silent server must be missing there. But it goes by the answer's reason, while the check knows only the silences that the recorder caused. So it can still forge what the check cannot prove. |
+| `prometheus_values_are_within_their_bounds` | **Looser.** A value may now be that of 425 ms after a beat, when Leeway does retry. It must still be true of an instant in the 3 s before its point. The check allows that instant after every beat, and not only after one that was too wide. |
+
+A forgery counts as noticed if any of about 50 forged answers is. That shows that a check can fail, and not that it sees every breach.
