@@ -2,10 +2,12 @@ package io.leeway.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Conditions;
@@ -49,6 +51,34 @@ class PagesStartOnEvidenceTest {
       assertThat(fleet.activePages("q")).isEmpty();
     }
     assertThat(fleet.latest("q").result().missingSources()).containsExactly("server");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2795: the tolerance passes over a server that is told of the alert late")
+  void aNewRankingWaitsForAServerThatIsToldOfItLate() {
+    assertNoPageBeforeTheServerIsTold("topk(1, temp) < 60");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2795: the tolerance passes over a server that is told of the alert late")
+  void aNewSumWaitsForAServerThatIsToldOfItLate() {
+    assertNoPageBeforeTheServerIsTold("sum(temp) < 100");
+  }
+
+  private void assertNoPageBeforeTheServerIsTold(String condition) {
+    show(95);
+    fleet.runBeats(4);
+    Runnable mend = fleet.world.network().impair((from, to) -> to == server, Conditions.CUT);
+    fleet.submit(new Command.PutQuery("q", Query.parse(condition + " tolerate 1 missing")));
+    fleet.runBeats(1);
+    assertThat(fleet.latest("q").missingSources()).containsExactly("server");
+    mend.run();
+
+    for (int beat = 0; beat < 4; beat++) {
+      assertThat(fleet.activePages("q")).isEmpty();
+      fleet.runBeats(1);
+    }
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
   }
 
   @Test
