@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
@@ -7,6 +8,8 @@ import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.PageChange;
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
@@ -598,6 +601,49 @@ class PagesEndOnEvidenceTest {
   }
 
   /** The other server is silent for a while, and is heard once more before it dies. */
+  @Test
+  @ExpectedToFail("Bug 2796: the dead server may have any group of its side")
+  void anAggregatesPageEndsThoughTheOnlyServerAtFaultOnAnotherSideIsDead() {
+    SourceHost culprit = serverAt("culprit", "ams", 95);
+    serverAt("well", "ams", 50);
+    SourceHost web = fleet.addServer("web", "fra");
+    fleet.show(web, "lag", "part", Map.of("queue", 1.0));
+    fleet.put("q", "max(lag) > 5 or temp > 80 tolerate 1 missing");
+    fleet.runBeats(4);
+    culprit.kill();
+    fleet.runBeats(4);
+    fleet.show(web, "lag", "part", Map.of("queue", 9.0));
+    fleet.runBeats(4);
+    assertThat(pages()).hasSize(2);
+
+    fleet.show(web, "lag", "part", Map.of("queue", 1.0));
+    fleet.runBeats(8);
+
+    assertThat(pagedServers()).containsExactly("culprit");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2797: an edit drops the names, and only living servers are named again")
+  void aPageStillNamesADeadServerAfterNewWaits() {
+    SourceHost culprit = serverAt("culprit", "ams", 95);
+    serverAt("well", "ams", 50);
+    fleet.put("q", "max(temp) > 80 tolerate 1 missing");
+    fleet.runBeats(4);
+    StandingQuery query =
+        fleet.world.coordinators().get(0).coordinatorApi().catalog().queries().get("q");
+    Page named = pages().get(0).naming(List.of("culprit"));
+    fleet.submit(
+        new PageChange.NameServers(List.of(PageChange.Row.of(requireNonNull(query), named))));
+    culprit.kill();
+    fleet.runBeats(4);
+    assertThat(pages().get(0).servers()).containsExactly("culprit");
+
+    fleet.put("q", "max(temp) > 80 for 2s tolerate 1 missing");
+    fleet.runBeats(4);
+
+    assertThat(pages()).extracting(Page::servers).containsExactly(List.of("culprit"));
+  }
+
   private void recoverAfterADeath(double last, Supplier<List<? extends Host>> restarted) {
     SourceHost culprit = serverAt("culprit", "ams", 95);
     SourceHost other = serverAt("other", "ams", 50);
