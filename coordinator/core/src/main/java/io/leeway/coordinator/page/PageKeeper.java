@@ -8,7 +8,9 @@ import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evidence.PastValues;
 import io.leeway.coordinator.failure.FailureListener;
@@ -20,6 +22,7 @@ import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.StreakAsked;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.query.Alert;
+import io.leeway.protocol.time.AnswerTimes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -117,7 +120,11 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     }
     try {
       AlertPages.Review review =
-          followed.pages.review(query, answer, replica.catalog(), latestTimeUs.getAsLong());
+          followed.pages.review(
+              query,
+              withoutHastyFirings(query, answer),
+              replica.catalog(),
+              latestTimeUs.getAsLong());
       queue(query, review.writes());
       if (query.query().waitsOnEachSeries()) {
         gaps.askAbout(query.query(), answer, replica.catalog());
@@ -296,6 +303,15 @@ public final class PageKeeper implements AnsweredQueries.Pages {
             .map(row -> PageChange.Row.of(query, row))
             .toList();
     due.compute(query.id(), (id, earlier) -> rows.isEmpty() ? null : rows.iterator());
+  }
+
+  /** Servers are told of a new alert one by one, so the first to answer are not all that report. */
+  private static Answer withoutHastyFirings(StandingQuery query, Answer answer) {
+    return answer.timestampUs() < query.sinceUs() + AnswerTimes.NEW_TERM_US
+            && answer.result().alert() == AlertState.FIRING
+            && answer.missing() > 0
+        ? answer.withAlerts(group -> group.result().alertOnceWarm(), Result::alertOnceWarm)
+        : answer;
   }
 
   private static Answer undecided(Answer answer) {

@@ -54,13 +54,11 @@ class PagesStartOnEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2795: the tolerance passes over a server that is told of the alert late")
   void aNewRankingWaitsForAServerThatIsToldOfItLate() {
     assertNoPageBeforeTheServerIsTold("topk(1, temp) < 60");
   }
 
   @Test
-  @ExpectedToFail("Bug 2795: the tolerance passes over a server that is told of the alert late")
   void aNewSumWaitsForAServerThatIsToldOfItLate() {
     assertNoPageBeforeTheServerIsTold("sum(temp) < 100");
   }
