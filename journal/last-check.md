@@ -1,6 +1,6 @@
 # The last check
 
-An independent test of 4d4108bba, on one machine of 32 cores that other checks shared.
+An independent test of 4d4108bba, on one machine of 32 cores that other checks shared. **The fix of bug 2795 came later, and none of these runs has it.**
 
 ## The recorder
 

@@ -732,3 +732,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2790](bug-2790-wrapped-share-ends-its-page.md) | A share's page ended when every request failed, if its test was relabelled or scaled. |
 | [2791](bug-2791-a-healthy-return-left-pages-open.md) | A page stayed open after its sender came back healthy. |
 | [2792](bug-2792-dead-sender-beside-a-fleet-wide-term.md) | A dead sender's page ends if its rule has a term that is not of its server. |
+| [2795](bug-2795-new-alert-pages-before-all-are-told.md) | A new alert paged for a moment in a healthy fleet. |
+| [2796](bug-2796-aggregates-page-waits-for-another-sides-server.md) | An aggregate's page did not end while the only server at fault on another side was missing. |
+| [2797](bug-2797-new-wait-drops-dead-servers-names.md) | A page no longer named its dead servers after a new `for`. |
