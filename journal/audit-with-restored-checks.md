@@ -114,6 +114,7 @@ Each ran once, alone on four cores, with seed 25901. Builds and tests shared tho
 
 ## The final code
 
+The product changed again after these runs, and [the other parts](#the-other-parts) ran then.
 Each part ran once at 8b587f37, on four cores, with seed 25902 and near links. `moves` upgraded from 149041e4, whose protocol is version 9. No judged run lost a write or gave a wrong interval.
 There was no time for `drills`, `series`, `attacks`, `upheavals`, lossy links or any control.
 
@@ -133,3 +134,31 @@ There was no time for `drills`, `series`, `attacks`, `upheavals`, lossy links or
 | late withdrawals | not traced, perhaps 976 | The Python client did not withdraw 153 answers in time. The eight that were read were bounded, with `act_on`, and expired at one instant. |
 
 In `moves` and `applications`, `writes_survive` and `reads_are_linearizable` missed their forgeries, so they prove less there. In those two and `living`, the check of bystanders had nothing to look at.
+
+## The other parts
+
+Each ran once at 4d4108bba, which is the final code. The judging of one part shared the next one's cores, at the lowest priority. No run lost a write or gave a wrong interval.
+`living`, `applications`, `daemons`, `moves`, `storm` and `relapses` were not run at this commit, nor any other part over lossy links, nor any control.
+
+| seed, links | part | cores | checks passed | causes |
+| --- | --- | --- | --- | --- |
+| 28051, near | series | 8 | 44 of 44 | |
+| | attacks | 8 | 81 of 81 | |
+| | upheavals | 4 | 24 of 24 | |
+| | drills | 4 | 73 of 74 | held lapse |
+| 28052, lossy | series | 8 | 43 of 44 | back after a pause; back after a restart |
+
+| cause | whose | what happened |
+| --- | --- | --- |
+| held lapse | the product's, a cost of the fix of [2422](bugs/bug-2422-too-wide-hides-a-lapse.md) | `silences_are_flagged_soon` had five breaches, all of one `topk` by site at one beat. Two servers were cut off for 2.1 s, and came back just before that beat's evidence was due. The ranking was `too_wide` and `late`, and came 1.02 to 1.12 s after the beat. That was 76 to 174 ms after the target of 2.6 s, but within the 3 s promised. The other steady queries told of them in time. By reading, it waited for a probe until the deadline, since nobody was missing any more. The cores were 5 to 30% idle. It was not repeated. |
+| back after a pause | the product's, as in 1613 | `no_alert_is_false` had six breaches. Two were pages that ended 0.6 s after all seven coordinators resumed from a pause, and came back 0.7 s later, with their old starts, for 2.8 s. |
+| back after a restart | the product's, not traced | The other four were one zone's pages, whose trouble had ended 1.1 s before all seven coordinators were killed. They ended 8.4 s after the restart, and came back 0.2 s later, with their old starts, for 2 s. No coordinator was paused then. It was not repeated. |
+
+Some checks prove less than their passes suggest:
+
+- In `upheavals`, the member with the gap never led, though the links were near. The other member was paused six times, and was elected again each time. So no log with a gap was passed on.
+- `writes_survive` and `reads_are_linearizable` missed their forgeries in `attacks`, `upheavals` and `drills`. The forgery removes a query that only the storm puts. Both noticed it in `series`.
+- In both runs of `series`, `reported_is_true` and `revisions_are_current` missed their forgeries. On near links, where that was traced, there was no answer to forge.
+- 27 checks had nothing to look at in `attacks`, three in `drills`, and one each in `upheavals` and the lossy `series`.
+
+`testing/upgrade/upgrade.py` passed from 0414671e, and lost no query, source or page. The protocol's version is the same, so it left out its upgrade under writes.

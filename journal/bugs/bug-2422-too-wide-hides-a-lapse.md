@@ -14,3 +14,4 @@ Found by the audit's `silences_are_flagged_soon` (drills, seeds 24201 and 24203)
 The drills then passed with seed 25901, in which watchers got four answers that were `clock_uncertain` and `late`.
 
 **Cost.** If a lapse and a jump of a value meet at one beat, clients may have no usable answer until the retry's comes. A lapse still waits for a probe that is on its way, at most until the beat's deadline. No frame or stored format changed.
+By reading, that wait is why one ranking [missed the audit's target](../audit-with-restored-checks.md#the-other-parts) by up to 174 ms with seed 28051.
