@@ -152,7 +152,7 @@ Each ran once at 4d4108bba, which is the final code. The judging of one part sha
 | --- | --- | --- |
 | held lapse | the product's, a cost of the fix of [2422](bugs/bug-2422-too-wide-hides-a-lapse.md) | `silences_are_flagged_soon` had five breaches, all of one `topk` by site at one beat. Two servers were cut off for 2.1 s, and came back just before that beat's evidence was due. The ranking was `too_wide` and `late`, and came 1.02 to 1.12 s after the beat. That was 76 to 174 ms after the target of 2.6 s, but within the 3 s promised. The other steady queries told of them in time. By reading, it waited for a probe until the deadline, since nobody was missing any more. The cores were 5 to 30% idle. It was not repeated. |
 | back after a pause | the product's, as in 1613 | `no_alert_is_false` had six breaches. Two were pages that ended 0.6 s after all seven coordinators resumed from a pause, and came back 0.7 s later, with their old starts, for 2.8 s. |
-| back after a restart | the product's, not traced | The other four were one zone's pages, whose trouble had ended 1.1 s before all seven coordinators were killed. They ended 8.4 s after the restart, and came back 0.2 s later, with their old starts, for 2 s. No coordinator was paused then. It was not repeated. |
+| back after a restart | the product's, [2805](bugs/bug-2805-ended-page-returns-after-a-restart.md), not traced | The other four were one zone's pages, whose trouble had ended 1.1 s before all seven coordinators were killed. They ended 8.4 s after the restart, and came back 0.2 s later, with their old starts, for 2 s. No coordinator was paused then. It was not repeated. |
 
 Some checks prove less than their passes suggest:
 
