@@ -40,7 +40,8 @@ class StoredDataTest {
         "version-9",
         "149041e4",
         "524638c4",
-        "0414671e9");
+        "0414671e9",
+        "295e4b20d");
   }
 
   @ParameterizedTest
