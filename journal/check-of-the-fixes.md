@@ -9,7 +9,7 @@ A build shared the cores of seeds 9438 to 9441 for their last minute or two. Eve
 - **Neither the audit nor the recorder found a lost write, a wrong interval, or a wrong alert in an answer.** One page came back for 0.27 s after it had ended.
 - **The audit does not pass as a whole.** On the final code, in one region, six clusters pass. The attacks and the daemons fail checks of time, through the open bugs 976 and 977, and the attacks fail one of precision. On lossy links 601 and 915 show too.
 - **The recorder is not free of breaches on ten seeds.** Nine of its 17 seeds had none, and four of the seven on the final code. The commonest is a relabelled server that is counted once too often for a beat, which is the open bug 811.
-- The [known issues](../README.md#known-issues) include wrong answers and a lost write that these runs do not provoke.
+- The [known issues](../docs/known-issues.md) include wrong answers and a lost write that these runs do not provoke.
 
 ## The audit's runs
 
@@ -108,7 +108,7 @@ These are new seeds of [`leeway simulate`](../docs/guarantees.md#the-simulation)
 ## Each promise
 
 B is the brief that Leeway was built to, U its user's further requirements, and D these documents as they were at bbc28c73. "Held" is about the audit's runs above, within [their limits](../docs/audit.md#what-is-not-checked), and R marks what the recorder also checked and found to hold.
-**A promise with an open bug is broken,** in the cases that the [known issues](../README.md#known-issues) give, even if no run met them.
+**A promise with an open bug is broken,** in the cases that the [known issues](../docs/known-issues.md) give, even if no run met them.
 
 | | promise | in the runs | open bugs |
 | --- | --- | --- | --- |

@@ -58,7 +58,7 @@ An earlier record, of the storm of seed 17312, was traced too. Its causes were t
 | far clocks | The far zones' agents ended a storm unsure of the time by 24 to 34 ms, and five queries stayed `clock_uncertain`. The storm of a7c3eae1 passed that check, so a regression is not ruled out. | **Open,** under 1501, and not traced. |
 | revived pages | After all coordinators were paused, ended pages came back for up to 4 s. | [The manual](../docs/alerting.md#delivery) admits it. The check is unchanged. |
 
-The numbers are [known issues](../README.md#known-issues) or, for 976, an assumption. But for 603, they show when hundreds of agents and a dozen JVMs share four cores. That starvation causes them is inferred, since no control had more cores.
+The numbers are [known issues](../docs/known-issues.md) or, for 976, an assumption. But for 603, they show when hundreds of agents and a dozen JVMs share four cores. That starvation causes them is inferred, since no control had more cores.
 
 ### Changes to the audit
 
