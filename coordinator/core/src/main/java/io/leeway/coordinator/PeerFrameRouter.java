@@ -1,6 +1,7 @@
 package io.leeway.coordinator;
 
 import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.estimate.Estimator;
@@ -22,7 +23,6 @@ import io.leeway.coordinator.frame.Subscription;
 import io.leeway.coordinator.frame.SurveyReply;
 import io.leeway.coordinator.frame.SurveyRequest;
 import io.leeway.coordinator.frame.UnservedZones;
-import io.leeway.coordinator.page.PageKeeper;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.survey.Surveyor;

@@ -94,7 +94,7 @@ class PlantedBugsTest {
 
     A_PAGE_IS_NOT_KEPT_FIRING(
         "KeptPages",
-        new Patch("coordinator.page.PageRules", "sinceWrittenUs < alert.keepUs()", "false")),
+        new Patch("coordinator.alert.PageRules", "sinceWrittenUs < alert.keepUs()", "false")),
 
     A_FORMULA_ADDS_ONLY_THE_LOW_END(
         "TrueFormulas",
@@ -466,7 +466,7 @@ layout.apply(
 
     THE_DEATH_OF_THE_SERVER_AT_FAULT_ENDS_AN_ALERT(
         "AlertsEndOnEvidence",
-        new Patch("coordinator.page.PageRules", "&& seen.isAnswered().test(row.excused())", "")),
+        new Patch("coordinator.alert.PageRules", "&& seen.isAnswered().test(row.excused())", "")),
 
     AN_ALERT_IS_DECIDED_BEYOND_ITS_TOLERANCE(
         "TrueAlerts", new Patch("coordinator.answer.Condition", "&& coverage.tolerated()", "")),

@@ -1,4 +1,4 @@
-package io.leeway.coordinator.page;
+package io.leeway.coordinator.alert;
 
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Placement;

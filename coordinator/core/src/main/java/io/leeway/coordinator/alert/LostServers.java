@@ -1,4 +1,4 @@
-package io.leeway.coordinator.page;
+package io.leeway.coordinator.alert;
 
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;

@@ -1,4 +1,4 @@
-package io.leeway.coordinator.page;
+package io.leeway.coordinator.alert;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;

@@ -1,4 +1,4 @@
-package io.leeway.coordinator.page;
+package io.leeway.coordinator.alert;
 
 import java.util.HashSet;
 import java.util.Set;
