@@ -22,11 +22,18 @@ final class BusyHeartbeats implements Progress {
   private final Peers peers;
   private final Health health;
   private final RelayManager relayManager;
+  private final Progress steps;
   private volatile long workedAtUs;
   private long silentAtUs = Long.MIN_VALUE;
 
   BusyHeartbeats(
-      Clock clock, WallClock wallClock, Peers peers, Health health, RelayManager relayManager) {
+      Clock clock,
+      WallClock wallClock,
+      Peers peers,
+      Health health,
+      RelayManager relayManager,
+      Progress steps) {
+    this.steps = steps;
     this.clock = clock;
     this.wallClock = wallClock;
     this.peers = peers;
@@ -45,6 +52,7 @@ final class BusyHeartbeats implements Progress {
 
   @Override
   public void onStep() {
+    steps.onStep();
     long nowUs = clock.monotonicUs();
     if (nowUs >= silentAtUs) {
       return;

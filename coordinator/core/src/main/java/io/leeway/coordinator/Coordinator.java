@@ -130,6 +130,19 @@ public final class Coordinator implements StateMachine, Link.Listener {
       CatalogLog log,
       AnswerListener answerListener,
       FailureListener failures) {
+    this(config, clock, random, dialer, log, answerListener, failures, Progress.IGNORED);
+  }
+
+  /** Creates one that tells {@code steps} of each step of its work, so that they can be counted. */
+  public Coordinator(
+      CoordinatorConfig config,
+      Clock clock,
+      RandomGenerator random,
+      Link.Dialer dialer,
+      CatalogLog log,
+      AnswerListener answerListener,
+      FailureListener failures,
+      Progress steps) {
     Wiring wiring = new Wiring();
     Announce announcement = new Announce(config.id(), config.address(), config.httpAddress());
     this.config = config;
@@ -155,7 +168,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             decisions,
             new RosterUpdater(replica, clock.monotonicUs()),
             wiring);
-    this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager);
+    this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager, steps);
     QueryBudget budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
     this.timeBudget = budget.time();
     TermRegistry registry = new TermRegistry(budget, replica.scanner());

@@ -171,11 +171,16 @@ public final class LatestAnswers {
     }
   }
 
-  /** Tells of the answers that have been offered since the last call. */
+  /**
+   * Tells of the answers that have been offered since the last call, but for those that expired
+   * while they were being made.
+   */
   public void flush(TimeFix now) {
     expireAllIfStepped();
+    long madeAtUs = clock.monotonicUs();
+    batch.forEach(one -> expiresAtUs.put(one.query(), now.monotonicBefore(one.expiresUs())));
+    batch.removeIf(one -> now.monotonicBefore(one.expiresUs()) <= madeAtUs);
     if (!batch.isEmpty()) {
-      batch.forEach(one -> expiresAtUs.put(one.query(), now.monotonicBefore(one.expiresUs())));
       answerListener.onAnswers(batch);
       batch = new ArrayList<>();
     }

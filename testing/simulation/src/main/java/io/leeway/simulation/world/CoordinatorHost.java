@@ -85,7 +85,8 @@ public final class CoordinatorHost extends Host {
             world.network().dialer(life, this::coordinator),
             world.log().connect(life, () -> coordinator().logListener()),
             answerListenerOfEachLife.apply(this),
-            FailureListener.RETHROW);
+            FailureListener.RETHROW,
+            processor());
     return coordinator;
   }
 

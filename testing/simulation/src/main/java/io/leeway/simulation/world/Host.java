@@ -12,6 +12,7 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
   final World world;
   private final String name;
   private final HostClock clock;
+  private final Processor processor;
   private SimulatedProcess program;
   private boolean powered = true;
   private Runnable beforeStart = () -> {};
@@ -22,6 +23,7 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
     this.world = world;
     this.name = name;
     this.clock = new HostClock(world.timeline(), drawUptimeUs());
+    this.processor = new Processor(world.timeline());
     this.program = new SimulatedProcess(this, world.timeline());
     program.kill(false);
   }
@@ -34,6 +36,10 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
 
   public HostClock clock() {
     return clock;
+  }
+
+  public Processor processor() {
+    return processor;
   }
 
   public boolean isAlive() {
@@ -50,12 +56,12 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
     return program.isRunning();
   }
 
-  /** Does nothing if the process is alive. */
   /** Sets what is done to the host before its process starts, whoever starts it. */
   public void beforeStart(Runnable action) {
     beforeStart = action;
   }
 
+  /** Does nothing if the process is alive. */
   public void start() {
     startWith(() -> world.random().split());
   }

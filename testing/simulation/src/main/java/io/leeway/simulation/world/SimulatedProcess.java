@@ -34,6 +34,13 @@ final class SimulatedProcess {
   private long timerAtUs = NEVER;
   private int idlePolls;
 
+  /** A process whose work is charged takes one thing at a time from here, polls included. */
+  private final Deque<Runnable> turns = new ArrayDeque<>(0);
+
+  private boolean isWorking;
+  private boolean isPollQueued;
+  private long arrivedAtUs = NEVER;
+
   SimulatedProcess(Host host, Timeline timeline) {
     this.host = host;
     this.timeline = timeline;
@@ -69,8 +76,22 @@ final class SimulatedProcess {
     wake();
   }
 
+  /** Returns the true time at which the event in hand arrived, if it had to wait for its turn. */
+  long arrivedAtUs() {
+    return arrivedAtUs;
+  }
+
   void handle(Runnable event) {
-    if (isRunning()) {
+    if (isRunning() && takesTurns()) {
+      long atUs = timeline.nowUs();
+      queueTurn(
+          () -> {
+            arrivedAtUs = atUs;
+            event.run();
+            arrivedAtUs = NEVER;
+            queuePoll();
+          });
+    } else if (isRunning()) {
       host.run(event);
       wake();
     } else if (alive) {
@@ -105,7 +126,11 @@ final class SimulatedProcess {
       poll();
     }
     while (!backlog.isEmpty() && isRunning()) {
-      backlog.remove().run();
+      if (takesTurns()) {
+        handle(backlog.remove());
+      } else {
+        backlog.remove().run();
+      }
     }
     wake();
   }
@@ -119,8 +144,47 @@ final class SimulatedProcess {
   }
 
   private void poll() {
-    if (isRunning()) {
+    if (isRunning() && takesTurns()) {
+      queuePoll();
+    } else if (isRunning()) {
       host.run(this::pollMachine);
+    }
+  }
+
+  private boolean takesTurns() {
+    return host.processor().isCharged() || !turns.isEmpty();
+  }
+
+  /** As on an event loop, the poll follows all the events that are waiting now. */
+  private void queuePoll() {
+    if (isPollQueued) {
+      startWorking();
+      return;
+    }
+    isPollQueued = true;
+    queueTurn(
+        () -> {
+          isPollQueued = false;
+          pollMachine();
+        });
+  }
+
+  private void queueTurn(Runnable turn) {
+    turns.add(turn);
+    startWorking();
+  }
+
+  private void startWorking() {
+    if (!isWorking) {
+      isWorking = true;
+      timeline.after(BATCH_US, this::takeTurn);
+    }
+  }
+
+  private void takeTurn() {
+    isWorking = isRunning() && !turns.isEmpty();
+    if (isWorking) {
+      timeline.at(timeline.runTurn(() -> host.run(turns.remove())), this::takeTurn);
     }
   }
 

@@ -128,6 +128,7 @@ final class Socket implements Link, LinkSockets {
 
   @Override
   public void writeToStream(Frame frame, byte[] bytes) {
+    host.processor().onBytes(bytes.length);
     int length = PREFIX_BYTES + bytes.length;
     network.noteTransmitted(host, remote, frame, length);
     Socket far = peer();
@@ -137,6 +138,7 @@ final class Socket implements Link, LinkSockets {
 
   @Override
   public void sendDatagram(long packetNumber, Frame frame, byte[] bytes) {
+    host.processor().onBytes(bytes.length);
     network.noteTransmitted(host, remote, frame, DatagramCipher.OVERHEAD_BYTES + bytes.length);
     Socket far = peer();
     Runnable receive = () -> far.endpoint.onDatagram(packetNumber, ByteBuffer.wrap(bytes));
@@ -147,7 +149,18 @@ final class Socket implements Link, LinkSockets {
 
   @Override
   public Frame decode(ByteBuffer bytes) {
+    host.processor().onBytes(bytes.remaining());
     return CoordinatorFrames.WIRE.decode(bytes);
+  }
+
+  /**
+   * A real link has the kernel's time of arrival, however late the stamp is read. A hundredth of
+   * the wait is left for the clock's drift.
+   */
+  @Override
+  public long stampArrivedAtUs() {
+    long waitedUs = host.world.timeline().nowUs() - program().arrivedAtUs();
+    return waitedUs < 0 ? Long.MAX_VALUE : host.clock().monotonicUs() - waitedUs * 99 / 100;
   }
 
   @Override

@@ -15,6 +15,7 @@ public final class Timeline {
   private long nowUs;
   private long nextEventUs = Long.MAX_VALUE;
   private long scheduled;
+  private boolean isInTurn;
 
   Timeline(long startUs) {
     this.nowUs = startUs;
@@ -43,6 +44,28 @@ public final class Timeline {
           action.run();
           every(periodUs, action);
         });
+  }
+
+  /**
+   * Runs work during which time may pass for its own host alone, and returns when it ends. What it
+   * sends leaves at the time that it has reached.
+   */
+  long runTurn(Runnable work) {
+    long beganAtUs = nowUs;
+    isInTurn = true;
+    try {
+      work.run();
+      return nowUs;
+    } finally {
+      isInTurn = false;
+      nowUs = beganAtUs;
+    }
+  }
+
+  /** Lets time pass in the turn that is running. Returns false if there is none. */
+  boolean lengthenTurn(long byUs) {
+    nowUs += isInTurn ? byUs : 0;
+    return isInTurn;
   }
 
   /** Runs all that is due up to and including the time, which it then is. */
