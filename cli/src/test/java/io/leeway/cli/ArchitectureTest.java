@@ -14,7 +14,11 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.leeway.agent.Source;
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.Pages;
 import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.model.roster.Progress;
 import io.leeway.protocol.chrony.ChronyMonitor;
 import io.leeway.protocol.text.Notation;
@@ -60,6 +64,48 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("..coordinator.allocation..", "..coordinator.zone..")
+        .check(LEEWAY);
+  }
+
+  @Test
+  void answersFlowFromEvaluationThroughAlertsToDelivery() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "..coordinator.evidence..",
+            "..coordinator.answer..",
+            "..coordinator.terms..",
+            "..coordinator.delivery..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("..coordinator.alert..")
+        .check(LEEWAY);
+    noClasses()
+        .that()
+        .resideInAnyPackage("..coordinator.alert..", "..coordinator.delivery..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("..coordinator.evaluation..", "..coordinator.round..")
+        .check(LEEWAY);
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("..coordinator.alert..")
+        .should()
+        .callMethod(LatestAnswers.class, "offer", Answer.class)
+        .check(LEEWAY);
+  }
+
+  @Test
+  void noAnswerReadsAPage() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "..coordinator.evidence..", "..coordinator.answer..", "..coordinator.evaluation..")
+        .and()
+        .haveNameNotMatching(".*\\.RestingHolders(\\$.*)?")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(Page.class, Pages.class)
         .check(LEEWAY);
   }
 

@@ -15,6 +15,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
+import io.leeway.coordinator.alert.Alerts;
 import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.cluster.Failover;
 import io.leeway.coordinator.cluster.Peers;
@@ -40,6 +41,7 @@ record CatalogChangeRouter(
     TermRegistry registry,
     Rounds rounds,
     LatestAnswers latestAnswers,
+    Alerts alerts,
     PageKeeper pages,
     Sharing sharing,
     Peers peers,
@@ -126,6 +128,7 @@ record CatalogChangeRouter(
   private void syncQuery(String id) {
     StandingQuery query = replica.catalog().queryOrQuestion(id);
     LiveQuery known = registry.query(id);
+    alerts.onQueryChanged(id);
     pages.onQueryChanged(id);
     if (known != null) {
       pages

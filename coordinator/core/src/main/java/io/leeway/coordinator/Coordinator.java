@@ -11,6 +11,7 @@ import io.leeway.coordinator.admission.Admission;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.admission.TimeBudget;
+import io.leeway.coordinator.alert.Alerts;
 import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.alert.Recalls;
 import io.leeway.coordinator.allocation.MovePlanner;
@@ -100,6 +101,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final Sharing sharing;
   private final Rounds rounds;
   private final PageKeeper pages;
+  private final Alerts alerts;
   private final LatestAnswers latestAnswers;
   private final TimeBudget timeBudget;
   private final RecordedOutliers recordedOutliers;
@@ -175,7 +177,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.plans = new ZonePlans(registry, wiring);
     this.estimator = new Estimator(wiring, registry, plans, answerListener);
     this.pages = new PageKeeper(replica, config.id(), wiring, wiring::latestTimeUs, failures);
-    this.latestAnswers = new LatestAnswers(estimator, clock, wallClock::steps, pages::review);
+    this.latestAnswers = new LatestAnswers(estimator, clock, wallClock::steps);
+    this.alerts = new Alerts(replica, pages, latestAnswers);
     this.sharing =
         new Sharing(
             config.id(),
@@ -227,6 +230,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             registry,
             rounds,
             latestAnswers,
+            alerts,
             pages,
             sharing,
             peers,
@@ -538,6 +542,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public OutlierRegistry outliers() {
       return outliers;
+    }
+
+    @Override
+    public Alerts alerts() {
+      return alerts;
     }
 
     @Override

@@ -11,9 +11,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Finding;
 import io.leeway.coordinator.answer.Reason;
-import io.leeway.coordinator.answer.Verdicts;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.ResultForm;
@@ -99,8 +97,7 @@ final class AlertPages {
         && groups.stream()
             .allMatch(
                 group ->
-                    requireNonNull(group.result().alertDecision())
-                        .finding()
+                    Finding.of(requireNonNull(group.result().alertDecision()))
                         .equals(Finding.NONE))) {
       absentees.stopFollowing();
       roomlessSinceUs = Map.of();
@@ -189,7 +186,7 @@ final class AlertPages {
     private AlertDecision decide(Answer.Group group) {
       Page row = pages.rowOf(query.id(), group.labels());
       Sighting seen = sightings.of(group.result());
-      Finding found = seen.decision().finding();
+      Finding found = seen.finding();
       boolean isOver =
           !seen.fires()
               && switch (found.holds()) {

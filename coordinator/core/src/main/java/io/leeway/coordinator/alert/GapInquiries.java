@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Finding;
-import io.leeway.coordinator.answer.Gap;
 import io.leeway.coordinator.evidence.Subjects;
 import io.leeway.link.evidence.StreakAsked;
 import io.leeway.link.evidence.StreakTold;
@@ -47,7 +45,7 @@ final class GapInquiries {
   void askAbout(Query query, Answer answer, Catalog catalog) {
     List<Finding> untold =
         answer.groups().stream()
-            .map(group -> requireNonNull(group.result().alertDecision()).finding())
+            .map(group -> Finding.of(requireNonNull(group.result().alertDecision())))
             .filter(found -> found.gap() != null && !found.gap().isTold())
             .toList();
     Roster roster = untold.isEmpty() ? null : catalog.rosters().at(answer.timestampUs());

@@ -233,7 +233,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       if (followed != null
           && given != null
           && given.timestampUs() == followed.latest.timestampUs()) {
-        answers.offer(followed.latest);
+        answers.offer(review(followed.latest));
       }
     }
     isReconsidering = false;

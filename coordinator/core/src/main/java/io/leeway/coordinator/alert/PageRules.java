@@ -5,7 +5,6 @@ import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
-import io.leeway.coordinator.answer.Finding;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Alert;
 import io.leeway.protocol.time.CatalogTimes;
@@ -48,7 +47,7 @@ final class PageRules {
             ? row.opened(instantUs, Excused.of(seen.silent().get()), seen.members())
             : row;
       }
-      return isNews ? afterWaiting(row, seen.decision().finding(), instantUs, forUs) : row;
+      return isNews ? afterWaiting(row, seen.finding(), instantUs, forUs) : row;
     } else if (seen.fires()) {
       Excused fewer = row.excused().among(seen.silent().get());
       boolean reopens = (!row.hasFinishedItsWait() || row.isPresumed()) && isNews;
@@ -75,7 +74,7 @@ final class PageRules {
   /** Returns the same, but keeps a page until its condition has failed for "keep_firing_for". */
   static Page next(Page row, Sighting seen, long knownUs, Alert alert) {
     Page next = next(row, seen, knownUs, alert.forUs());
-    if (alert.countsSilence() && isWaitUndecided(row, seen.decision().finding())) {
+    if (alert.countsSilence() && isWaitUndecided(row, seen.finding())) {
       // The row may be the only record that a silent server had this target.
       return row;
     }
@@ -100,7 +99,7 @@ final class PageRules {
    */
   private static boolean mayEnd(Page row, Sighting seen, long forUs) {
     boolean isCertain =
-        seen.decision().finding().holdsOverAll() == Truth.FALSE
+        seen.finding().holdsOverAll() == Truth.FALSE
             || (seen.decision().basis() == Basis.ALL
                 && (forUs == 0 || holdsSinceClosing(row, seen)));
     return seen.decision().state() == AlertState.CLEAR && (isCertain || hasRecovered(row, seen));
@@ -119,7 +118,7 @@ final class PageRules {
   }
 
   private static boolean holds(Sighting seen) {
-    return seen.decision().finding().holds() == Truth.TRUE;
+    return seen.finding().holds() == Truth.TRUE;
   }
 
   private static boolean holdsSinceClosing(Page row, Sighting seen) {
@@ -130,7 +129,7 @@ final class PageRules {
 
   private static Page keptOpen(Page row, Sighting seen) {
     return row.excusing(row.excused().among(seen.silent().get()))
-        .keptOpen(seen.instantUs(), seen.decision().finding().waited());
+        .keptOpen(seen.instantUs(), seen.finding().waited());
   }
 
   /** After an edit, a page waits for nobody until the new condition has held. */
@@ -158,7 +157,7 @@ final class PageRules {
    * overlooked a server at fault, unless the row was closed on it.
    */
   private static boolean hasRecovered(Page row, Sighting seen) {
-    Truth holds = seen.decision().finding().holds();
+    Truth holds = seen.finding().holds();
     return (holds == Truth.FALSE || holdsSinceClosing(row, seen))
         && seen.isAnswered().test(row.excused());
   }

@@ -7,7 +7,6 @@ import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Replay;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.link.evidence.ReplaysAsked;
@@ -163,7 +162,7 @@ final class ReplayInquiries {
   }
 
   private void askAbout(Result result, long absentAtUs, Supplier<Page> row) {
-    for (Replay replay : requireNonNull(result.alertDecision()).finding().replays()) {
+    for (Replay replay : Finding.of(requireNonNull(result.alertDecision())).replays()) {
       Inquiry inquiry = inquiries.computeIfAbsent(replay, Inquiry::new);
       if ((inquiry.askedAtUs != beatUs || replay.hasNewWitnesses()) && !replay.isOver()) {
         inquiry.askedAtUs = beatUs;

@@ -5,7 +5,6 @@ import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
-import io.leeway.coordinator.answer.Finding;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import java.util.HashSet;
@@ -58,6 +57,10 @@ record Sighting(
   /** Returns those of the excused that are not shown to have given a value. */
   Excused unheardAmong(Excused excused) {
     return members == 0 || excused.equals(Excused.NOBODY) ? excused : excused.among(silent.get());
+  }
+
+  Finding finding() {
+    return Finding.of(decision);
   }
 
   boolean fires() {

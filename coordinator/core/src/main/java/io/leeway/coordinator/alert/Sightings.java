@@ -8,7 +8,6 @@ import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Finding;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
@@ -71,7 +70,7 @@ final class Sightings {
                 ? silent.computeIfAbsent(missing, first -> missing.excusable(expression))
                 : Set.of(),
         decision.state() == AlertState.FIRING || result.members() > 0 ? answer.members() : 0,
-        excused -> missing.areAllAmong(excused) || failsAsLastHeard(decision.finding(), excused));
+        excused -> missing.areAllAmong(excused) || failsAsLastHeard(Finding.of(decision), excused));
   }
 
   /** Returns a sighting that says only who is silent. */
@@ -93,9 +92,7 @@ final class Sightings {
 
   /** Returns whether a page's condition fails, since an operator has left a term without data. */
   boolean hasLostItsSubject(Page row, Sighting seen) {
-    return row.isActive()
-        && seen.decision().finding().failsButLacksData()
-        && wasEndedByOperator(row);
+    return row.isActive() && seen.finding().failsButLacksData() && wasEndedByOperator(row);
   }
 
   boolean hidesGroups() {

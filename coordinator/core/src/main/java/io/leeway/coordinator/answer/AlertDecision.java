@@ -9,16 +9,19 @@ import org.jspecify.annotations.Nullable;
  * An alert's state, and the interval that decided it.
  *
  * @param basis null if and only if the state is unknown
- * @param finding what the group's page is to be decided on. Clients are given none
+ * @param grounds what else the group's page is to be decided on. Clients are given none
  */
-public record AlertDecision(AlertState state, @Nullable Basis basis, Finding finding) {
+public record AlertDecision(AlertState state, @Nullable Basis basis, @Nullable Grounds grounds) {
+  /** What the code that decides alerts notes for its pages. No answer depends on it. */
+  public interface Grounds {}
+
   public static final AlertDecision UNKNOWN = new AlertDecision(AlertState.UNKNOWN, null);
 
   public AlertDecision(AlertState state, @Nullable Basis basis) {
-    this(state, basis, Finding.NONE);
+    this(state, basis, null);
   }
 
-  static AlertDecision of(AlertState state, Basis basis) {
+  public static AlertDecision of(AlertState state, Basis basis) {
     return state == AlertState.UNKNOWN ? UNKNOWN : new AlertDecision(state, basis);
   }
 

@@ -12,7 +12,7 @@ public enum AlertState {
   FIRING;
 
   /** By one instant alone. */
-  static AlertState of(Truth condition) {
+  public static AlertState of(Truth condition) {
     return switch (condition) {
       case FALSE -> CLEAR;
       case UNKNOWN -> UNKNOWN;

@@ -2,39 +2,29 @@ package io.leeway.coordinator.answer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.catalog.state.Page;
-import io.leeway.catalog.state.Pages;
 import io.leeway.catalog.state.StandingQuery;
-import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Query;
-import io.leeway.model.roster.GroupOwners;
 import io.leeway.model.roster.Grouping;
 import io.leeway.protocol.expression.PackedLabels;
-import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Joins the evaluations of a query's groups of members into one answer, and decides its alerts. */
+/** Joins the evaluations of a query's groups of members into one answer. */
 public final class AnswerAssembler {
   /** A group of members, with the server labels that they share. */
-  public record Part(
-      SortedMap<String, String> labels, Evaluation evaluation, Supplier<AlertDeciders> deciders) {}
+  public record Part(SortedMap<String, String> labels, Evaluation evaluation) {}
 
   private final StandingQuery standing;
   private final Expression expression;
@@ -74,43 +64,34 @@ public final class AnswerAssembler {
   }
 
   /** For an instant whose roster and queries are confirmed. */
-  public Answer confirmed(List<Part> parts, Timetable timetable, Pages pages) {
+  public Assessment confirmed(List<Part> parts) {
     Query query = standing.query();
     if (query.alert() == null) {
-      return assemble(parts, Part::evaluation);
+      return Assessment.of(standing, assemble(parts, Part::evaluation));
     }
     if (parts.isEmpty() && (query.manner().allowsNoSeries() || hasData(parts))) {
       Result none = Result.ofUnlisted(Truth.FALSE, Truth.FALSE, Coverage.NONE);
       AlertDecision clear = AlertDecision.of(AlertState.CLEAR, Basis.ALL);
-      return answer(none.withAlert(clear), List.of(), UnlistedAlerts.NONE);
+      return Assessment.of(standing, answer(none.withAlert(clear), List.of(), UnlistedAlerts.NONE));
     }
     boolean hasData = hasData(parts);
     boolean lacksGauge = !hasData && expression.isOfGauges() && !mayHoldWithout(parts);
     if (lacksGauge && parts.stream().allMatch(this::hasAllLabels)) {
       // A sum of no members is 0, but that is more likely a mistake in the selector than good news.
-      return assemble(parts, part -> undecided(part.evaluation()));
+      return Assessment.of(standing, assemble(parts, part -> undecided(part.evaluation())));
     }
-    followOwners(parts);
-    SortedMap<Labels, Page> rows = pages.of(standing.id());
-    Map<Map<String, String>, Map<Labels, Page>> byMembers =
-        rows.isEmpty() ? Map.of() : shareOut(rows.values(), parts);
-    boolean hasOverflowed = !rows.isEmpty() && rows.containsKey(Labels.of(Page.OVERFLOW));
-    return assemble(
-        parts,
-        part ->
-            part.deciders()
-                .get()
-                .decide(
-                    query,
-                    hasData ? part.evaluation() : lackingData(part.evaluation(), lacksGauge),
-                    rows.isEmpty() ? Map.of() : byMembers.getOrDefault(part.labels(), Map.of()),
-                    hasOverflowed,
-                    instantUs,
-                    timetable));
+    List<Part> open =
+        hasData
+            ? parts
+            : parts.stream()
+                .map(part -> new Part(part.labels(), lackingData(part.evaluation(), lacksGauge)))
+                .toList();
+    return new Assessment(standing, instantUs, open, verdicts -> assemble(open, verdicts));
   }
 
-  public Answer unconfirmed(List<Part> parts) {
-    return assemble(parts, part -> undecided(part.evaluation().map(Result::unconfirmed)));
+  public Assessment unconfirmed(List<Part> parts) {
+    return Assessment.of(
+        standing, assemble(parts, part -> undecided(part.evaluation().map(Result::unconfirmed))));
   }
 
   /** Makes an answer in which some servers are in several groups count each of them once. */
@@ -120,42 +101,6 @@ public final class AnswerAssembler {
     Coverage coverage =
         new Coverage(once.members(), once.missing(), tolerated, once.excluded(), once.partial(), 0);
     return answer(answer.result().withCoverage(coverage), answer.groups(), answer.unlisted());
-  }
-
-  /** Only members that lack a label can have series for which other members answer. */
-  private void followOwners(List<Part> parts) {
-    GroupOwners owners = null;
-    for (Part part : parts) {
-      if (!hasAllLabels(part)) {
-        owners = owners == null ? ownersOf(parts) : owners;
-        part.deciders().get().follow(owners, part.labels());
-      }
-    }
-  }
-
-  private static GroupOwners ownersOf(List<Part> parts) {
-    return new GroupOwners(parts.stream().map(Part::labels).toList());
-  }
-
-  /**
-   * Returns the rows by the labels of their members, and then by those of their series. Members
-   * with an empty label are another group than those that lack it.
-   */
-  private Map<Map<String, String>, Map<Labels, Page>> shareOut(
-      Collection<Page> rows, List<Part> parts) {
-    Map<Map<String, String>, Map<Labels, Page>> byMembers = new HashMap<>();
-    GroupOwners owners = ownersOf(parts);
-    for (Page row : rows) {
-      SortedMap<String, String> ofServers = owners.ownerOf(row.group());
-      if (ofServers != null && !row.group().equals(Page.OVERFLOW) && row.isAGroupOf(expression)) {
-        SortedMap<String, String> ofSeries = new TreeMap<>(row.group());
-        ofSeries.keySet().removeAll(ofServers.keySet());
-        byMembers
-            .computeIfAbsent(ofServers, unused -> new TreeMap<>())
-            .put(Labels.of(ofSeries), row);
-      }
-    }
-    return byMembers;
   }
 
   /** A gauge's sum of no members is 0, which must not fire an alert either. */

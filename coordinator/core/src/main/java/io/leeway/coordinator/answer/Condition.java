@@ -13,9 +13,10 @@ import io.leeway.model.formula.Truth;
  */
 public record Condition(
     Truth overAll, Truth overReported, Truth overTolerated, boolean failsButLacksData) {
-  static final Condition TRUE = new Condition(Truth.TRUE, Truth.TRUE, Truth.TRUE);
-  static final Condition FALSE = new Condition(Truth.FALSE, Truth.FALSE, Truth.FALSE);
-  static final Condition UNKNOWN = new Condition(Truth.UNKNOWN, Truth.UNKNOWN, Truth.UNKNOWN);
+  public static final Condition TRUE = new Condition(Truth.TRUE, Truth.TRUE, Truth.TRUE);
+  public static final Condition FALSE = new Condition(Truth.FALSE, Truth.FALSE, Truth.FALSE);
+  public static final Condition UNKNOWN =
+      new Condition(Truth.UNKNOWN, Truth.UNKNOWN, Truth.UNKNOWN);
 
   public Condition(Truth overAll, Truth overReported, Truth overTolerated) {
     this(overAll, overReported, overTolerated, /* failsButLacksData= */ false);

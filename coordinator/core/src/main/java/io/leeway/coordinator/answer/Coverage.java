@@ -26,7 +26,7 @@ public record Coverage(
     int excluded,
     int partial,
     long fillingUntilUs) {
-  static final Coverage NONE = new Coverage(0, MissingMembers.NONE, true, 0);
+  public static final Coverage NONE = new Coverage(0, MissingMembers.NONE, true, 0);
 
   public Coverage(int members, MissingMembers missing, boolean tolerated, int excluded) {
     this(members, missing, tolerated, excluded, 0, 0);
@@ -103,7 +103,7 @@ public record Coverage(
     return members - missing.countedElsewhere();
   }
 
-  boolean isComplete() {
+  public boolean isComplete() {
     return missing.count() == 0;
   }
 }

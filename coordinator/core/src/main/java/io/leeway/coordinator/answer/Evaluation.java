@@ -39,7 +39,7 @@ public final class Evaluation {
    *     It is null if there is always exactly one value
    * @param termsWithData the terms of gauges that have members, and those of series that have some
    */
-  Evaluation(List<Value> values, @Nullable Value rest, BitSet termsWithData) {
+  public Evaluation(List<Value> values, @Nullable Value rest, BitSet termsWithData) {
     this(values, List.of(), rest, termsWithData, null);
   }
 
@@ -155,20 +155,20 @@ public final class Evaluation {
   }
 
   /** Returns the coverage of the members, which its groups of series share. */
-  Coverage coverage() {
+  public Coverage coverage() {
     return (rest == null ? values.get(0) : rest).result().coverage();
   }
 
-  List<Value> values() {
+  public List<Value> values() {
     return values;
   }
 
   /** The groups of an alert that are no longer among the values, but have a past of their own. */
-  List<Value> gone() {
+  public List<Value> gone() {
     return gone;
   }
 
-  @Nullable Value rest() {
+  public @Nullable Value rest() {
     return rest;
   }
 
@@ -177,7 +177,7 @@ public final class Evaluation {
     return new Evaluation(values, gone, rest, termsWithData, ofMissing);
   }
 
-  @Nullable Silence silence() {
+  public @Nullable Silence silence() {
     return silence;
   }
 
@@ -278,7 +278,7 @@ public final class Evaluation {
     return termsWithData.get(term);
   }
 
-  Evaluation decided(
+  public Evaluation decided(
       List<Value> decidedValues, List<Value> goneValues, @Nullable Value decidedRest) {
     return new Evaluation(decidedValues, goneValues, decidedRest, termsWithData, silence);
   }

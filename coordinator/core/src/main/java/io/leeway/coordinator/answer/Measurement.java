@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param range over all the members, with each missing one anywhere in its assumed range
  * @param reported over the members that reported, if some are missing
  */
-record Measurement(
+public record Measurement(
     Coverage coverage,
     Range range,
     @Nullable Range reported,
@@ -22,7 +22,7 @@ record Measurement(
    * Labels the value by its evidence alone. What was ordered, planned or hoped plays no part here,
    * which is why no fault in allocation can make an answer wrong.
    */
-  Result label(Bound bound) {
+  public Result label(Bound bound) {
     boolean withinBound = meets(range, Ranked::range, bound);
     boolean bounded = withinBound && coverage.isComplete();
     return new Result(

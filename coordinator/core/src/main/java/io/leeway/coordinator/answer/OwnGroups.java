@@ -29,24 +29,24 @@ import org.jspecify.annotations.Nullable;
  * missing members have. Each part of the rule that can give such a group is evaluated by itself: a
  * term that only its own server adds to is read as it was reported, and any other over all members.
  */
-final class OwnGroups {
+public final class OwnGroups {
   private final Query query;
   private final List<TermResult> terms;
   private final MissingMembers missing;
   private @Nullable Predicate<String> mayBeMissing;
   private @Nullable List<Vector> branches;
 
-  OwnGroups(Query query, List<TermResult> terms, MissingMembers missing) {
+  public OwnGroups(Query query, List<TermResult> terms, MissingMembers missing) {
     this.query = query;
     this.terms = terms;
     this.missing = missing;
   }
 
-  static boolean mayNameInstances(Formula formula) {
+  public static boolean mayNameInstances(Formula formula) {
     return formula.labels().contains(Schema.INSTANCE) || Labels.areOpen(formula.labels());
   }
 
-  boolean certainlyFails(Labels group) {
+  public boolean certainlyFails(Labels group) {
     String instance = group.get(Schema.INSTANCE);
     if (instance.isEmpty() || !missing.areAllListed() || mayBeOfMissing(instance)) {
       return false;

@@ -81,7 +81,7 @@ public record Result(
     return unavailable(missing.reason(), new Coverage(term.members(), missing, false, 0));
   }
 
-  static Result unavailable(Reason reason, Coverage coverage) {
+  public static Result unavailable(Reason reason, Coverage coverage) {
     return new Result(
         Status.UNAVAILABLE,
         null,

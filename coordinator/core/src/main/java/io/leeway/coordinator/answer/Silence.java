@@ -158,37 +158,46 @@ public final class Silence {
   }
 
   /** Returns whether a term has so few reported series that no list leaves one out. */
-  boolean hasShortListOf(int term) {
+  public boolean hasShortListOf(int term) {
     KeyedSummary reported = terms.get(term).overReported();
     return !terms.get(term).isBlank() && !reported.hasRest() && reported.size() < TopK.MAX_K;
   }
 
-  boolean isAnyTermBlank() {
+  public boolean isAnyTermBlank() {
     return terms.stream().anyMatch(TermResult::isBlank);
   }
 
   /** Takes the members that any of the terms lacks. */
-  OwnGroups ownGroups(MissingMembers missing) {
+  public OwnGroups ownGroups(MissingMembers missing) {
     return new OwnGroups(query, terms, missing);
   }
 
   /** By term. */
-  List<MissingMembers> missing() {
+  public List<MissingMembers> missing() {
     return terms.stream().map(TermResult::missingMembers).toList();
   }
 
-  List<UnseenBeat.Heard> heard() {
-    return terms.stream().map(UnseenBeat.Heard::of).toList();
+  /** Returns the results of the terms, over the members that were heard. */
+  public List<TermResult> terms() {
+    return terms;
   }
 
-  /** Returns null if the group's own agents cannot tell all that it takes. */
-  @Nullable Replayer replayer() {
-    List<Witnesses> byTerm = witnesses.get();
-    return byTerm.isEmpty() ? null : new Replayer(query, byTerm, picks);
+  public Query query() {
+    return query;
+  }
+
+  /** Returns the picks of the terms for which agents evaluate a shared expression. */
+  public Map<Term, Pick> picks() {
+    return picks;
+  }
+
+  /** Returns them by term, or none if the group's own agents cannot tell all that it takes. */
+  public List<Witnesses> witnesses() {
+    return witnesses.get();
   }
 
   /** Returns whether a condition holds, by the labels of a group's series. */
-  static Function<Labels, Truth> conditionOf(Query query, List<TermResult> completed) {
+  public static Function<Labels, Truth> conditionOf(Query query, List<TermResult> completed) {
     int members = completed.stream().mapToInt(TermResult::members).sum();
     Evaluation again = Evaluation.supposing(query, completed, members, true);
     Map<Labels, Truth> holds = new TreeMap<>();
@@ -261,7 +270,7 @@ public final class Silence {
         withNobodyMissing(term, heard.instantUs(), heard.summary(), all.uncut(), count));
   }
 
-  static TermResult withNobodyMissing(
+  public static TermResult withNobodyMissing(
       Term term, long instantUs, TermSummary summary, KeyedSummary combined, double count) {
     KeyedSummary values = finish(term, combined);
     Range counted = Range.exactly(count);
@@ -288,7 +297,7 @@ public final class Silence {
         .anyMatch(server -> !excused.contains(server));
   }
 
-  static KeyedSummary cellsOf(Term term, KeyedSummary given, int servers) {
+  public static KeyedSummary cellsOf(Term term, KeyedSummary given, int servers) {
     ServerExpression asked = term.reduction().contributionOf(term.expression());
     return term.reduction() instanceof HistogramSum histogram && asked instanceof Aggregation sum
         ? HistogramCells.of(given, sum, histogram.q(), Range.ALL, servers)
@@ -299,7 +308,7 @@ public final class Silence {
     return picked(picks.get(term), heard);
   }
 
-  static List<KeyedValue> picked(@Nullable Pick pick, List<KeyedValue> heard) {
+  public static List<KeyedValue> picked(@Nullable Pick pick, List<KeyedValue> heard) {
     return pick == null
         ? heard
         : heard.stream()

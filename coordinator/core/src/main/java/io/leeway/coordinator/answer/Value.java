@@ -11,16 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param labels those of its series; the group's own are added to them
  * @param condition null unless the query is an alert and the value is available
  */
-record Value(Labels labels, Result result, @Nullable Condition condition) {
+public record Value(Labels labels, Result result, @Nullable Condition condition) {
   Value with(Result other) {
     return new Value(labels, other, condition);
   }
 
-  Value withAlert(AlertDecision decision) {
+  public Value withAlert(AlertDecision decision) {
     return with(result.withAlert(decision));
   }
 
-  boolean holds() {
+  public boolean holds() {
     return condition != null && condition.overTolerated() == Truth.TRUE;
   }
 

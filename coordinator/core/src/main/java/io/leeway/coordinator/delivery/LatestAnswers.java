@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,6 @@ public final class LatestAnswers {
   private static final int DELETIONS_REMEMBERED = 10_000;
 
   private final AnswerListener answerListener;
-  private final UnaryOperator<Answer> review;
   private final Map<String, Answer> latest = new HashMap<>();
   private final Clock clock;
   private final IntSupplier steps;
@@ -49,12 +47,10 @@ public final class LatestAnswers {
 
   /**
    * Creates one that keeps no answer current through a step of the clock, which it counts by {@code
-   * steps}. The listener is the clients', and each answer to an alert passes {@code review} first.
+   * steps}. The listener is the clients'.
    */
-  public LatestAnswers(
-      AnswerListener answerListener, Clock clock, IntSupplier steps, UnaryOperator<Answer> review) {
+  public LatestAnswers(AnswerListener answerListener, Clock clock, IntSupplier steps) {
     this.steps = steps;
-    this.review = review;
     this.clock = clock;
     this.answerListener = answerListener;
   }
@@ -161,9 +157,8 @@ public final class LatestAnswers {
     return answerListener.watchedQueries();
   }
 
-  public void offer(Answer offered) {
+  public void offer(Answer answer) {
     expireAllIfStepped();
-    Answer answer = offered.result().alert() == null ? offered : review.apply(offered);
     if (follows(answer, latest.get(answer.query()))) {
       latest.put(answer.query(), answer);
       batch.add(answer);

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.evaluation;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.alert.Alerts;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.answer.TermResult;
@@ -35,18 +36,20 @@ final class AnswerBuilder {
   }
 
   private final Certifier.Batch batch;
+  private final Alerts alerts;
   private final Map<LiveTerm, TermResult> termResults = new LinkedHashMap<>();
 
   private final Set<LiveTerm> tooWide = new HashSet<>();
   private final Set<LiveTerm> beyondBound = new HashSet<>();
   private final Map<LiveTerm, ProbeTarget> targets = new HashMap<>();
 
-  AnswerBuilder(Certifier.Batch batch) {
+  AnswerBuilder(Certifier.Batch batch, Alerts alerts) {
+    this.alerts = alerts;
     this.batch = batch;
   }
 
   Draft of(StandingQuery standing, List<LiveGroup> groups, WorkMeter meter) {
-    Answer answer = batch.answer(standing, groups, meter);
+    Answer answer = alerts.decide(batch.assess(standing, groups, meter));
     if (!groups.isEmpty()) {
       long reachUs = standing.query().expression().reachUs();
       answer = groups.get(0).query().fillingWindows().dated(answer, reachUs);

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.coordinator.alert.Alerts;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
@@ -27,6 +28,8 @@ public interface EvaluationContext extends FailureListener, Certifier.CatalogVie
   boolean isCutOffSince(long instantUs);
 
   OutlierRegistry outliers();
+
+  Alerts alerts();
 
   Retries retries();
 

@@ -351,7 +351,8 @@ public final class QueryEvaluator {
     registry.admit(roster);
     return new AnswerBuilder(
         certifier.batch(
-            roster, deadline.isEvidenceDue() ? AbsentZones.SILENT : AbsentZones.AWAITED));
+            roster, deadline.isEvidenceDue() ? AbsentZones.SILENT : AbsentZones.AWAITED),
+        context.alerts());
   }
 
   private void lookForRecordedNames(Pacing pacing) {
@@ -418,8 +419,9 @@ public final class QueryEvaluator {
   }
 
   private void giveUp(LiveQuery query, Reason reason) {
-    latestAnswers.offer(
-        Answer.unavailable(query.standing(), instantUs, certifier.expiresUs(), reason));
+    context
+        .alerts()
+        .offer(Answer.unavailable(query.standing(), instantUs, certifier.expiresUs(), reason));
     queue.markFinished(query.number());
   }
 
@@ -468,9 +470,11 @@ public final class QueryEvaluator {
           reason == Reason.ZONE_SILENT
               ? lists.lackingIn(roster).namesFor(query, context.catalog())
               : List.of();
-      latestAnswers.offer(
-          Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason)
-              .withUnheardZones(unheard));
+      context
+          .alerts()
+          .offer(
+              Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason)
+                  .withUnheardZones(unheard));
     } else if (query.wouldHideSeries(instantUs)) {
       giveUp(query, Reason.AMBIGUOUS_SERIES);
     } else if (isWorthDrafting(query) && !query.awaitsItsWatches(instantUs)) {
@@ -503,7 +507,7 @@ public final class QueryEvaluator {
           && awaitsAProbe(query, builder, pacing.nowUs())) {
         queue.markHeld(query.number());
       } else if (mayGive(query, draft)) {
-        latestAnswers.offer(draft.answer());
+        context.alerts().offer(draft.answer());
       }
       if (draft.narrowable()) {
         queue.markTooWide(query.number());
@@ -529,10 +533,12 @@ public final class QueryEvaluator {
     if (!deadline.isClosed()) {
       queue.markHeld(query.number());
     } else {
-      latestAnswers.offer(
-          answer.withLateZone(
-              query.standing().query().tolerance(),
-              unheard.lateGroupsOf(query, context.catalog())));
+      context
+          .alerts()
+          .offer(
+              answer.withLateZone(
+                  query.standing().query().tolerance(),
+                  unheard.lateGroupsOf(query, context.catalog())));
     }
   }
 

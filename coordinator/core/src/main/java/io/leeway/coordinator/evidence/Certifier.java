@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.StandingQuery;
-import io.leeway.coordinator.answer.AlertDeciders;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerAssembler;
+import io.leeway.coordinator.answer.Assessment;
 import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
@@ -72,8 +72,6 @@ public final class Certifier {
 
     List<? extends ResolvedTerm> terms();
 
-    AlertDeciders alertDeciders();
-
     /** Returns the same object each time, which no other group has. */
     GroupQuery groupQuery();
 
@@ -87,10 +85,7 @@ public final class Certifier {
    * A group whose only members are undescribed runs. It has no past, and nothing is planned for it.
    */
   private record GroupOfRuns(
-      SortedMap<String, String> labels,
-      List<ResolvedTerm> terms,
-      AlertDeciders alertDeciders,
-      GroupQuery groupQuery)
+      SortedMap<String, String> labels, List<ResolvedTerm> terms, GroupQuery groupQuery)
       implements Group {}
 
   /** A lender's terms, and those of them whose reporting members count in the borrower. */
@@ -258,9 +253,15 @@ public final class Certifier {
       return confirmed;
     }
 
-    /** An overrun of the meter comes before any alert's history has been changed. */
-    public Answer answer(StandingQuery standing, List<? extends Group> groups, WorkMeter meter) {
-      Answer answer = batchFor(standing.query()).assemble(standing, groups, this, meter);
+    /** Returns what the partials show of a query. It reads no page, and no alert's history. */
+    public Assessment assess(
+        StandingQuery standing, List<? extends Group> groups, WorkMeter meter) {
+      return batchFor(standing.query())
+          .assemble(standing, groups, this, meter)
+          .map(answer -> notCountingIncoming(standing, answer));
+    }
+
+    private Answer notCountingIncoming(StandingQuery standing, Answer answer) {
       if (relabelled.isEmpty() || !answer.missesAnyOf(undescribed.zone(), relabelled)) {
         return answer;
       }
@@ -286,23 +287,27 @@ public final class Certifier {
     }
 
     /** A server that is moving to a group is missing from it, as {@code withMovers} has it. */
-    private Answer assemble(
+    private Assessment assemble(
         StandingQuery standing, List<? extends Group> groups, Batch withMovers, WorkMeter meter) {
       if (!standing.equals(view.catalog().queryOrQuestion(standing.id()))) {
         throw new IllegalArgumentException("the catalog has another revision of " + standing.id());
       }
       if (!confirmed && (groups.isEmpty() || isRosterOutOfDate())) {
-        return Answer.unavailable(standing, instantUs, expiresUs(), Reason.CATALOG_UNCONFIRMED);
+        return Assessment.of(
+            standing,
+            Answer.unavailable(standing, instantUs, expiresUs(), Reason.CATALOG_UNCONFIRMED));
       }
       Expression expression = standing.query().expression();
       Collection<? extends Group> all = withGroupsOfRuns(expression, groups);
       if (all == null || undescribed.mayHaveUnnamedIn(expression)) {
-        return Answer.unavailable(standing, instantUs, expiresUs(), Reason.NOT_ENROLLED);
+        return Assessment.of(
+            standing, Answer.unavailable(standing, instantUs, expiresUs(), Reason.NOT_ENROLLED));
       }
       Guards guards = new Guards(expression, all, this::resultOf);
       Result unguarded = guards.failure();
       if (unguarded != null) {
-        return Answer.unavailable(standing, instantUs, expiresUs(), unguarded);
+        return Assessment.of(
+            standing, Answer.unavailable(standing, instantUs, expiresUs(), unguarded));
       }
       List<AnswerAssembler.Part> parts = new ArrayList<>(all.size());
       List<AnswerAssembler.Part> withoutGuests = new ArrayList<>(all.size());
@@ -348,12 +353,10 @@ public final class Certifier {
         }
       }
 
-      Answer answer =
-          confirmed
-              ? assembler.confirmed(
-                  parts, view.catalog().settings().timetable(), view.catalog().pages())
-              : assembler.unconfirmed(parts);
-      return hasGuests ? assembler.withMembersOf(withoutGuests, answer) : answer;
+      Assessment assessment = confirmed ? assembler.confirmed(parts) : assembler.unconfirmed(parts);
+      return hasGuests
+          ? assessment.map(answer -> assembler.withMembersOf(withoutGuests, answer))
+          : assessment;
     }
 
     private int countRunsIn(Group group) {
@@ -460,7 +463,7 @@ public final class Certifier {
             expression.ofGroup(labels).terms().stream()
                 .map(term -> new ResolvedTerm(term, new MemberSetCache(term.selector(), scanner)))
                 .toList();
-        all.put(labels, new GroupOfRuns(labels, terms, new AlertDeciders(), new GroupQuery()));
+        all.put(labels, new GroupOfRuns(labels, terms, new GroupQuery()));
       }
       return all.values();
     }
@@ -483,7 +486,7 @@ public final class Certifier {
       if (hasLateMember(group) || lendersTo(group).stream().anyMatch(this::hasLateMember)) {
         evaluation = evaluation.map(Result::withLateMember);
       }
-      return new AnswerAssembler.Part(group.labels(), evaluation, group::alertDeciders);
+      return new AnswerAssembler.Part(group.labels(), evaluation);
     }
 
     private boolean hasLateMember(Group group) {

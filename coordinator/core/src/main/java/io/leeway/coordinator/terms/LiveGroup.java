@@ -2,7 +2,6 @@ package io.leeway.coordinator.terms;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.coordinator.answer.AlertDeciders;
 import io.leeway.coordinator.answer.Operand;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
@@ -31,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** One value that a query keeps: a group of its members, or without {@code by} all of them. */
 public final class LiveGroup implements Certifier.Group {
@@ -53,7 +51,6 @@ public final class LiveGroup implements Certifier.Group {
   private final List<LiveTerm> terms;
   private final boolean isSharing;
   private final GroupQuery groupQuery = new GroupQuery();
-  private @Nullable AlertDeciders alertDeciders;
 
   LiveGroup(
       LiveQuery query,
@@ -98,19 +95,6 @@ public final class LiveGroup implements Certifier.Group {
     return expression.picks().values().stream()
         .filter(pick -> pick.shared().equals(term.term()))
         .map(Pick::key);
-  }
-
-  /** Takes on the past of a group that reads the same members through other terms. */
-  void goOnFrom(LiveGroup other) {
-    alertDeciders = other.alertDeciders();
-  }
-
-  @Override
-  public AlertDeciders alertDeciders() {
-    if (alertDeciders == null) {
-      alertDeciders = new AlertDeciders();
-    }
-    return alertDeciders;
   }
 
   /**

@@ -225,10 +225,6 @@ public final class LiveQuery {
       List<LiveTerm> needed =
           (isSharing ? asked.sharedTerms() : asked.terms()).stream().map(registry::open).toList();
       group = new LiveGroup(this, labels, asked, List.copyOf(needed), isSharing);
-      LiveGroup otherForm = groups.get(new GroupId(labels, !isSharing));
-      if (otherForm != null) {
-        group.goOnFrom(otherForm);
-      }
       groups.put(new GroupId(labels, isSharing), group);
       for (LiveTerm term : needed) {
         term.join(group);

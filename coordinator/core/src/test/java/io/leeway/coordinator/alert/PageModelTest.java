@@ -9,7 +9,6 @@ import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
-import io.leeway.coordinator.answer.Finding;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Alert;

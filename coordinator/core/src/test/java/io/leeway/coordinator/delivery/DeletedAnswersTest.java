@@ -15,8 +15,7 @@ import org.junit.jupiter.api.Test;
 class DeletedAnswersTest implements AnswerListener {
   private static final TimeInterval NOW = new TimeInterval(900, 900);
 
-  private final LatestAnswers answers =
-      new LatestAnswers(this, Clock.SYSTEM, () -> 0, answer -> answer);
+  private final LatestAnswers answers = new LatestAnswers(this, Clock.SYSTEM, () -> 0);
 
   @Test
   void aDeletionHoldsBackOnlyItsOwnId() {

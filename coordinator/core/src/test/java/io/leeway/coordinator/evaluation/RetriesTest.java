@@ -30,8 +30,7 @@ class RetriesTest implements AnswerListener {
   private static final int RACK_SIZE = 20;
 
   private final TermRegistry registry = Fixtures.registry();
-  private final LatestAnswers latestAnswers =
-      new LatestAnswers(this, Clock.SYSTEM, () -> 0, answer -> answer);
+  private final LatestAnswers latestAnswers = new LatestAnswers(this, Clock.SYSTEM, () -> 0);
   private final Retries retries = new Retries(latestAnswers);
   private final Roster roster =
       Roster.EMPTY

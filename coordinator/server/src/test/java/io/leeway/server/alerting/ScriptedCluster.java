@@ -11,9 +11,9 @@ import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.alert.Alerts;
 import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.alert.Recalls;
-import io.leeway.coordinator.answer.AlertDeciders;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerAssembler;
@@ -186,8 +186,8 @@ final class ScriptedCluster {
             (work, failure) -> {
               throw failure;
             });
-    private final LatestAnswers answers = new LatestAnswers(this, clock, () -> 0, this::review);
-    private final Map<Map<String, String>, AlertDeciders> deciders = new HashMap<>();
+    private final LatestAnswers answers = new LatestAnswers(this, clock, () -> 0);
+    private final Alerts alerts = new Alerts(replica, keeper, answers);
     private final Mirror mirror = new Mirror("am", OPTIONS, () -> "");
     private final List<byte[]> proposed = new ArrayList<>();
     private @Nullable Answer latest;
@@ -206,7 +206,8 @@ final class ScriptedCluster {
     /** Takes what it has heard of each group of members. */
     Answer answer(List<Heard> groups) {
       lastHeard = groups;
-      answers.offer(draft(groups));
+      latest = keeper.review(draft(groups));
+      answers.offer(latest);
       keeper.flush();
       return latest();
     }
@@ -215,24 +216,16 @@ final class ScriptedCluster {
       return requireNonNull(latest);
     }
 
-    private Answer review(Answer answer) {
-      latest = keeper.review(answer);
-      return latest;
-    }
-
     private Answer draft(List<Heard> groups) {
-      return new AnswerAssembler(query(), nowUs, nowUs + 3_000_000)
-          .confirmed(
-              groups.stream().map(this::partOf).toList(),
-              Timetable.DEFAULT,
-              replica.catalog().pages());
+      return alerts.decide(
+          new AnswerAssembler(query(), nowUs, nowUs + 3_000_000)
+              .confirmed(groups.stream().map(this::partOf).toList()));
     }
 
     private AnswerAssembler.Part partOf(Heard heard) {
       Evaluation evaluation =
           ScriptedEvidence.of(query().query(), members, heard.missing(), heard.holds());
-      AlertDeciders own = deciders.computeIfAbsent(heard.group(), unused -> new AlertDeciders());
-      return new AnswerAssembler.Part(new TreeMap<>(heard.group()), evaluation, () -> own);
+      return new AnswerAssembler.Part(new TreeMap<>(heard.group()), evaluation);
     }
 
     /** Takes whether the condition holds over the servers that it has heard. */
@@ -298,6 +291,8 @@ final class ScriptedCluster {
         replica.onEntry(applied + 1, log.get(applied++));
       }
       keeper.reconsider(answers);
+      Answer again = latest == null ? null : answers.current(query(), nowUs + 1);
+      latest = again == null ? latest : again;
       keeper.flush();
     }
 

@@ -381,7 +381,7 @@ layout.apply(
     AN_ALERT_TAKES_A_BEAT_THAT_IT_MISSED_TO_HAVE_HELD(
         "TrueAlerts",
         new Patch(
-            "coordinator.answer.AlertHistory",
+            "coordinator.alert.AlertHistory",
             "return held ? atInstant : AlertState.UNKNOWN;",
             "return atInstant;")),
 
@@ -460,7 +460,7 @@ layout.apply(
     AN_ALERT_DECIDED_OVER_THOSE_THAT_REPORTED_IS_SAID_TO_BE_CERTAIN(
         "TrueAlerts",
         new Patch(
-            "coordinator.answer.AlertDecider",
+            "coordinator.alert.AlertDecider",
             "of(tolerant, Basis.REPORTED)",
             "of(tolerant, Basis.ALL)")),
 

@@ -1,11 +1,12 @@
-package io.leeway.coordinator.answer;
+package io.leeway.coordinator.alert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
-import io.leeway.coordinator.answer.AlertHistory.Verdict;
+import io.leeway.coordinator.alert.AlertHistory.Verdict;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
 import java.util.List;

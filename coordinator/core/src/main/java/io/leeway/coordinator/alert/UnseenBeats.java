@@ -1,5 +1,8 @@
-package io.leeway.coordinator.answer;
+package io.leeway.coordinator.alert;
 
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Silence;
 import io.leeway.protocol.datagram.BeatValues;
 import io.leeway.protocol.time.Timetable;
 import java.util.Collection;
@@ -62,7 +65,7 @@ final class UnseenBeats {
     if (now == null) {
       return List.of();
     }
-    Replayer replayer = now.replayer();
+    Replayer replayer = Replayer.of(now);
     if (replayer == null) {
       replaysAmong(beats).forEach(Replay::giveUp);
       unasked.forEach(beat -> beat.decide(series -> UnseenBeat.Outcome.UNTOLD));
@@ -92,10 +95,10 @@ final class UnseenBeats {
                 .map(MissingMembers::reason)
                 .anyMatch(why -> why == Reason.SOURCE_SILENT || why == Reason.ZONE_SILENT);
     if (present != null
-        && present.replayer() != null
+        && Replayer.of(present) != null
         && present.missing().stream().allMatch(missing -> missing.count() <= Replay.MAX_QUESTIONS)
         && byInstant.values().stream().mapToInt(UnseenBeat::cells).sum() < MAX_CELLS) {
-      beat.heard = present.heard();
+      beat.heard = present.terms().stream().map(UnseenBeat.Heard::of).toList();
     }
   }
 }

@@ -1,5 +1,6 @@
-package io.leeway.coordinator.answer;
+package io.leeway.coordinator.alert;
 
+import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.roster.MemberSet;

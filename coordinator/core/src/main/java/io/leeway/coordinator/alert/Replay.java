@@ -1,10 +1,13 @@
-package io.leeway.coordinator.answer;
+package io.leeway.coordinator.alert;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.leeway.coordinator.answer.UnseenBeat.Heard;
-import io.leeway.coordinator.answer.UnseenBeat.Outcome;
+import io.leeway.coordinator.alert.UnseenBeat.Heard;
+import io.leeway.coordinator.alert.UnseenBeat.Outcome;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Witnesses;
 import io.leeway.coordinator.answer.Witnesses.Given;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;

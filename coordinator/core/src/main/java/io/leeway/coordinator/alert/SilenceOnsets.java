@@ -1,5 +1,7 @@
-package io.leeway.coordinator.answer;
+package io.leeway.coordinator.alert;
 
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Reason;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,10 @@
-package io.leeway.coordinator.answer;
+package io.leeway.coordinator.alert;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
 import io.leeway.model.formula.Sample;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Alert;

@@ -1,8 +1,17 @@
-package io.leeway.coordinator.answer;
+package io.leeway.coordinator.alert;
 
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Page;
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.Condition;
+import io.leeway.coordinator.answer.Evaluation;
+import io.leeway.coordinator.answer.Measurement;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.OwnGroups;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Silence;
+import io.leeway.coordinator.answer.Value;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.SetOperation;

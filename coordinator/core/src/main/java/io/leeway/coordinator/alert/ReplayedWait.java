@@ -1,4 +1,4 @@
-package io.leeway.coordinator.answer;
+package io.leeway.coordinator.alert;
 
 import io.leeway.model.formula.Labels;
 import io.leeway.protocol.datagram.BeatValues;

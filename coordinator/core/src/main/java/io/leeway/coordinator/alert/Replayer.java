@@ -1,6 +1,10 @@
-package io.leeway.coordinator.answer;
+package io.leeway.coordinator.alert;
 
-import io.leeway.coordinator.answer.UnseenBeat.Heard;
+import io.leeway.coordinator.alert.UnseenBeat.Heard;
+import io.leeway.coordinator.answer.Silence;
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.answer.Witnesses;
 import io.leeway.coordinator.answer.Witnesses.Given;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
@@ -14,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates an alert's condition for one group of members at a past beat.
@@ -21,6 +26,12 @@ import java.util.function.Function;
  * @param picks those of the terms for which agents evaluate a shared expression
  */
 record Replayer(Query query, List<Witnesses> terms, Map<Term, Pick> picks) {
+  /** Returns null if the group's own agents cannot tell all that it takes. */
+  static @Nullable Replayer of(Silence silence) {
+    List<Witnesses> byTerm = silence.witnesses();
+    return byTerm.isEmpty() ? null : new Replayer(silence.query(), byTerm, silence.picks());
+  }
+
   /**
    * Returns whether it holds, by the labels of a group's series.
    *

@@ -1,7 +1,16 @@
-package io.leeway.coordinator.answer;
+package io.leeway.coordinator.alert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Assumption;
+import io.leeway.coordinator.answer.Condition;
+import io.leeway.coordinator.answer.Coverage;
+import io.leeway.coordinator.answer.Evaluation;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Value;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Query;

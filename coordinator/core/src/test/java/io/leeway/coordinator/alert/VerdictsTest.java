@@ -1,8 +1,16 @@
-package io.leeway.coordinator.answer;
+package io.leeway.coordinator.alert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Coverage;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.number.Range;

@@ -1,9 +1,17 @@
-package io.leeway.coordinator.answer;
+package io.leeway.coordinator.alert;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.Page;
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Condition;
+import io.leeway.coordinator.answer.Coverage;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Silence;
+import io.leeway.coordinator.answer.Value;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Liveness;

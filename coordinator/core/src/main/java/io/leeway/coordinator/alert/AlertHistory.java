@@ -1,8 +1,9 @@
-package io.leeway.coordinator.answer;
+package io.leeway.coordinator.alert;
 
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Page;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.model.formula.Labels;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;

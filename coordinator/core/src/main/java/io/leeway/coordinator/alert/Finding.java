@@ -1,6 +1,9 @@
-package io.leeway.coordinator.answer;
+package io.leeway.coordinator.alert;
 
 import io.leeway.catalog.state.Page;
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.Condition;
+import io.leeway.coordinator.answer.Silence;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import java.util.List;
@@ -28,10 +31,15 @@ public record Finding(
     @Nullable Silence silence,
     @Nullable Gap gap,
     List<Replay> replays,
-    boolean failsButLacksData) {
+    boolean failsButLacksData)
+    implements AlertDecision.Grounds {
   /** For a group of which nothing is known, or that has no row and needs none. */
   public static final Finding NONE =
       new Finding(Truth.UNKNOWN, Truth.UNKNOWN, Page.Waited.NOTHING, 0, Labels.NONE, null, null);
+
+  static Finding of(AlertDecision decision) {
+    return decision.grounds() instanceof Finding finding ? finding : NONE;
+  }
 
   /** Of a group whose query has data, and whose wait awaits no replay. */
   public Finding(

@@ -1,0 +1,52 @@
+package io.leeway.coordinator.alert;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerAssembler;
+import io.leeway.coordinator.answer.Assessment;
+import io.leeway.coordinator.delivery.LatestAnswers;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The way from evaluation to delivery. An alert's answer is given its verdicts here, and is then
+ * held against its pages. Any other answer passes unchanged.
+ */
+public final class Alerts {
+  private final CatalogReplica replica;
+  private final PageKeeper pages;
+  private final LatestAnswers delivery;
+  private final Map<String, AlertVerdicts> byQuery = new HashMap<>();
+
+  public Alerts(CatalogReplica replica, PageKeeper pages, LatestAnswers delivery) {
+    this.replica = replica;
+    this.pages = pages;
+    this.delivery = delivery;
+  }
+
+  /** Returns the answer with its verdicts. Each wait counts the instant, offered or not. */
+  public Answer decide(Assessment assessment) {
+    if (assessment.parts().isEmpty()) {
+      return assessment.answer(AnswerAssembler.Part::evaluation);
+    }
+    StandingQuery standing = assessment.standing();
+    Catalog catalog = replica.catalog();
+    return byQuery
+        .computeIfAbsent(standing.id(), first -> new AlertVerdicts(standing.query()))
+        .decide(assessment, catalog.pages().of(standing.id()), catalog.settings().timetable());
+  }
+
+  /** Delivers an answer, as far as an alert's pages allow it to be told. */
+  public void offer(Answer answer) {
+    delivery.offer(answer.result().alert() == null ? answer : pages.review(answer));
+  }
+
+  /** Forgets the past of an alert that has been deleted, or now asks something else. */
+  public void onQueryChanged(String id) {
+    StandingQuery query = replica.catalog().queryOrQuestion(id);
+    byQuery.computeIfPresent(
+        id, (same, past) -> query != null && past.servesFor(query.query()) ? past : null);
+  }
+}
