@@ -5,7 +5,7 @@ import io.leeway.model.query.Selector;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.Collection;
+import io.leeway.model.roster.Zone;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -35,11 +35,11 @@ public record Pins(SortedMap<String, List<String>> byLabel) {
     return new Pins(shared);
   }
 
-  /** Returns the pins of some labels to the values that some members have. */
-  public static Pins toValuesOf(Collection<Member> members, List<String> labels) {
+  /** Returns the pins of some labels to the values that a zone's members have. */
+  public static Pins toValuesIn(Zone zone, List<String> labels) {
     SortedMap<String, List<String>> values = new TreeMap<>();
     for (String label : labels) {
-      values.put(label, members.stream().map(member -> valueOf(label, member)).distinct().toList());
+      values.put(label, List.copyOf(zone.byValueOf(label).keySet()));
     }
     return new Pins(values);
   }

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** The zones whose lists of new servers an instant's answers lack, as things stand. */
 final class UnheardZones {
@@ -28,6 +27,9 @@ final class UnheardZones {
   private final BitSet late;
   private final Map<Integer, Pins> places = new HashMap<>();
   private final Map<BitSet, List<String>> names = new HashMap<>();
+
+  /** Many queries have groups of the same labels, so each set of labels is tested only once. */
+  private final Map<Map<String, String>, BitSet> lateByLabels = new HashMap<>();
 
   /** Takes those zones, and the ones that are known to have no relay. The others are late. */
   UnheardZones(Roster roster, BitSet zones, BitSet unserved) {
@@ -50,7 +52,7 @@ final class UnheardZones {
 
   /** Returns whether a zone is late that is in a place where a query may have members. */
   boolean isAnyLateFor(LiveQuery query, Catalog catalog) {
-    return !late.isEmpty() && lateFor(query, catalog).findAny().isPresent();
+    return !late.isEmpty() && mayAnyGainMemberOf(query, allowing(query, catalog, late));
   }
 
   /**
@@ -58,41 +60,59 @@ final class UnheardZones {
    * keeps apart. The group of one server gains no other.
    */
   Predicate<Map<String, String>> lateGroupsOf(LiveQuery query, Catalog catalog) {
-    List<Zone> zones = lateFor(query, catalog).mapToObj(roster.zones()::get).toList();
-    Map<String, Pins> pins = catalog.fleet().runs().pins();
     Expression expression = query.standing().query().expression();
     Map<String, Boolean> keptApart = new HashMap<>();
+    Map<Map<String, String>, Boolean> tested = new HashMap<>();
     return ofResult -> {
       Map<String, String> labels = new HashMap<>(ofResult);
       labels.keySet().removeIf(name -> !keptApart.computeIfAbsent(name, expression::keepsApart));
-      if (labels.keySet().stream().anyMatch(Member::isIdLabel)) {
-        return false;
-      }
-      Selector group =
-          new Selector(
-              labels.entrySet().stream()
-                  .map(
-                      label ->
-                          new Matcher(label.getKey(), Matcher.Operator.EQUALS, label.getValue()))
-                  .toList());
-      return zones.stream()
-          .anyMatch(
-              zone ->
-                  mayGainMemberOf(group, zone.number())
-                      && pins.getOrDefault(zone.name(), Pins.NONE).allowsMemberOf(group));
+      return labels.keySet().stream().noneMatch(Member::isIdLabel)
+          && tested.computeIfAbsent(
+              labels,
+              first ->
+                  mayAnyGainMemberOf(query, allowing(query, catalog, lateWith(labels, catalog))));
     };
   }
 
-  private IntStream lateFor(LiveQuery query, Catalog catalog) {
+  /** Returns the late zones that may gain a server with some labels. */
+  private BitSet lateWith(Map<String, String> labels, Catalog catalog) {
+    return lateByLabels.computeIfAbsent(
+        labels,
+        first -> {
+          Selector group =
+              new Selector(
+                  labels.entrySet().stream()
+                      .map(one -> new Matcher(one.getKey(), Matcher.Operator.EQUALS, one.getValue()))
+                      .toList());
+          Map<String, Pins> pins = catalog.fleet().runs().pins();
+          BitSet zones = new BitSet();
+          late.stream()
+              .filter(zone -> mayGainMemberOf(group, zone))
+              .filter(
+                  zone ->
+                      pins.getOrDefault(roster.zones().get(zone).name(), Pins.NONE)
+                          .allowsMemberOf(group))
+              .forEach(zones::set);
+          return zones;
+        });
+  }
+
+  private boolean mayAnyGainMemberOf(LiveQuery query, BitSet zones) {
     List<Term> terms = query.standing().query().expression().terms();
-    return allowing(query, catalog, late).stream()
-        .filter(zone -> terms.stream().anyMatch(term -> mayGainMemberOf(term.selector(), zone)));
+    for (int zone = zones.nextSetBit(0); zone >= 0; zone = zones.nextSetBit(zone + 1)) {
+      for (Term term : terms) {
+        if (mayGainMemberOf(term.selector(), zone)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean mayGainMemberOf(Selector selector, int zone) {
     Pins place =
         places.computeIfAbsent(
-            zone, first -> Pins.toValuesOf(roster.zones().get(zone).members(), LABELS_OF_PLACE));
+            zone, first -> Pins.toValuesIn(roster.zones().get(zone), LABELS_OF_PLACE));
     return UndescribedMembers.maySelect(selector, roster, zone, place);
   }
 
