@@ -70,7 +70,7 @@ final class ZoneMoves {
     zone = plan.zone();
     for (int metric = 0; metric < values.length; metric++) {
       double[] known = values[metric];
-      values[metric] = new double[zone.slots()];
+      values[metric] = new double[plan.session().slots()];
       Arrays.setAll(
           values[metric],
           slot -> slot < known.length && !changed.get(slot) ? known[slot] : Double.NaN);

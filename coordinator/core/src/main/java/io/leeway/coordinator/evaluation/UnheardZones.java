@@ -82,7 +82,8 @@ final class UnheardZones {
           Selector group =
               new Selector(
                   labels.entrySet().stream()
-                      .map(one -> new Matcher(one.getKey(), Matcher.Operator.EQUALS, one.getValue()))
+                      .map(
+                          one -> new Matcher(one.getKey(), Matcher.Operator.EQUALS, one.getValue()))
                       .toList());
           Map<String, Pins> pins = catalog.fleet().runs().pins();
           BitSet zones = new BitSet();

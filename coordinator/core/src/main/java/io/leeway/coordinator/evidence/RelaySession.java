@@ -64,6 +64,7 @@ public final class RelaySession {
   private long firstInstantUs = Long.MAX_VALUE;
 
   private Zone zone;
+  private int slots;
 
   /** The version of the zone that the layout is of. */
   private Zone digestedZone;
@@ -85,6 +86,7 @@ public final class RelaySession {
     this.relayHeapBytes = relayHeapBytes;
     this.session = session;
     this.zone = zone;
+    this.slots = zone.slots();
     this.metrics = metrics;
 
     this.digestedZone = zone;
@@ -105,6 +107,14 @@ public final class RelaySession {
   /** Returns the version of the zone that the relay was last sent. */
   public Zone zone() {
     return zone;
+  }
+
+  /**
+   * Returns how many positions the relay has. That never falls, even if the session returns to an
+   * earlier version of its zone because a change was postponed.
+   */
+  public int slots() {
+    return slots;
   }
 
   public long relayHeapBytes() {
@@ -152,11 +162,13 @@ public final class RelaySession {
   /** Keeps, in the same way, a version of the zone that the relay is about to be sent. */
   public void reassign(Zone next) {
     zone = next;
+    slots = Math.max(slots, next.slots());
+    int slotsThen = slots;
     enqueue(
         true,
         () -> {
           digestedZone = next;
-          layout.reassign(next.slots(), next.size());
+          layout.reassign(slotsThen, next.size());
         });
   }
 

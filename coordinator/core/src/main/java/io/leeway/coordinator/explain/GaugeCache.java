@@ -71,7 +71,7 @@ final class GaugeCache {
     }
     Map<Gauge, OfSource> gauges = byZone.computeIfAbsent(session.zone(), first -> new HashMap<>());
     for (OfSource source : statistics.sources()) {
-      require(source.position() < session.zone().slots(), "an unknown source");
+      require(source.position() < session.slots(), "an unknown source");
       gauges.put(new Gauge(session.metrics().get(statistics.metric()), source.position()), source);
     }
   }

@@ -414,7 +414,6 @@ public final class OwnedZone {
 
     boolean begins =
         relaySession == null
-            || relaySession.zone().slots() > zone.slots()
             || !relaySession.metrics().equals(metrics)
             || !timetable.equals(newTimetable);
     if (begins) {
@@ -460,7 +459,7 @@ public final class OwnedZone {
     relays().forEach(relay -> giveRecords(relay, records));
     relays().stream()
         .filter(assigned::contains)
-        .forEach(relay -> relay.link().send(new Reassignment(zone.slots(), changed)));
+        .forEach(relay -> relay.link().send(new Reassignment(session.slots(), changed)));
     return true;
   }
 

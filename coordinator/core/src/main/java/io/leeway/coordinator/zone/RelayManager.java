@@ -485,7 +485,7 @@ public final class RelayManager {
     } else if (frame instanceof Moves moves) {
       RelaySession relaySession = ownedZone.sessionOf(connection, moves.session());
       if (relaySession != null) {
-        Moves checked = moves.checked(relaySession.zone().slots(), relaySession.metrics().size());
+        Moves checked = moves.checked(relaySession.slots(), relaySession.metrics().size());
         List<Moves.OfSource> spikes =
             checked.sources().stream()
                 .filter(move -> relaySession.zone().occupant(move.position()) != null)

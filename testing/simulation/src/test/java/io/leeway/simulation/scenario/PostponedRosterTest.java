@@ -6,12 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.link.Assignment;
 import io.leeway.link.Reassignment;
 import io.leeway.link.RunRecords;
+import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Plan;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SimulatedLog;
+import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,21 +32,43 @@ class PostponedRosterTest {
   @ValueSource(longs = {300_000, 600_000, 900_000, 950_000, 1_000_000})
   void aServerThatItDescribesStaysMissingUntilItCounts(long stallEndsAfterUs) {
     scene.runPastBeat(100_000);
-    Runnable endDeafness = stall(SimulatedLog.Way.READING);
-    scene.startRun("a3", "a", 1);
     long heardUs = scene.nowUs();
-    List<ScenarioCluster.Told> told = new ArrayList<>(scene.runPastBeat(100_000));
-    Runnable endStall = stall(SimulatedLog.Way.WRITING);
-    endDeafness.run();
-    told.addAll(scene.runPastBeat(stallEndsAfterUs));
-    endStall.run();
-    told.addAll(scene.run(4 * BEAT_US));
+
+    List<ScenarioCluster.Told> told = postponeAJoin(stallEndsAfterUs);
 
     assertThat(answersTo("all", told))
         .filteredOn(answer -> answer.timestampUs() > heardUs && answer.range() != null)
         .filteredOn(answer -> answer.reason() != Reason.CATALOG_UNCONFIRMED)
         .isNotEmpty()
         .allMatch(answer -> answer.members() == 9);
+  }
+
+  /** A new session reports every subject afresh, which would make a late cluster later. */
+  @Test
+  void itsZoneKeepsItsSession() {
+    List<MessageCodec.Message> sent = new ArrayList<>();
+    scene.runPastBeat(100_000);
+    scene
+        .world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, MessageCodec.Message message) {
+                sent.add(message);
+              }
+            });
+
+    postponeAJoin(300_000);
+
+    assertThat(sent)
+        .noneMatch(frame -> frame instanceof Assignment || frame instanceof ShortAssignment)
+        .filteredOn(Reassignment.class::isInstance)
+        .as("the change, its undoing and the change again, for two relays")
+        .hasSize(6);
+    assertThat(answersTo("all", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 9);
   }
 
   /** The relay has not learned of a retirement, so its digest of the beat is no evidence. */
@@ -98,6 +126,18 @@ class PostponedRosterTest {
     assertThat(answersTo("all", scene.run(5 * BEAT_US)))
         .allSatisfy(answer -> assertThat(answer.missingSources()).doesNotContain("a1"))
         .anyMatch(answer -> answer.members() > 0 && answer.missing() == 0);
+  }
+
+  private List<ScenarioCluster.Told> postponeAJoin(long stallEndsAfterUs) {
+    Runnable endDeafness = stall(SimulatedLog.Way.READING);
+    scene.startRun("a3", "a", 1);
+    List<ScenarioCluster.Told> told = new ArrayList<>(scene.runPastBeat(100_000));
+    Runnable endStall = stall(SimulatedLog.Way.WRITING);
+    endDeafness.run();
+    told.addAll(scene.runPastBeat(stallEndsAfterUs));
+    endStall.run();
+    told.addAll(scene.run(4 * BEAT_US));
+    return told;
   }
 
   private void assertOnlyTheOtherIsMissing() {
