@@ -55,7 +55,9 @@ def stored(backup: Any) -> dict[str, object]:
         "sources": {source["id"]: (zone["name"], source["labels"])
                     for zone in backup["zones"] for source in zone["sources"]},
         "inventory": {source["id"]: source["labels"] for source in backup["inventory"]},
-        **{part: backup[part] for part in ("settings", "metrics", "maintenance")},
+        "settings": {"passing_labels": ["exported_instance", "instance", "pod"]}
+        | backup["settings"],
+        **{part: backup[part] for part in ("metrics", "maintenance")},
     }
 
 

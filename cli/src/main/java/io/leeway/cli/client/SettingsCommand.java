@@ -4,6 +4,7 @@ import io.leeway.cli.Table;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.Settings;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,13 +36,21 @@ public final class SettingsCommand implements Runnable {
           "How many messages a minute estimates may cost, on average for each source. 0 turns them off.")
   @Nullable Double estimateBudget;
 
+  @Option(
+      names = "--passing-labels",
+      paramLabel = "LABEL",
+      split = ",",
+      description =
+          "The labels whose groups go with their servers, as those of pods do. A tolerance must hold within any other group. The list replaces the old one, and '' empties it.")
+  @Nullable List<String> passingLabels;
+
   @Mixin ClientOptions options;
 
   @Override
   public void run() {
     LeewayClient client = options.client();
     Settings after =
-        lease == null && retireAfter == null && estimateBudget == null
+        lease == null && retireAfter == null && estimateBudget == null && passingLabels == null
             ? client.getSettings()
             : client.updateSettings(this::change);
     Table table =
@@ -54,7 +63,8 @@ public final class SettingsCommand implements Runnable {
                 "estimate-budget",
                 after.estimateBudget() == 0
                     ? "off"
-                    : AnswerText.number(after.estimateBudget()) + " a minute for each source");
+                    : AnswerText.number(after.estimateBudget()) + " a minute for each source")
+            .row("passing-labels", namesOf(after.passingLabels()));
     options.print(after, table::toString);
   }
 
@@ -62,7 +72,14 @@ public final class SettingsCommand implements Runnable {
     return new Settings(
         lease == null ? before.leaseMs() : lease.toMillis(),
         retireAfter == null ? before.retireAfterMs() : retireAfter.toMillis(),
-        estimateBudget == null ? before.estimateBudget() : estimateBudget);
+        estimateBudget == null ? before.estimateBudget() : estimateBudget,
+        passingLabels == null
+            ? before.passingLabels()
+            : passingLabels.stream().map(String::strip).filter(name -> !name.isEmpty()).toList());
+  }
+
+  private static String namesOf(@Nullable List<String> labels) {
+    return labels == null || labels.isEmpty() ? "none" : String.join(",", labels);
   }
 
   private static String seconds(long ms) {

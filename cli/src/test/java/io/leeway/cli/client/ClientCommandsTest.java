@@ -146,6 +146,22 @@ class ClientCommandsTest {
   }
 
   @Test
+  void passingLabelsAreKeptUnlessTheyAreReplaced() {
+    coordinator.reply(
+        "GET /v1/settings",
+        200,
+        "{\"lease_ms\":2000,\"retire_after_ms\":0,\"passing_labels\":[\"task\"]}");
+    coordinator.reply("PUT /v1/settings", 200, "{}");
+
+    coordinator.leeway("settings", "--lease", "4s");
+    assertThat(coordinator.received.get("PUT /v1/settings")).endsWith("[\"task\"]}");
+    coordinator.leeway("settings", "--passing-labels", "pod, vm");
+    assertThat(coordinator.received.get("PUT /v1/settings")).endsWith("[\"pod\",\"vm\"]}");
+    coordinator.leeway("settings", "--passing-labels", "");
+    assertThat(coordinator.received.get("PUT /v1/settings")).endsWith("[]}");
+  }
+
+  @Test
   void anInventoryIsJoinedFromYamlAndJsonAndNotSentIfAPartIsDamaged(@TempDir Path dir)
       throws IOException {
     String yaml = Files.writeString(dir.resolve("a.yml"), "- targets: ['a:9100']").toString();

@@ -1,5 +1,8 @@
 package io.leeway.client;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The cluster's settings.
  *
@@ -7,5 +10,13 @@ package io.leeway.client;
  * @param retireAfterMs how long it may be silent before it is retired, or 0 for ever
  * @param estimateBudget how many messages a minute estimates may cost, on average for each source;
  *     0 for no estimates
+ * @param passingLabels the labels whose groups go with their servers, as those of pods do, or null
+ *     for the default ones
  */
-public record Settings(long leaseMs, long retireAfterMs, double estimateBudget) {}
+public record Settings(
+    long leaseMs, long retireAfterMs, double estimateBudget, @Nullable List<String> passingLabels) {
+  /** Makes settings with the default passing labels. */
+  public Settings(long leaseMs, long retireAfterMs, double estimateBudget) {
+    this(leaseMs, retireAfterMs, estimateBudget, null);
+  }
+}

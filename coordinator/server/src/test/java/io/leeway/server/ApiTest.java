@@ -296,7 +296,13 @@ class ApiTest implements ClusterMode {
     assertThat(page.sources()).extracting(SourcePage.Source::id).containsExactly("s1", "s2");
     assertThat(client.listSources(new SourcePage.Filter(false, "lhr", 2)).total()).isZero();
     assertThat(client.listMetrics()).containsExactly(Cluster.LOAD);
-    assertThat(client.getSettings()).isEqualTo(new Settings(2_000, 0, DEFAULT_ESTIMATE_BUDGET));
+    assertThat(client.getSettings())
+        .isEqualTo(
+            new Settings(
+                2_000,
+                0,
+                DEFAULT_ESTIMATE_BUDGET,
+                List.of("exported_instance", "instance", "pod")));
     assertThat(client.status().coordinators()).hasSize(2 + peers());
     assertThat(cluster.meter.total(Counter.COORDINATOR_REPORTS))
         .isGreaterThan(cluster.meter.total(Counter.COORDINATOR_MESSAGES));

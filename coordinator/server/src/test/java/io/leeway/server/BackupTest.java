@@ -28,7 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class BackupTest {
   private static final int QUERIES = 25;
-  private static final Settings SETTINGS = new Settings(2_200, 3_600_000, 1.5);
+  private static final Settings SETTINGS =
+      new Settings(2_200, 3_600_000, 1.5, List.of("pod", "task"));
 
   @TempDir Path dir;
 

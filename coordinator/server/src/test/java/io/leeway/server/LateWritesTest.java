@@ -179,12 +179,12 @@ class LateWritesTest {
     client.updateSettings(
         read -> {
           if (read.estimateBudget() == 1) {
-            other.putSettings(new Settings(2_000, 0, 2));
+            other.putSettings(new Settings(2_000, 0, 2, List.of("task")));
           }
-          return new Settings(read.leaseMs(), hourMs, read.estimateBudget());
+          return new Settings(read.leaseMs(), hourMs, read.estimateBudget(), read.passingLabels());
         });
 
-    assertThat(client.getSettings()).isEqualTo(new Settings(2_000, hourMs, 2));
+    assertThat(client.getSettings()).isEqualTo(new Settings(2_000, hourMs, 2, List.of("task")));
   }
 
   @Test

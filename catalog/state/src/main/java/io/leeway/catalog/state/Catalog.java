@@ -499,7 +499,7 @@ public final class Catalog {
 
   SnapshotDraft draftSnapshot() {
     SnapshotDraft draft = new SnapshotDraft();
-    settings.write(draft.now().octet(Versions.STORED).unsigned(revision));
+    settings.writeNumbers(draft.now().octet(Versions.STORED).unsigned(revision));
     rosters.write(draft);
     placement.write(draft.now());
     draft.listLater(queries.withQuestions(), StandingQuery::write);
@@ -514,6 +514,7 @@ public final class Catalog {
     pages.write(out);
     fleet.runs().writeRestored(draft);
     pages.writeAbsences(draft.now());
+    draft.now().texts(settings.passingLabels());
     return draft;
   }
 
@@ -526,7 +527,11 @@ public final class Catalog {
     in.requireVersion(Versions.OLDEST_UNCONVERTED, Versions.STORED);
     Catalog catalog =
         new Catalog(
-            in.unsigned(), Settings.read(in), RosterHistory.read(in), Placement.read(in), scanner);
+            in.unsigned(),
+            Settings.readNumbers(in),
+            RosterHistory.read(in),
+            Placement.read(in),
+            scanner);
     catalog.queries.follow(catalog.rosters.latest().metrics());
     StandingQuery.readMany(in).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {
@@ -543,6 +548,9 @@ public final class Catalog {
     }
     if (in.hasRemaining()) {
       catalog.pages.readAbsences(in);
+    }
+    if (in.hasRemaining()) {
+      catalog.settings = catalog.settings.withPassingLabels(in.texts());
     }
     return catalog;
   }

@@ -42,7 +42,12 @@ public interface Command extends MessageCodec.Message {
           .with(50, DeleteMetric.class, in -> new DeleteMetric(in.text()))
           .with(4, Enrol.class, Enrol::read)
           .with(5, Retire.class, in -> new Retire(in.texts()))
-          .with(6, Configure.class, in -> new Configure(Settings.read(in)))
+          // Only older logs have the first of these tags. A kind is written with its last.
+          .with(6, Configure.class, in -> new Configure(Settings.readNumbers(in)))
+          .with(
+              66,
+              Configure.class,
+              in -> new Configure(Settings.readNumbers(in).withPassingLabels(in.texts())))
           .with(7, Announce.class, Announce::read)
           .with(8, Activate.class, in -> new Activate(in.text()))
           .with(9, Evict.class, in -> new Evict(in.text(), in.text(), in.unsigned(), in.flag()))
@@ -226,7 +231,8 @@ public interface Command extends MessageCodec.Message {
   record Configure(Settings settings) implements Command {
     @Override
     public void write(WireWriter out) {
-      settings.write(out);
+      settings.writeNumbers(out);
+      out.texts(settings.passingLabels());
     }
   }
 

@@ -1,8 +1,10 @@
 package io.leeway.catalog.state;
 
+import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
 
 /**
  * What an operator can set for the whole cluster.
@@ -10,8 +12,13 @@ import io.leeway.protocol.wire.WireWriter;
  * @param retireAfterUs how long a source may be silent before it is retired, or 0 for ever
  * @param estimateBudget how many messages a minute estimates may cost, on average for each source;
  *     0 for no estimates
+ * @param passingLabels the labels whose groups go with their servers, as those of pods do, so that
+ *     a tolerance need not hold in each of those groups
  */
-public record Settings(Timetable timetable, long retireAfterUs, double estimateBudget) {
+public record Settings(
+    Timetable timetable, long retireAfterUs, double estimateBudget, List<String> passingLabels) {
+  public static final List<String> DEFAULT_PASSING_LABELS =
+      List.of("exported_instance", "instance", "pod");
   public static final double DEFAULT_ESTIMATE_BUDGET = 3.3;
 
   // Automatic retirement is off by default. With it, dead servers stop widening their queries with
@@ -23,7 +30,15 @@ public record Settings(Timetable timetable, long retireAfterUs, double estimateB
   /** More would cost about as much as streaming. */
   private static final double MAX_ESTIMATE_BUDGET = 120;
 
+  private static final int MOST_PASSING_LABELS = 32;
+
   public Settings {
+    if (passingLabels.size() > MOST_PASSING_LABELS) {
+      throw new IllegalArgumentException(
+          "there may be at most " + MOST_PASSING_LABELS + " passing labels");
+    }
+    passingLabels.forEach(name -> Names.checkIdentifier("passing label", name));
+    passingLabels = passingLabels.stream().distinct().sorted().toList();
     if (retireAfterUs != 0 && retireAfterUs < 2 * timetable.leaseUs()) {
       throw new IllegalArgumentException(
           "sources can be retired after no less than two leases; give 0 for never");
@@ -34,15 +49,24 @@ public record Settings(Timetable timetable, long retireAfterUs, double estimateB
     }
   }
 
+  public Settings(Timetable timetable, long retireAfterUs, double estimateBudget) {
+    this(timetable, retireAfterUs, estimateBudget, DEFAULT_PASSING_LABELS);
+  }
+
   public Settings(Timetable timetable, long retireAfterUs) {
     this(timetable, retireAfterUs, DEFAULT_ESTIMATE_BUDGET);
   }
 
-  void write(WireWriter out) {
+  Settings withPassingLabels(List<String> names) {
+    return new Settings(timetable, retireAfterUs, estimateBudget, names);
+  }
+
+  /** Writes all but the passing labels, which older catalogs lack. */
+  void writeNumbers(WireWriter out) {
     out.unsigned(timetable.leaseUs()).unsigned(retireAfterUs).float64(estimateBudget);
   }
 
-  static Settings read(WireReader in) {
+  static Settings readNumbers(WireReader in) {
     return new Settings(new Timetable(in.unsigned()), in.unsigned(), in.float64());
   }
 }

@@ -211,7 +211,11 @@ public final class RandomCommands {
 
   private Settings settings() {
     Timetable timetable = new Timetable(pick(2_000_000L, 2_000_000L, 3_500_000L, 60_000_000L));
-    return new Settings(timetable, pick(0L, 0L, 2 * timetable.leaseUs()), pick(0.0, 3.3, 120.0));
+    return new Settings(
+        timetable,
+        pick(0L, 0L, 2 * timetable.leaseUs()),
+        pick(0.0, 3.3, 120.0),
+        names("pod", pick(0, 1, 32)));
   }
 
   private Member member() {

@@ -1441,6 +1441,13 @@ components:
           description: >-
             How many messages a minute estimates may cost, on average for each source, or 0 for no
             estimates. If it is left out, the default applies.
+        passing_labels:
+          type: array
+          maxItems: 32
+          items: {type: string}
+          description: >-
+            The labels whose groups go with their servers, as those of pods do. A tolerance must hold
+            within any other group. If it is left out, they are exported_instance, instance and pod.
 
     Traffic:
       type: object

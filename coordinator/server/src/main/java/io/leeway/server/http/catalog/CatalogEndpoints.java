@@ -60,11 +60,12 @@ public final class CatalogEndpoints {
 
   record Deletion(String id, long revision) {}
 
-  record SettingsJson(long leaseMs, long retireAfterMs, double estimateBudget) {
+  record SettingsJson(
+      long leaseMs, long retireAfterMs, double estimateBudget, List<String> passingLabels) {
     private static final List<String> FIELDS =
-        List.of("lease_ms", "retire_after_ms", "estimate_budget");
+        List.of("lease_ms", "retire_after_ms", "estimate_budget", "passing_labels");
 
-    /** The budget may be left out, as it is by older clients and backups. */
+    /** The budget and the labels may be left out, as they are by older clients and backups. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static SettingsJson read(JsonNode json) {
       return of(new Body(json.toString(), FIELDS));
@@ -75,21 +76,28 @@ public final class CatalogEndpoints {
           body.has("estimate_budget")
               ? body.number("estimate_budget")
               : Settings.DEFAULT_ESTIMATE_BUDGET;
-      return new SettingsJson(body.whole("lease_ms"), body.whole("retire_after_ms"), budget);
+      List<String> passing =
+          body.has("passing_labels")
+              ? body.texts("passing_labels")
+              : Settings.DEFAULT_PASSING_LABELS;
+      return new SettingsJson(
+          body.whole("lease_ms"), body.whole("retire_after_ms"), budget, passing);
     }
 
     static SettingsJson of(Settings settings) {
       return new SettingsJson(
           MICROSECONDS.toMillis(settings.timetable().leaseUs()),
           MICROSECONDS.toMillis(settings.retireAfterUs()),
-          settings.estimateBudget());
+          settings.estimateBudget(),
+          settings.passingLabels());
     }
 
     Settings toSettings() {
       return new Settings(
           new Timetable(MILLISECONDS.toMicros(leaseMs)),
           MILLISECONDS.toMicros(retireAfterMs),
-          estimateBudget);
+          estimateBudget,
+          passingLabels);
     }
   }
 
