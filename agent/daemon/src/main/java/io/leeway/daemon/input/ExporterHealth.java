@@ -2,15 +2,17 @@ package io.leeway.daemon.input;
 
 import static java.util.stream.Collectors.joining;
 
+import io.leeway.agent.series.Claim;
 import io.leeway.agent.series.InputNotes;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.Scrape.Family;
+import io.leeway.agent.series.SeriesLimits;
+import io.leeway.daemon.input.UnknownMetrics.Doubt;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +20,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,8 @@ final class ExporterHealth implements InputNotes.Keeper {
           "scrape_samples_scraped",
           "scrape_samples_post_metric_relabeling",
           "scrape_series_added");
+
+  private static final Set<String> TYPES_OF_FLAGS = Set.of("gauge", "untyped", "unknown");
 
   /** What a metric last had. The series are listed only if a query needed them. */
   private record Had(int lines, List<Labels> series) {
@@ -63,24 +69,53 @@ final class ExporterHealth implements InputNotes.Keeper {
     }
   }
 
-  private final Map<String, Had> had = new HashMap<>();
+  private final Map<String, Had> had = new ConcurrentHashMap<>();
+  private final Predicate<String> given = this::mayHaveGiven;
   private final PartHistory parts = new PartHistory();
   private final MetricNames expected;
   private final ExportersKernel kernel;
-  private long nameCharacters;
+  private final Predicate<String> awaited;
+  private volatile long nameCharacters;
+
+  /** The metrics that are named as flags are, but whose types or values show that they count. */
+  private final Set<String> counts = new HashSet<>();
 
   /** The flags on the last page that have shown success. */
   private Set<FailureFlag> haveWorked = Set.of();
 
   private List<FailureFlag> failures = List.of();
-  private @Nullable Unseen unseen;
-  private @Nullable MetricNames neverSeen;
+  private @Nullable Doubt unseen;
+  private Set<String> failingNames = Set.of();
   private FailedParts failedParts = FailedParts.NONE;
 
   /** The metrics that the config names in full are awaited from any collector that fails. */
   ExporterHealth(MetricNames expected, ExportersKernel kernel) {
     this.kernel = kernel;
     this.expected = expected;
+    this.awaited = expected.and(metric -> !metric.equals(PageParser.UP));
+  }
+
+  /** Takes what a page's {@code # TYPE} says of a metric. Only a gauge can be a flag. */
+  void onType(String metric, String type) {
+    if (FailureFlag.mayBe(metric)
+        && !TYPES_OF_FLAGS.contains(type)
+        && counts.size() < SeriesLimits.SERIES_PER_INPUT) {
+      counts.add(metric);
+    }
+  }
+
+  boolean mayBeAFlag(String metric) {
+    return FailureFlag.mayBe(metric) && !counts.contains(metric);
+  }
+
+  /** Returns what is unknown before the first read has ended, when no input can be told apart. */
+  Doubt beforeAnyRead() {
+    return new Doubt(awaited, null, Labels.NONE, null);
+  }
+
+  /** Returns what is unknown while every read so far has failed. */
+  Doubt withoutAnyPage() {
+    return new Doubt(awaited, null, Labels.NONE, new Claim(given, expected, Set.of()));
   }
 
   /** Builds a page's scrape, in which the metrics that a failure may have cut are withheld. */
@@ -89,6 +124,8 @@ final class ExporterHealth implements InputNotes.Keeper {
     List<FailureFlag> failing = failingFlags(page);
     parts.onPage(page, haveWorked, Set.copyOf(failing));
     failures = failing.stream().filter(this::isFailure).toList();
+    failingNames = failing.stream().map(FailureFlag::name).collect(Collectors.toUnmodifiableSet());
+    List<String> cut = new ArrayList<>();
     if (!failing.stream().allMatch(FailureFlag::isAboutAPart)) {
       expected.wholeNames().stream()
           .filter(metric -> linesOf.applyAsInt(metric) == 0)
@@ -103,6 +140,7 @@ final class ExporterHealth implements InputNotes.Keeper {
           if (hasGoneWithAPart
               || (isCovered(metric) && lacksSome(before, lines, page.family(metric)))) {
             builder.withhold(metric);
+            cut.add(metric);
             return before;
           }
           return lines == 0 ? Had.SOMETHING : new Had(lines, page.family(metric).series());
@@ -121,8 +159,14 @@ final class ExporterHealth implements InputNotes.Keeper {
                 builder.withhold(metric);
               }
             });
-    unseen = unseenIn(page, neverWorked);
-    neverSeen = neverSeenOf(neverWorked);
+    Unseen lacking = unseenIn(page, neverWorked);
+    unseen =
+        lacking == null ? null : new Doubt(lacking, neverSeenOf(neverWorked), Labels.NONE, claim());
+    // A job's own failure, as in backup_success 0, is the input's only while it costs series.
+    failures =
+        failures.stream()
+            .filter(flag -> flag.isAboutCollecting() || cut.stream().anyMatch(flag::covers))
+            .toList();
     failedParts = failedPartsOf(page, neverWorked);
     return failing.isEmpty() ? page : builder.build();
   }
@@ -131,15 +175,15 @@ final class ExporterHealth implements InputNotes.Keeper {
    * Returns the metrics that the last page may lack though it has never had them, or null if there
    * are none. An agent that starts during a failure has seen no healthy page.
    */
-  @Nullable Predicate<String> unseen() {
+  @Nullable Doubt unseen() {
     return unseen;
   }
 
-  /**
-   * Returns those of the unseen metrics that no scrape can withhold, as their names are not known.
-   */
-  @Nullable MetricNames neverSeen() {
-    return neverSeen;
+  /** Returns what the last page's failed devices or servers leave unknown, if anything. */
+  @Nullable Doubt ofFailedParts() {
+    return failedParts.equals(FailedParts.NONE)
+        ? null
+        : new Doubt(failedParts.metrics(), failedParts.metrics(), failedParts.labels(), claim());
   }
 
   @Override
@@ -157,11 +201,13 @@ final class ExporterHealth implements InputNotes.Keeper {
     haveWorked = Set.copyOf(in.list(one -> new FailureFlag(one.text(), Labels.of(one.labels()))));
   }
 
-  /** Returns the metrics that the page has had, which may be any if it has had too many. */
-  synchronized Predicate<String> metricsSoFar() {
-    return nameCharacters > MAX_NAME_CHARACTERS
-        ? MetricNames.ANY
-        : Set.copyOf(had.keySet())::contains;
+  /** Returns whether the page has had a metric, or too many to tell. Any thread may call. */
+  private boolean mayHaveGiven(String metric) {
+    return nameCharacters > MAX_NAME_CHARACTERS || had.containsKey(metric);
+  }
+
+  private Claim claim() {
+    return new Claim(given, expected, failingNames);
   }
 
   FailedParts failedParts() {
@@ -200,10 +246,14 @@ final class ExporterHealth implements InputNotes.Keeper {
   private List<FailureFlag> failingFlags(Scrape page) {
     Set<FailureFlag> worked = new HashSet<>();
     List<FailureFlag> failed = new ArrayList<>();
+    counts.retainAll(page.metrics().keySet());
     page.metrics()
         .forEach(
             (name, family) -> {
-              for (int i = 0; i < family.series().size() && FailureFlag.mayBe(name); i++) {
+              if (mayBeAFlag(name) && FailureFlag.isACount(name, family)) {
+                counts.add(name);
+              }
+              for (int i = 0; i < family.series().size() && mayBeAFlag(name); i++) {
                 FailureFlag flag = new FailureFlag(name, family.series().get(i));
                 boolean works = (family.values()[i] == 0) == name.endsWith("_error");
                 if (works || haveWorked.contains(flag)) {
@@ -212,7 +262,7 @@ final class ExporterHealth implements InputNotes.Keeper {
                 if (!works
                     && (flag.isAboutCollecting()
                         || flag.isAboutAPart()
-                        || name.endsWith("_success"))) {
+                        || (name.endsWith("_success") && worked.contains(flag)))) {
                   failed.add(flag);
                 }
               }
@@ -239,9 +289,9 @@ final class ExporterHealth implements InputNotes.Keeper {
   }
 
   /** A metric whose series has no labels is whole, and so are the flags themselves. */
-  private static boolean mayHaveMore(String metric, Family family) {
+  private boolean mayHaveMore(String metric, Family family) {
     return family.series().stream().anyMatch(labels -> !labels.equals(Labels.NONE))
-        && !(FailureFlag.mayBe(metric)
+        && !(mayBeAFlag(metric)
             && new FailureFlag(metric, family.series().get(0)).isAboutCollecting());
   }
 
@@ -297,6 +347,7 @@ final class ExporterHealth implements InputNotes.Keeper {
     return own.isEmpty() ? null : new Unseen(new MetricNames(own), page.metrics().keySet());
   }
 
+  /** Returns the unseen metrics that no scrape can withhold, as their names are not known. */
   private @Nullable MetricNames neverSeenOf(List<FailureFlag> neverWorked) {
     List<String> own = patternsOwnedBy(neverWorked.stream());
     if (own.isEmpty()) {

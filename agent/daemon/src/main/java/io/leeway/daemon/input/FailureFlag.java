@@ -2,6 +2,8 @@ package io.leeway.daemon.input;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.MetricNames;
+import io.leeway.agent.series.Scrape.Family;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +64,12 @@ record FailureFlag(String name, Labels labels) {
         || metric.endsWith("_success")
         || metric.endsWith("_scrape_error")
         || metric.endsWith(DEVICE_ERROR);
+  }
+
+  /** Returns whether a metric that is named as a flag of success has a value that no flag has. */
+  static boolean isACount(String metric, Family family) {
+    return !metric.endsWith("_error")
+        && Arrays.stream(family.values(), 0, family.series().size()).anyMatch(value -> value > 1);
   }
 
   /** Whether it is about collecting, and not about some link, as {@code node_network_up} is. */

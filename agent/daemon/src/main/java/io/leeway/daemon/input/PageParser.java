@@ -11,16 +11,19 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one page in Prometheus's text format or in OpenMetrics. Of a metric that is not wanted it
- * reads only the name, and labels that were on the page before are not parsed again. Comments and
- * exemplars are ignored, and so is a line that only repeats another.
+ * reads only the name, and labels that were on the page before are not parsed again. Exemplars and
+ * comments other than types are ignored, and so is a line that only repeats another.
  */
 final class PageParser {
   /** The metric that the agent itself adds for each page. */
   static final String UP = "up";
+
+  private static final String TYPE = "TYPE";
 
   /** What the latest line of a series said. A line without a timestamp has NaN for it. */
   static final class Sample {
@@ -61,6 +64,7 @@ final class PageParser {
   private final Scrape.Builder scrape;
   private final double nowS;
   private final Map<String, Sample> samples;
+  private BiConsumer<String, String> types = (name, type) -> {};
   private @Nullable Sample last;
   private @Nullable Sample expected;
 
@@ -98,6 +102,12 @@ final class PageParser {
     }
   }
 
+  /** Has the listener told each metric's type, which comes before the metric's lines. */
+  PageParser tellingTypesTo(BiConsumer<String, String> listener) {
+    types = listener;
+    return this;
+  }
+
   /**
    * A line that is wrong makes its metric unknown.
    *
@@ -110,6 +120,7 @@ final class PageParser {
     if (line.isEmpty() || line.charAt(0) == '#') {
       // A page whose lines end in carriage returns alone would pass for one comment.
       hasText |= line.indexOf('\r') >= 0;
+      readType(line);
       return;
     }
     int nameEnd = line.charAt(0) == '{' ? readQuotedName(line) : readName(line);
@@ -185,6 +196,18 @@ final class PageParser {
   private void refuse(Unknown reason, String explanation) {
     problem = isSpare ? problem : explanation;
     scrape.unknown(metric, reason);
+  }
+
+  private void readType(String comment) {
+    int start = skipBlanks(comment, 1);
+    int typeAt = Math.max(comment.lastIndexOf(' '), comment.lastIndexOf('\t'));
+    if (wordAt(comment, start).equals(TYPE) && typeAt > start) {
+      String name = comment.substring(start + TYPE.length(), typeAt).strip();
+      boolean isQuoted = name.length() > 1 && name.startsWith("\"") && name.endsWith("\"");
+      types.accept(
+          isQuoted ? name.substring(1, name.length() - 1) : name,
+          comment.substring(typeAt + 1).toLowerCase(Locale.ROOT));
+    }
   }
 
   private int readName(String line) {

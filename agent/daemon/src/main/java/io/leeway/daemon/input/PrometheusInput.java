@@ -13,7 +13,6 @@ import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
-import io.leeway.daemon.input.ExporterHealth.FailedParts;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
@@ -57,7 +56,6 @@ public final class PrometheusInput implements Input {
   /** This is the same without the labels, which change nothing that the exporter says. */
   private final UUID exporter;
 
-  private final MetricNames expected;
   private final Sampling sampling;
   private final FeedConfig feedConfig;
   private final ExporterHealth health;
@@ -98,7 +96,6 @@ public final class PrometheusInput implements Input {
     this.page = new Page(endpoint, asksForUtf8Names ? Page.UTF8_NAMES : Page.CLASSIC_NAMES);
     this.identity = digestOf(endpoint.url(), asksForUtf8Names, labels);
     this.exporter = digestOf(endpoint.url(), asksForUtf8Names);
-    this.expected = expected;
     this.sampling = sampling;
     this.health = new ExporterHealth(expected, new ExportersKernel(Path.of("/"), endpoint.url()));
     this.feedConfig =
@@ -152,9 +149,9 @@ public final class PrometheusInput implements Input {
         new Feeds(
             store,
             up,
-            new UnknownMetrics(store, feedConfig.labels(), health::metricsSoFar),
+            new UnknownMetrics(store, feedConfig.labels()),
             new UnknownMetrics(store, feedConfig.labels()));
-    feeds.unseen().changeTo(expected.and(metric -> !metric.equals(UP)), () -> {});
+    feeds.unseen().replace(health.beforeAnyRead(), () -> {});
   }
 
   @Override
@@ -187,7 +184,8 @@ public final class PrometheusInput implements Input {
         new Scrape.Builder(this::wants, metric -> !leftOut.contains(metric), maxBytes)
             .givingUpFirst(this::isOnlyAskedAbout)
             .sharedAmong(() -> requireNonNull(feeds).up().tokensByMetric());
-    PageParser parser = new PageParser(builder, lastSamples, sample.wallUs());
+    PageParser parser =
+        new PageParser(builder, lastSamples, sample.wallUs()).tellingTypesTo(health::onType);
     TimeInterval when = sample.time(() -> fetch(parser));
 
     lastReadTook = Duration.of(when.widthUs(), ChronoUnit.MICROS);
@@ -232,15 +230,12 @@ public final class PrometheusInput implements Input {
     Feed up = requireNonNull(feeds).up();
     if (sample.hasSeries()) {
       UnknownMetrics unseen = feeds.unseen();
-      FailedParts parts = health.failedParts();
-      MetricNames ofParts = parts.equals(FailedParts.NONE) ? null : parts.metrics();
-      Runnable publishWithUnseen =
-          () ->
-              unseen.changeTo(
-                  health.unseen(), health.neverSeen(), Labels.NONE, () -> publishPage(sample));
-      feeds.failedParts().changeTo(ofParts, ofParts, parts.labels(), publishWithUnseen);
+      Runnable publishWithUnseen = () -> unseen.replace(health.unseen(), () -> publishPage(sample));
+      feeds.failedParts().replace(health.ofFailedParts(), publishWithUnseen);
+    } else if (pageFeed == null) {
+      feeds.unseen().replace(health.withoutAnyPage(), () -> {});
     } else {
-      Optional.ofNullable(pageFeed).ifPresent(Feed::fail);
+      pageFeed.fail();
     }
     Scrape.Builder scrape =
         new Scrape.Builder(up::wants).add(UP, Labels.NONE, sample.hasSeries() ? 1 : 0);
@@ -309,7 +304,7 @@ public final class PrometheusInput implements Input {
   }
 
   private boolean needsItself(String metric) {
-    return FailureFlag.mayBe(metric)
+    return health.mayBeAFlag(metric)
         || metric.equals(ExportersKernel.BOOT_TIME)
         || choices.stream().anyMatch(choice -> choice.selector().name().equals(metric));
   }

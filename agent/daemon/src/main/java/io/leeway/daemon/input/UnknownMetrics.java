@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import io.leeway.agent.series.Claim;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
@@ -9,7 +10,6 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,22 +17,28 @@ import org.jspecify.annotations.Nullable;
  * have those metrics and is never read.
  */
 public final class UnknownMetrics implements AutoCloseable {
+  /**
+   * Says which metrics are unknown, and to which selectors.
+   *
+   * @param metrics a test that never changes
+   * @param unrecorded those of them that the input publishes as if they had no such series. Their
+   *     windows stay unknown for as long as they reach back to this time.
+   * @param labels only the selectors that may find a series with these are affected
+   * @param claim what lets other inputs keep their metrics, or null if nothing does
+   */
+  record Doubt(
+      Predicate<String> metrics,
+      @Nullable MetricNames unrecorded,
+      Labels labels,
+      @Nullable Claim claim) {}
+
   private final SeriesStore store;
   private final FeedConfig config;
-  private final Supplier<Predicate<String>> ownMetrics;
-  private @Nullable Predicate<String> metrics;
-  private @Nullable MetricNames unrecorded;
-  private Labels seriesLabels = Labels.NONE;
+  private @Nullable Doubt doubt;
   private @Nullable Feed feed;
 
   /** A selector that the input's labels rule out is not affected. */
   public UnknownMetrics(SeriesStore store, Labels labels) {
-    this(store, labels, () -> MetricNames.ANY);
-  }
-
-  /** Spares the windows of other inputs' metrics that turn out not to be among the input's own. */
-  UnknownMetrics(SeriesStore store, Labels labels, Supplier<Predicate<String>> ownMetrics) {
-    this.ownMetrics = ownMetrics;
     this.store = store;
     this.config = FeedConfig.of(Duration.ZERO).withLabels(labels);
   }
@@ -43,41 +49,29 @@ public final class UnknownMetrics implements AutoCloseable {
    * @param next a test that never changes, or null for no metrics. An equal one costs nothing.
    */
   public void changeTo(@Nullable Predicate<String> next, Runnable publish) {
-    changeTo(next, null, Labels.NONE, publish);
+    replace(next == null ? null : new Doubt(next, null, Labels.NONE, null), publish);
   }
 
-  /**
-   * Makes the metrics unknown only to the selectors that may find a series with these labels.
-   *
-   * @param nextUnrecorded those of them that the input publishes as if they had no such series.
-   *     Their windows stay unknown for as long as they reach back to this time.
-   */
-  void changeTo(
-      @Nullable Predicate<String> next,
-      @Nullable MetricNames nextUnrecorded,
-      Labels nextLabels,
-      Runnable publish) {
-    if (Objects.equals(next, metrics)
-        && Objects.equals(nextUnrecorded, unrecorded)
-        && nextLabels.equals(seriesLabels)) {
+  /** Replaces the doubt, or ends it if the next is null. Both hold while the input publishes. */
+  void replace(@Nullable Doubt next, Runnable publish) {
+    if (Objects.equals(next, doubt)) {
       publish.run();
       return;
     }
-    if (feed != null && unrecorded != null) {
-      feed.standInOnlyForOwn(ownMetrics.get());
-    }
     try (Feed unused = feed) {
-      metrics = next;
-      unrecorded = nextUnrecorded;
-      seriesLabels = nextLabels;
-      Labels all = Labels.of(seriesLabels.from(config.labels()).toMap());
-      feed = next == null ? null : store.addFeed(config.withLabels(all).withOnly(next));
-      if (feed != null) {
-        Optional.ofNullable(unrecorded).ifPresent(feed::standInFor);
-        feed.fail();
-      }
+      doubt = next;
+      feed = next == null ? null : failedFeedOf(next);
       publish.run();
     }
+  }
+
+  private Feed failedFeedOf(Doubt next) {
+    Labels all = Labels.of(next.labels().from(config.labels()).toMap());
+    Feed added = store.addFeed(config.withLabels(all).withOnly(next.metrics()));
+    Optional.ofNullable(next.claim()).ifPresent(added::claimOnly);
+    Optional.ofNullable(next.unrecorded()).ifPresent(added::standInFor);
+    added.fail();
+    return added;
   }
 
   @Override

@@ -66,7 +66,7 @@ class AbsentHardwareTest {
             .add("node_boot_time_seconds", Labels.NONE, (double) bootS)
             .add("node_scrape_collector_success", Labels.of(Map.of("collector", collector)), 0);
     health.judge(page, metric -> 1);
-    Predicate<String> unseen = health.unseen();
-    return unseen == null ? metric -> false : unseen;
+    UnknownMetrics.Doubt unseen = health.unseen();
+    return unseen == null ? metric -> false : unseen.metrics();
   }
 }

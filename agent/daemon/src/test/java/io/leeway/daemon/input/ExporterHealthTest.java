@@ -65,6 +65,35 @@ class ExporterHealthTest {
     assertThat(valuesOf("whole", "part")).containsExactly("", "[k, a]=1.0");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "cache_scan_success, counter, 1, 0",
+    "cache_probe_success, counter, 0, 0",
+    "cache_up, counter, 1, 0",
+    "cache_scrape_error, counter, 0, 1",
+    "cache_scan_success, untyped, 0, 0",
+    "cache_scan_success, gauge, 0, 0",
+    "cache_scan_success, untyped, 12, 0",
+    "cache_nodes_up, gauge, 3, 0"
+  })
+  void aMetricThatIsOnlyNamedAsAFlagIsNoFailure(String name, String type, int first, int next) {
+    String typed = "# TYPE %s %s\n%s ".formatted(name, type, name);
+    reader.series.want("cache_scan_bytes");
+    read(typed + first, "part 1", "cache_scan_bytes{k='a'} 1", "cache_scan_bytes{k='b'} 2");
+    read(typed + next, "part 1", "cache_scan_bytes{k='a'} 1");
+
+    assertThat(reader.problem()).isEmpty();
+    assertThat(valuesOf("cache_scan_bytes")).containsExactly("[k, a]=1.0");
+  }
+
+  @Test
+  void aJobThatFailsAndCostsNoSeriesIsNoFailureOfTheInput() {
+    read("backup_success 1", "backup_bytes 5", "part 1");
+    read("backup_success 0", "backup_bytes 0", "part 1");
+
+    assertThat(reader.problem()).isEmpty();
+  }
+
   @Test
   void aQueryThatIsAddedDuringAFailureDoesNotTakeAPartForTheWhole() {
     read("db_up 1", "size{k='a'} 1", "size{k='b'} 2");

@@ -14,7 +14,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +34,8 @@ public final class Feed implements AutoCloseable {
 
   /** The series whose samples the input is now missing, with no record of that. */
   private volatile @Nullable Loss loss;
+
+  private volatile @Nullable Claim claim;
 
   // Only the evaluator changes these, under its lock.
   private boolean failed;
@@ -168,14 +169,9 @@ public final class Feed implements AutoCloseable {
     loss = new Loss(unrecorded, config.labels(), Loss.Kind.UNRECORDED);
   }
 
-  /** Leaves out of what it stands in for the metrics that some feed has had, other than these. */
-  public void standInOnlyForOwn(Predicate<String> own) {
-    Loss whole = loss;
-    if (whole != null) {
-      Set<String> spared = new HashSet<>(whole.metrics().exceptions());
-      evaluator.metricsOfFeeds().filter(own.negate()).forEach(spared::add);
-      standInFor(whole.metrics().except(spared));
-    }
+  /** Lets a feed that is never read leave other inputs their metrics. Call it before it fails. */
+  public void claimOnly(Claim own) {
+    claim = own;
   }
 
   /** Empties the windows. The input's metrics are unknown until it publishes again. */
@@ -317,8 +313,25 @@ public final class Feed implements AutoCloseable {
     }
   }
 
+  /** Returns what it is losing, without the metrics that only other inputs have given. */
   @Nullable Loss loss() {
-    return loss;
+    Loss whole = loss;
+    Claim own = claim;
+    if (whole == null || own == null) {
+      return whole;
+    }
+    Set<String> spared = new HashSet<>(whole.metrics().exceptions());
+    evaluator.metricsOfFeeds().filter(own.given().negate()).forEach(spared::add);
+    return new Loss(whole.metrics().except(spared), whole.labels(), whole.kind());
+  }
+
+  /** Returns whether its {@link Claim} gives way to an open feed that has had the metric. */
+  boolean leavesTo(Feed other, String metric) {
+    Claim own = claim;
+    return own != null
+        && !other.isClosed()
+        && other.hasHad(metric)
+        && !own.mayShare(metric, config.labels(), other);
   }
 
   void setLoss(@Nullable Loss present) {

@@ -241,7 +241,7 @@ final class SelectorNode extends Node {
     gauge = null;
     int at = 0;
     for (FeedPart selected : byFeed) {
-      if (selected.window().isRelevant() && !(selected.feed().isOfGauges() && isGaugeHidden())) {
+      if (bearsOnIt(selected) && !(selected.feed().isOfGauges() && isGaugeHidden())) {
         dependOn(selected.problem(), selected.feed().freshUntilUs());
         if (imitatesAPage(selected)) {
           dependOn(Unknown.AMBIGUOUS, Long.MAX_VALUE);
@@ -269,7 +269,7 @@ final class SelectorNode extends Node {
     Trace.require(!mayLackSamples);
     int[] symbols = {};
     for (FeedPart part : byFeed) {
-      if (part.window().isRelevant()) {
+      if (bearsOnIt(part)) {
         symbols = part.trace(trace);
       }
     }
@@ -339,8 +339,23 @@ final class SelectorNode extends Node {
             part ->
                 (!part.feed().isUnreadFor(selection.metric())
                         || selection.requiresLabelOf(part.feed().config()))
-                    && (part.window().isRelevant()
+                    && (bearsOnIt(part)
                         || (part.feed().hasFailed() && part.feed().config().gainsMetricsUnread())));
+  }
+
+  /** Returns whether a feed may have the metric, and does not leave it to another. */
+  private boolean bearsOnIt(FeedPart part) {
+    if (!part.window().isRelevant()) {
+      return false;
+    }
+    for (FeedPart other : byFeed) {
+      // A gauge is followed whatever the selector's labels, so it counts only if it is selected.
+      if (part.feed().leavesTo(other.feed(), selection.metric())
+          && !(other.feed().isOfGauges() && other.series().length == 0)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean isMetricHeard() {
