@@ -1,5 +1,6 @@
 package io.leeway.server;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.leeway.server.Cluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -128,7 +129,7 @@ class QuestionsTest implements ClusterMode {
 
   @Test
   void missingServersAreWarnedOfAndNoUsableAnswerIsAnError() throws Exception {
-    assertThat(succeed("query", "query", "sum by (disk) (free)").get("warnings").toString())
+    assertThat(succeed("query", "query", "sum by (disk) (free)", "tolerate", "1").get("warnings").toString())
         .contains("1 of 3", "dead");
     for (String unusable :
         List.of(
@@ -139,6 +140,24 @@ class QuestionsTest implements ClusterMode {
     }
     assertThat(get("query", "query", "sum(free)", "time", "1000").get("status").asText())
         .isEqualTo("error");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sum(free)", "sum by (disk) (free)", "free", "sum by (instance) (load)"})
+  void anInstantQueryToleratesNoMissingServerUnasked(String promql) throws Exception {
+    succeed("query", "query", promql + " tolerate 1 missing");
+
+    assertThat(get("query", "query", promql).path("error").asText()).contains("dead", "tolerate");
+    assertThat(get("query", "query", promql + " tolerate 0", "tolerate", "1").has("data"))
+        .isFalse();
+  }
+
+  @Test
+  void aToleranceThatCannotBeReadIsRefused() throws Exception {
+    for (String wrong : List.of("", "some", "101%", "1 for 5m")) {
+      assertThat(get("query", "query", "sum(free)", "tolerate", wrong).path("error").asText())
+          .contains("give tolerate");
+    }
   }
 
   @ParameterizedTest
@@ -154,7 +173,7 @@ class QuestionsTest implements ClusterMode {
         "topk(1, load) | 20"
       })
   void conditionsFilterAndRankingsList(String promql, String values) throws Exception {
-    JsonNode result = succeed("query", "query", promql + " within 0.1").at("/data/result");
+    JsonNode result = succeed("query", "query", promql + " within 0.1", "tolerate", "5% or 1").at("/data/result");
 
     assertThat(
             result
@@ -201,6 +220,7 @@ class QuestionsTest implements ClusterMode {
         () -> words("labels", "match[]", "free"),
         List.of("__name__", "disk", "instance", "job", "site")::equals);
     await(() -> words("label/disk/values", "match[]", "free"), List.of("a", "b")::equals);
+    await(() -> words("label/U__d_69_sk/values", "match[]", "{'free'}"), List.of("a", "b")::equals);
   }
 
   @Test
@@ -216,7 +236,7 @@ class QuestionsTest implements ClusterMode {
 
   @Test
   void aListThatIsCutSaysSoThoughAServerIsMissing() throws Exception {
-    JsonNode reply = succeed("query", "query", "many");
+    JsonNode reply = succeed("query", "query", "many", "tolerate", "1");
 
     assertThat(reply.at("/data/result").size()).isLessThan(160);
     assertThat(reply.get("warnings").toString()).contains("too_many_groups", "dead");

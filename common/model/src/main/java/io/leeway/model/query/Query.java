@@ -53,7 +53,13 @@ public record Query(
 
   /** Reads a one-off question, whose bound and tolerance have defaults. It has no estimates. */
   public static Query parseQuestion(String text) {
-    return asStored(QuerySyntaxException.at(1, () -> new QueryParser(text, false).question()));
+    return parseQuestion(text, Tolerance.OF_QUESTIONS);
+  }
+
+  /** Reads a one-off question, which has the given tolerance unless it states one. */
+  public static Query parseQuestion(String text, Tolerance unlessGiven) {
+    return asStored(
+        QuerySyntaxException.at(1, () -> new QueryParser(text, false).question(unlessGiven)));
   }
 
   private static Query asStored(Query query) {

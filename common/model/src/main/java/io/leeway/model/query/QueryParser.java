@@ -42,7 +42,6 @@ final class QueryParser {
   private static final BigDecimal ALERT_SHARE = new BigDecimal("0.05");
 
   private static final Bound QUESTION_BOUND = new Bound(0, 0.01);
-  private static final Tolerance QUESTION_TOLERANCE = new Tolerance(1, BigDecimal.valueOf(5));
 
   /** An irate is of samples a second apart, each of which may take a tenth of that to read. */
   private static final Bound IRATE_BOUND = new Bound(0, 0.25);
@@ -93,11 +92,11 @@ final class QueryParser {
   }
 
   /** Reads the whole text as a question: {@code expression [bound] [tolerance] [allowed]}. */
-  Query question() {
+  Query question(Tolerance unlessGiven) {
     Syntax syntax = ZeroCounts.markCompared(expressions.expression(), false);
     boolean hasIrate = syntax.parts().anyMatch(part -> Shapes.isCallOf(part, "irate"));
     Bound bound = bound(syntax, hasIrate ? IRATE_BOUND : QUESTION_BOUND);
-    Tolerance tolerance = cursor.takeKeyword("tolerate") ? tolerance() : QUESTION_TOLERANCE;
+    Tolerance tolerance = cursor.takeKeyword("tolerate") ? tolerance() : unlessGiven;
     Manner manner = manner(Shapes.isCondition(syntax));
     int column = cursor.column();
     if (cursor.takeKeyword("for") || cursor.takeKeyword("every")) {
@@ -174,6 +173,14 @@ final class QueryParser {
       throw cursor.expected("the end of the selector");
     }
     return selector;
+  }
+
+  Tolerance loneTolerance() {
+    Tolerance tolerance = tolerance();
+    if (!cursor.atEnd()) {
+      throw cursor.expected("the end of the tolerance");
+    }
+    return tolerance;
   }
 
   Syntax loneExpression() {

@@ -12,8 +12,16 @@ import java.util.StringJoiner;
 public record Tolerance(int count, BigDecimal percent) {
   public static final Tolerance NONE = new Tolerance(0, BigDecimal.ZERO);
 
+  /** The default for a question whose reader is shown which members are missing. */
+  public static final Tolerance OF_QUESTIONS = new Tolerance(1, BigDecimal.valueOf(5));
+
   public Tolerance {
     percent = percent.stripTrailingZeros();
+  }
+
+  /** Reads what follows "tolerate", such as "5% or 1". Throws {@link QuerySyntaxException}. */
+  public static Tolerance parse(String text) {
+    return new QueryParser(text, false).loneTolerance();
   }
 
   /** In decimal, so that 7% of 100 is exactly 7. */

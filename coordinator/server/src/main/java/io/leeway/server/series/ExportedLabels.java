@@ -1,5 +1,6 @@
 package io.leeway.server.series;
 
+import java.util.regex.Matcher;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -18,6 +19,9 @@ public final class ExportedLabels {
 
   /** Prometheus drops a whole scrape for one illegal name, and reserves a leading __. */
   private static final Pattern PLAIN_NAME = Pattern.compile("(?!U?__)[a-zA-Z_]\\w*");
+
+  private static final Pattern ESCAPED_PART =
+      Pattern.compile("[^_]|__|_(\\p{XDigit}{1,5}|10\\p{XDigit}{4})_");
 
   private ExportedLabels() {}
 
@@ -52,6 +56,23 @@ public final class ExportedLabels {
       }
     }
     return escaped.toString();
+  }
+
+  /** Undoes Prometheus's escaping. As there, a name that is not well escaped stands for itself. */
+  public static String unescape(String name) {
+    if (!name.startsWith(ESCAPED)) {
+      return name;
+    }
+    StringBuilder plain = new StringBuilder();
+    Matcher part = ESCAPED_PART.matcher(name);
+    for (int at = ESCAPED.length(); at < name.length(); at = part.end()) {
+      if (!part.region(at, name.length()).lookingAt()) {
+        return name;
+      }
+      plain.appendCodePoint(
+          part.group(1) == null ? name.codePointAt(at) : Integer.parseInt(part.group(1), 16));
+    }
+    return plain.toString();
   }
 
   /** An empty label is no label to Prometheus. */

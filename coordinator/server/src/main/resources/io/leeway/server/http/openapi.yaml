@@ -777,12 +777,13 @@ paths:
 
   /api/v1/query:
     description: >-
-      Prometheus's instant query, with query and time. PromQL about the fleet is asked as a question,
+      Prometheus's instant query, with query, time and tolerate. PromQL about the fleet is asked as a question,
       and is a 422 while it has no usable answer. So is an end of one standing query's interval.
+      No server may be missing unless the query says so, or tolerate does, such as "5% or 1".
     get: {operationId: promQuery, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
     post: {operationId: promQueryByForm, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
   /api/v1/query_range:
-    description: Prometheus's range query, with query, start, end and step.
+    description: Prometheus's range query, with query, start, end, step and tolerate, which is "5% or 1" by default.
     get: {operationId: promRange, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
     post: {operationId: promRangeByForm, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
   /api/v1/series:

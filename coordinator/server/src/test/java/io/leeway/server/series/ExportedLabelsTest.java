@@ -1,5 +1,7 @@
 package io.leeway.server.series;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import static io.leeway.server.series.ExportedLabels.ESCAPED;
 import static io.leeway.server.series.ExportedLabels.EXPORTED;
 import static io.leeway.server.series.ExportedLabels.NO_VALUE;
@@ -74,5 +76,13 @@ class ExportedLabelsTest {
       return "";
     }
     return value.startsWith(NO_VALUE) ? value.substring(0, value.length() - 1) : value;
+  }
+
+  @Test
+  void anEscapedNameIsReadAsPrometheusReadsIt() {
+    assertThat(ExportedLabels.unescape("U__k8s_2e_pod__name_1F600_")).isEqualTo("k8s.pod_name😀");
+    for (String plain : List.of("site", "a_2e_b", "U__a_", "U__a_xy_", "U___110000_")) {
+      assertThat(ExportedLabels.unescape(plain)).isEqualTo(plain);
+    }
   }
 }

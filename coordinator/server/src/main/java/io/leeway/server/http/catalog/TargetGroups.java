@@ -25,6 +25,10 @@ final class TargetGroups {
   /** Prometheus drops such labels after relabelling, so no query of its users has them. */
   private static final String META_PREFIX = "__";
 
+  /** An IPv6 address with no brackets has no port, whatever its last group looks like. */
+  private static final Pattern BARE_IPV6 =
+      Pattern.compile("\\p{XDigit}*:\\p{XDigit}*:[\\p{XDigit}:.]*(%[^:]+)?");
+
   private static final Pattern PORT = Pattern.compile(":\\d+$");
 
   /** Not a record, since either field may be left out. Go takes a field's name in any case. */
@@ -120,12 +124,16 @@ final class TargetGroups {
   }
 
   private static String idOf(String target, TargetGroup group, @Nullable String idLabel) {
-    String id = idLabel == null ? PORT.matcher(target).replaceFirst("") : group.labels.get(idLabel);
+    String id = idLabel == null ? withoutPort(target) : group.labels.get(idLabel);
     if (id == null) {
       throw ApiException.badRequest(
           "the target %.100s has no label %.100s".formatted(target, idLabel));
     }
     return id;
+  }
+
+  private static String withoutPort(String target) {
+    return BARE_IPV6.matcher(target).matches() ? target : PORT.matcher(target).replaceFirst("");
   }
 
   private static SortedMap<String, String> merge(

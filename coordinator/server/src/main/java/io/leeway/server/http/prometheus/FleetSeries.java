@@ -35,7 +35,11 @@ final class FleetSeries {
 
   private static final int MAX_VALUES = 250_000;
 
+  private static final String HOW_TO_TOLERATE =
+      "to do without them, end the query with a clause such as \"tolerate 5% missing\", or give the parameter tolerate";
+
   private final Answer latest;
+  private final boolean isTolerant;
   private final Expression expression;
   private final @Nullable String metric;
   private final ServerLabels servers;
@@ -45,6 +49,7 @@ final class FleetSeries {
   /** Takes the roster of the answer's instant. */
   FleetSeries(Answered answered, Roster roster) {
     this.latest = answered.answer();
+    this.isTolerant = !answered.query().tolerance().isNone();
     this.expression = answered.query().expression();
     this.metric = ResultForm.nameOf(expression.syntax());
     this.servers = new ServerLabels(roster);
@@ -74,7 +79,9 @@ final class FleetSeries {
         only.timestampUs() == latest.timestampUs()
             ? Shortcomings.of(latest)
             : warningsOfEarlier(answers.values());
-    if (!only.isUsable()) {
+    if (!isTolerant && only.missing() > 0 && !only.isWhole()) {
+      return unusable(Stream.concat(warnings.stream(), Stream.of(HOW_TO_TOLERATE)).toList());
+    } else if (!only.isUsable()) {
       return unusable(warnings);
     }
     List<Line> lines = linesOf(answers);

@@ -1,5 +1,6 @@
 package io.leeway.server.http.prometheus;
 
+import io.leeway.server.series.ExportedLabels;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.server.http.question.FleetNames;
 import io.leeway.server.http.question.Words;
@@ -58,12 +59,18 @@ record NameEndpoints(
   }
 
   private Future<Reply> labelValues(ApiRequest request, PrometheusForm form) {
-    String label = request.id("label name");
+    String written = request.id("label name");
+    String label = ExportedLabels.unescape(written);
     Future<List<Words>> ofFleet =
         form.all("match[]").isEmpty()
             ? fleet.valuesOf(request, label).map(List::of)
             : askEach(form, selector -> valuesOf(request, label, selector));
-    return words(request, form, ofFleet, match -> Stream.ofNullable(match.labels().get(label)));
+    // The answers of registered queries have their labels' names escaped.
+    return words(
+        request,
+        form,
+        ofFleet,
+        match -> Stream.ofNullable(match.labels().getOrDefault(written, match.labels().get(label))));
   }
 
   private Future<Words> valuesOf(ApiRequest request, String label, String selector) {

@@ -1,5 +1,6 @@
 package io.leeway.server.http.prometheus;
 
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.server.alerting.AlertOnsets;
 import io.leeway.server.http.gateway.CoordinatorGateway;
@@ -78,7 +79,7 @@ public final class PrometheusEndpoints {
             routes,
             history,
             new FleetNames(asker, routes.routes(), clock),
-            (request, text) -> ask(request, text, false))
+            (request, text) -> ask(request, text, Tolerance.OF_QUESTIONS, false))
         .addRoutes();
     new RuleEndpoints(routes, onsets).addRoutes();
   }
@@ -95,7 +96,8 @@ public final class PrometheusEndpoints {
     } else if (Topic.isAnswers(text)) {
       return routes.fromHistory(request, () -> answersAt(text, steps.startUs()));
     }
-    return ask(request, text, false)
+    // Programs act on instant queries and ignore warnings, so nobody may be missing unasked.
+    return ask(request, text, form.toleranceOr(Tolerance.NONE), false)
         .compose(series -> routes.offLoop(request, () -> series.instant(steps, nowUs, questions)));
   }
 
@@ -110,7 +112,7 @@ public final class PrometheusEndpoints {
                   Envelope.matrix(linesOf(selectionOf(text).evaluate(history, steps))),
                   warningsOf(text, steps.startUs())));
     }
-    return ask(request, text, true)
+    return ask(request, text, form.toleranceOr(Tolerance.OF_QUESTIONS), true)
         .compose(series -> routes.offLoop(request, () -> series.range(steps, questions)));
   }
 
@@ -129,9 +131,9 @@ public final class PrometheusEndpoints {
         .toList();
   }
 
-  private Future<FleetSeries> ask(ApiRequest request, String text, boolean willRepeat) {
+  private Future<FleetSeries> ask(ApiRequest request, String text, Tolerance unlessGiven, boolean willRepeat) {
     return asker
-        .ask(request, text, willRepeat)
+        .ask(request, text, unlessGiven, willRepeat)
         .compose(
             answered ->
                 asker

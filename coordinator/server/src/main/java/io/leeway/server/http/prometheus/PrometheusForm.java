@@ -1,5 +1,7 @@
 package io.leeway.server.http.prometheus;
 
+import io.leeway.model.query.Tolerance;
+import io.leeway.model.query.QuerySyntaxException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.temporal.ChronoUnit.MICROS;
 
@@ -63,6 +65,16 @@ final class PrometheusForm {
       throw new IllegalArgumentException("give limit as a whole number");
     }
     return Long.parseLong(text) == 0 ? Long.MAX_VALUE : Long.parseLong(text);
+  }
+
+  /** Returns the tolerance for a query that states none of its own. */
+  Tolerance toleranceOr(Tolerance unlessGiven) {
+    try {
+      return all("tolerate").isEmpty() ? unlessGiven : Tolerance.parse(text("tolerate"));
+    } catch (QuerySyntaxException e) {
+      throw new IllegalArgumentException(
+          "give tolerate as a number of servers, a share or both, such as \"5% or 1\"", e);
+    }
   }
 
   Steps range() {

@@ -1,5 +1,6 @@
 package io.leeway.server.http.question;
 
+import io.leeway.model.query.Tolerance;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
@@ -32,10 +33,15 @@ public final class Asker {
     this.routes = routes;
   }
 
-  /** Questions take turns by what they cost the coordinator's thread, as puts of queries do. */
   public Future<Answered> ask(ApiRequest request, String text, boolean willRepeat) {
+    return ask(request, text, Tolerance.OF_QUESTIONS, willRepeat);
+  }
+
+  /** Questions take turns by what they cost the coordinator's thread, as puts of queries do. */
+  public Future<Answered> ask(
+      ApiRequest request, String text, Tolerance unlessGiven, boolean willRepeat) {
     return routes
-        .offLoop(request, () -> Query.parseQuestion(text))
+        .offLoop(request, () -> Query.parseQuestion(text, unlessGiven))
         .compose(query -> askUnlessRecorded(request, query, willRepeat));
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.server.http.catalog;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -49,6 +50,21 @@ class TargetGroupsTest {
             "[{'targets':['h1:1'],'labels':{'site':'a'}},{'targets':['h1:2'],'labels':{'site':'a','job':'nginx'}}]");
 
     assertThat(labelsOf(groups)).isEqualTo(Map.of("site", "a", "job", ""));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "web-1:9100, web-1",
+    "cafe:9100, cafe",
+    "[2001:db8::1]:9100, [2001:db8::1]",
+    "2001:db8::1, 2001:db8::1",
+    "::1, ::1",
+    "2001:db8:0:0:0:0:0:7, 2001:db8:0:0:0:0:0:7",
+    "::ffff:10.0.0.1, ::ffff:10.0.0.1"
+  })
+  void anIdIsItsTargetLessOnlyAPort(String target, String id) throws IOException {
+    assertThat(read("[{'targets':['%s']}]".formatted(target)).sources(Set.of()))
+        .containsOnlyKeys(id);
   }
 
   private static Map<String, String> labelsOf(TargetGroups groups) {
