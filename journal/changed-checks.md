@@ -209,3 +209,12 @@ This reading is independent of the changes, which were made at 525e24b59 after e
 | `prometheus_values_are_within_their_bounds` | **Looser.** A value may now be that of 425 ms after a beat, when Leeway does retry. It must still be true of an instant in the 3 s before its point. The check allows that instant after every beat, and not only after one that was too wide. |
 
 A forgery counts as noticed if any of about 50 forged answers is. That shows that a check can fail, and not that it sees every breach.
+
+## Safe defaults
+
+These await a second reader.
+
+| check | change |
+| --- | --- |
+| `QuestionsTest`, three cases that read past a dead server | They send `tolerate`, since an instant query no longer tolerates it unasked. They expect the same values and warnings. A new case expects a refusal without it. |
+| the audit's and the machines' coordinators | They are given `--clock-error 1ms`, which was the default. |

@@ -336,7 +336,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1681](bug-1681-revived-page-was-not-tried.md) | The end of a revived page had not been tried on real processes. |
 | [1682](bug-1682-three-fixes-without-tests.md) | Three fixes have no test. |
 | [1683](bug-1683-no-whole-audit.md) | No whole audit has passed. |
-| [1684](bug-1684-no-real-chronyd.md) | No cluster has run on a real chronyd. |
+| [1684](bug-1684-no-real-chronyd.md) | No cluster had run on a real chronyd. |
 | [1685](bug-1685-questions-at-full-size.md) | Questions were never asked of a full fleet. |
 | [1686](bug-1686-looser-checks.md) | Some checks are looser than they were. |
 | [1687](bug-1687-few-seeds.md) | The simulation has run too few seeds. |

@@ -227,7 +227,7 @@ class Cluster:
             part = "coordinator"
             words = ["coordinator", "--id", host, "--catalog", self._at(MEMBERS, CATALOG_PORT)]
             words += ["--listen", self._at([host], LINK_PORT)]
-            words += ["--http", self._at([host], HTTP_PORT)]
+            words += ["--http", self._at([host], HTTP_PORT), "--clock-error", "1ms"]
             words += ["--alertmanager", self.alertmanager] if self.has_series else []
         else:
             zone = host[:-1]

@@ -14,6 +14,7 @@ OF_A_SERVER = (
     " -XX:InlineSmallCode=800 -XX:FreqInlineSize=150 -XX:LoopUnrollLimit=0"
 )
 OF_THE_LOAD = OF_A_SERVER + " -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
+DECLARED_CLOCK = ["--clock-error", "1ms"]
 JAVA_OPTIONS = {
     "relays": OF_A_SERVER,
     "fleet": OF_THE_LOAD,
@@ -93,6 +94,7 @@ class Machine:
             *("coordinator", "--id", seat.name, "--catalog", catalog),
             *("--http", seat.address, "--listen", seat.peer_address),
             *("--credentials", self.keys / "coordinator"),
+            *([] if "--clock-error" in self.plan.words("options", seat.role) else DECLARED_CLOCK),
             *("--traffic-file", self._traffic_file(seat)),
         ]
 

@@ -1,6 +1,5 @@
 package io.leeway.cli;
 
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -19,6 +18,11 @@ public final class LoopbackRule {
               + " forge answers.")
   boolean waived;
 
+  /** Returns whether only this machine can reach an address. An unknown host may be another. */
+  public static boolean isLoopback(InetSocketAddress address) {
+    return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+  }
+
   /**
    * Throws if any address can be reached from another machine.
    *
@@ -26,14 +30,13 @@ public final class LoopbackRule {
    */
   public void check(List<InetSocketAddress> listening, String remedy) {
     for (InetSocketAddress address : listening) {
-      InetAddress host = address.getAddress();
-      if (!waived && host == null) {
+      if (!waived && address.isUnresolved()) {
         throw new CommandFailure(
             Exit.FAILED,
             "cannot find the host '%s', so cannot tell that it is a loopback address"
                 .formatted(address.getHostString()));
       }
-      if (!waived && !host.isLoopbackAddress()) {
+      if (!waived && !isLoopback(address)) {
         throw new IllegalArgumentException(
             "%s is not a loopback address, and security is off. Give %s (see 'leeway init'), or --allow-insecure-network"
                 .formatted(address.getHostString(), remedy));

@@ -76,6 +76,71 @@ class SecurityCommandsTest {
     assertThat(run("keys", "--dir", dir.toString(), "join", "lon")).isNotZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--listen 192.0.2.1:1 --http 127.0.0.1:2",
+        "--listen 127.0.0.1:1 --http 0.0.0.0:2",
+        "--listen 127.0.0.1:1 --http 127.0.0.1:2 --relay-listen 0.0.0.0:3"
+      })
+  void aCoordinatorOnANetworkAssumesNothingOfItsClock(String addresses) {
+    String command = "coordinator --id c --catalog 127.0.0.1:1 --allow-insecure-network ";
+
+    assertThat(run((command + addresses).split(" "))).isEqualTo(Exit.BAD_INPUT.code());
+    assertThat(output.toString()).contains("clock_error = \"chrony\"");
+  }
+
+  @Test
+  void initHasCoordinatorsOnANetworkReadChronyd() throws IOException {
+    assertThat(run("init", dir.toString(), "--hosts", "a.example")).isZero();
+
+    assertThat(Files.readAllLines(new KeyFolder(dir).coordinator().resolve("1.toml")))
+        .contains("clock_error = \"chrony\"");
+  }
+
+  @Test
+  void initPinsEachZonesPlaceAndWarnsOfOneWithNone() throws IOException {
+    assertThat(run("init", dir.toString(), "--zones", "eu/")).isEqualTo(Exit.BAD_INPUT.code());
+    assertThat(run("init", dir.toString(), "--zones", "eu/ams,lab")).isZero();
+
+    assertThat(pinsOf("ams")).containsExactly("region=eu", "site=ams");
+    assertThat(output.toString()).contains("zone lab has no pins");
+  }
+
+  @Test
+  void aZoneLosesOnlyThePinsOfTheLabelsThatAreNamed() throws IOException {
+    assertThat(run("init", dir.toString(), "--zones", "eu/ams")).isZero();
+
+    assertThat(keys("zone ams")).isZero();
+    assertThat(keys("zone ams --label pool=web")).isZero();
+    assertThat(pinsOf("ams")).containsExactly("region=eu", "site=ams", "pool=web");
+
+    assertThat(keys("zone ams --unpin poll")).isEqualTo(Exit.BAD_INPUT.code());
+    assertThat(keys("zone ams --site a1,a2 --unpin pool")).isZero();
+    assertThat(pinsOf("ams")).containsExactly("region=eu", "site=a1", "site=a2");
+    assertThat(output.toString()).contains("site=ams is gone", "pool=web is gone");
+  }
+
+  @Test
+  void aHostStaysInTheCertificatesUntilItIsRemoved() throws IOException {
+    assertThat(run("init", dir.toString(), "--hosts", "a.example,b.example,c.example")).isZero();
+
+    assertThat(keys("hosts d.example --remove a.example")).isZero();
+
+    assertThat(Credentials.open(new KeyFolder(dir).catalog(), Role.CATALOG).identity().hosts())
+        .containsExactly("b.example", "c.example", "d.example");
+  }
+
+  private int keys(String command) {
+    return run(("keys --dir " + dir + " " + command).split(" "));
+  }
+
+  private List<String> pinsOf(String zone) throws IOException {
+    return Credentials.open(new KeyFolder(dir).relay(zone), Role.RELAY).identity().pins().stream()
+        .map(Object::toString)
+        .toList();
+  }
+
   private static void assertOpens(Role role, Path options) throws IOException {
     ParseResult parsed =
         Leeway.commandLine().parseArgs(role.toString(), "--config", options.toString());

@@ -1,5 +1,9 @@
 package io.leeway.cli.keys;
 
+import java.util.ArrayList;
+import java.util.Objects;
+import java.util.stream.Stream;
+import io.leeway.security.PinChange;
 import io.leeway.cli.Table;
 import io.leeway.security.Access;
 import io.leeway.security.Identity.Pin;
@@ -38,18 +42,46 @@ public final class KeysCommand {
       description = "The folder. Default: LEEWAY_KEYS from the environment, or else this one.")
   Path root;
 
-  @Command(description = "Make the folder for a zone's relays, and print where it is.")
+  @Command(
+      description =
+          "Make the folder for a zone's relays, or change its pins, and print where it is. A label"
+              + " that is not named keeps its pins.")
   void zone(
       @Parameters(paramLabel = "ZONE") String zone,
+      @Option(
+              names = "--region",
+              paramLabel = "REGION",
+              description = "Enrol only sources with this label region.")
+          @Nullable String region,
+      @Option(
+              names = "--site",
+              paramLabel = "SITE",
+              split = ",",
+              description = "Enrol only sources whose label site is one of these.")
+          @Nullable List<String> sites,
       @Option(
               names = "--label",
               paramLabel = "NAME=VALUE",
               description =
                   "Enrol only sources with this label. Repeat it for other labels, or for other values of the same one.")
-          @Nullable List<String> labels)
+          @Nullable List<String> labels,
+      @Option(
+              names = "--unpin",
+              paramLabel = "NAME",
+              description = "Let this label have any value again.")
+          @Nullable List<String> unpinned)
       throws IOException {
-    List<Pin> pins = labels == null ? List.of() : labels.stream().map(Pin::parse).toList();
-    print(authority().issueRelay(zone, pins));
+    List<Pin> pins = new ArrayList<>();
+    Stream.ofNullable(region).forEach(value -> pins.add(new Pin("region", value)));
+    orNone(sites).forEach(value -> pins.add(new Pin("site", value)));
+    orNone(labels).forEach(label -> pins.add(Pin.parse(label)));
+    Authority authority = authority();
+    List<Pin> lost = new ArrayList<>(authority.pinsOf(zone));
+    print(authority.issueRelay(zone, new PinChange(pins, orNone(unpinned))));
+    List<Pin> present = authority.pinsOf(zone);
+    lost.removeAll(present);
+    lost.forEach(pin -> note("The pin " + pin + " is gone."));
+    note(PinsNotice.of(zone, present));
   }
 
   @Command(
@@ -119,10 +151,15 @@ public final class KeysCommand {
 
   @Command(
       description =
-          "Issue the catalog's and the coordinators' certificates again, for all these hosts.")
-  void hosts(@Parameters(paramLabel = "HOST", arity = "1..*") List<String> hosts)
+          "Issue the catalog's and the coordinators' certificates again, for these hosts too.")
+  void hosts(
+      @Parameters(paramLabel = "HOST", arity = "0..*") @Nullable List<String> added,
+      @Option(names = "--remove", paramLabel = "HOST", description = "Take this host out of them.")
+          @Nullable List<String> removed)
       throws IOException {
-    authority().issueServers(hosts).forEach(this::print);
+    Authority authority = authority();
+    authority.issueServers(orNone(added), orNone(removed)).forEach(this::print);
+    note("They are for " + String.join(", ", authority.hosts()) + ".");
   }
 
   @Command(description = "Make an API token, and print it. It cannot be shown again.")
@@ -179,5 +216,14 @@ public final class KeysCommand {
 
   private void print(Object line) {
     spec.commandLine().getOut().println(line);
+  }
+
+  /** Tells the operator something, apart from the output that a script reads. */
+  private void note(String line) {
+    spec.commandLine().getErr().println(line);
+  }
+
+  private static List<String> orNone(@Nullable List<String> given) {
+    return Objects.requireNonNullElse(given, List.of());
   }
 }

@@ -44,7 +44,13 @@ record StarterConfig(KeyFolder folder, List<String> hosts) {
         setting("listen", address(hosts.get(number - 1), LINK_PORT)),
         setting("http", address(hosts.get(number - 1), HTTP_PORT)),
         setting("catalog", all(CATALOG_PORT)),
-        setting("credentials", folder.coordinator()));
+        setting("credentials", folder.coordinator()),
+        (needsChrony() ? "" : "# ") + setting("clock_error", "chrony"));
+  }
+
+  /** Returns false for a trial on one machine. The hosts' names need not resolve yet. */
+  boolean needsChrony() {
+    return !hosts.stream().allMatch(host -> host.matches("localhost|::1|127(\\.\\d+){3}"));
   }
 
   /** Both of a zone's relays can use it, so it leaves their ids to the command line. */

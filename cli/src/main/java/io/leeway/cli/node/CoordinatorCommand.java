@@ -1,5 +1,7 @@
 package io.leeway.cli.node;
 
+import io.leeway.cli.LoopbackRule;
+import io.leeway.protocol.text.Notation;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.share.Answering;
 import io.leeway.network.EventLoops;
@@ -78,17 +80,13 @@ public final class CoordinatorCommand implements Callable<Integer> {
           "Do not use --credentials for --catalog, but ZooKeeper's own system properties.")
   boolean externalZooKeeper;
 
-  // chrony puts a measured error in place of a promise; no cluster was measured on it. It is off by
-  // default because it needs chronyd, and to fall back on a promise would not be safe. Turn it on
-  // wherever chronyd runs. See journal/far-clocks.md.
   @Option(
       names = "--clock-error",
-      defaultValue = "1ms",
       paramLabel = "DURATION|chrony",
       description =
           "How far this host's clock can be from true time: a promise, or chrony to read it from"
-              + " chronyd. Default: ${DEFAULT-VALUE}.")
-  ClockError clockError;
+              + " chronyd. It is required unless every address is on loopback, where it is 1ms.")
+  @Nullable ClockError givenClockError;
 
   @Option(
       names = "--spread",
@@ -158,10 +156,10 @@ public final class CoordinatorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    Credentials credentials =
-        security.credentials(
-            Role.COORDINATOR,
-            Stream.of(listen, http, relayListen).filter(Objects::nonNull).toList());
+    List<InetSocketAddress> addresses =
+        Stream.of(listen, http, relayListen).filter(Objects::nonNull).toList();
+    Credentials credentials = security.credentials(Role.COORDINATOR, addresses);
+    ClockError clockError = givenClockError == null ? clockErrorOn(addresses) : givenClockError;
     CoordinatorOptions options =
         new CoordinatorOptions(
             id,
@@ -191,6 +189,17 @@ public final class CoordinatorCommand implements Callable<Integer> {
       // Neither has anything to save, so they run until the process is ended or the host fails.
       throw new IOException(host.failure().get());
     }
+  }
+
+  /** Processes on one host share its clock. Of a clock on a network, nothing can be assumed. */
+  private static ClockError clockErrorOn(List<InetSocketAddress> addresses) {
+    if (!addresses.stream().allMatch(LoopbackRule::isLoopback)) {
+      throw new IllegalArgumentException(
+          "a coordinator on a network must know how wrong its clock may be. Run chronyd and set"
+              + " clock_error = \"chrony\" (--clock-error chrony), or give a duration that the"
+              + " clock is sure to keep, such as 1ms");
+    }
+    return Notation.clockError("1ms");
   }
 
   /** Null if the user has no home to write in, which must not keep a coordinator from starting. */

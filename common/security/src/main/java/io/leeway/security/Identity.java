@@ -39,6 +39,11 @@ public record Identity(Role role, String zone, List<Pin> pins, List<String> host
       }
       return new Pin(parts[0], parts[1]);
     }
+
+    @Override
+    public String toString() {
+      return label + "=" + value;
+    }
   }
 
   public Identity {

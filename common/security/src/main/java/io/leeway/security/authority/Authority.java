@@ -1,5 +1,8 @@
 package io.leeway.security.authority;
 
+import io.leeway.security.PinChange;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.protocol.join.JoinToken;
@@ -49,17 +52,45 @@ public final class Authority {
   }
 
   /**
-   * Issues the catalog's certificate and the coordinators', for the names by which they are called.
+   * Issues the catalog's certificate and the coordinators' again. They keep the names by which they
+   * are called, but for these changes.
    */
-  public List<Path> issueServers(List<String> hosts) throws IOException {
-    change(() -> writeServers(hosts, generations()));
+  public List<Path> issueServers(List<String> added, List<String> removed) throws IOException {
+    change(
+        () -> {
+          Set<String> hosts = new LinkedHashSet<>(hosts());
+          for (String host : removed) {
+            if (!hosts.remove(host)) {
+              throw new IllegalArgumentException(host + " is not among the hosts " + hosts());
+            }
+          }
+          hosts.addAll(added);
+          writeServers(List.copyOf(hosts), generations());
+        });
     return List.of(folder.catalog(), folder.coordinator());
   }
 
-  /** Issues the certificate of a zone's relays, and the zone's key if it has none yet. */
+  /** Returns the names by which the catalog's members and the coordinators are called. */
+  public List<String> hosts() throws IOException {
+    return identityOf(folder.coordinator()).hosts();
+  }
+
+  /** Returns a zone's pins, which are none if it has not been made. */
+  public List<Identity.Pin> pinsOf(String zone) throws IOException {
+    return Files.exists(folder.relay(zone).resolve(Credentials.IDENTITY_FILE))
+        ? identityOf(folder.relay(zone)).pins()
+        : List.of();
+  }
+
   public Path issueRelay(String zone, List<Identity.Pin> pins) throws IOException {
+    return issueRelay(zone, new PinChange(pins, List.of()));
+  }
+
+  /** Issues the certificate of a zone's relays, and the zone's key if it has none yet. */
+  public Path issueRelay(String zone, PinChange pinChange) throws IOException {
     change(
         () -> {
+          List<Identity.Pin> pins = pinChange.applyTo(pinsOf(zone));
           if (!Files.exists(folder.zoneKey(zone))) {
             writeDurably(folder.zoneKey(zone), KeyRing.random().text());
           }
@@ -202,12 +233,16 @@ public final class Authority {
     save(generations);
     for (Path holder : holders()) {
       if (step == Rotation.SWITCH) {
-        String old = Files.readString(holder.resolve(Credentials.IDENTITY_FILE));
-        issue(holder, Identity.of(CertifiedKey.parse(old).certificate()), generations);
+        issue(holder, identityOf(holder), generations);
       } else {
         write(holder.resolve(Credentials.AUTHORITY_FILE), trusted(generations));
       }
     }
+  }
+
+  private static Identity identityOf(Path holder) throws IOException {
+    String pem = Files.readString(holder.resolve(Credentials.IDENTITY_FILE));
+    return Identity.of(CertifiedKey.parse(pem).certificate());
   }
 
   /** The authority's keys. The first is the one that signs new certificates. */

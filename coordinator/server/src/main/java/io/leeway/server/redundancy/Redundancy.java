@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * Every process of the cluster, and what an operator should know about them.
  *
  * @param problems redundancy that has been lost or cannot be seen, and keys that have expired
- * @param warnings redundancy that there never was, zones that need a clock, and keys that expire
+ * @param warnings redundancy that there never was, zones that need a clock or pins, and keys that expire
  *     soon
  */
 public record Redundancy(
@@ -24,6 +24,9 @@ public record Redundancy(
 
   private static final String NO_CLOCK =
       "zone %s knows the time only to %d ms, which can widen answers: run chronyd on one of its relays";
+
+  private static final String NO_PINS =
+      "zone %s has no pins, so its servers can join any site's queries: give 'leeway keys zone' its --region and --site";
 
   private static final String LOST_WRITES =
       "the catalog has lost acknowledged writes, so its members are not used: keep their folders, and see"
@@ -67,6 +70,7 @@ public record Redundancy(
     List<String> warnings = singlePointsOfFailure(catalog, survey);
     warnings.addAll(shortened(singleRelays));
     warnings.addAll(shortened(withoutClocks(survey)));
+    warnings.addAll(shortened(withoutPins(survey)));
     warnings.addAll(shortened(expiring(processes, now, now.plus(EXPIRY_NOTICE), "expires")));
     return new Redundancy(inViewOf(survey, processes), problems, warnings);
   }
@@ -93,6 +97,18 @@ public record Redundancy(
           .forEach(relay -> findings.add(NO_CLOCK.formatted(zone.name(), relay.doubtUs() / 1_000)));
     }
     return findings;
+  }
+
+  /** Pins are in a relay's certificate, so a cluster without security can have none. */
+  private static List<String> withoutPins(Survey survey) {
+    return survey.zones().stream()
+        .filter(zone -> !zone.hasPins() && zone.sources() > 0)
+        .filter(
+            zone ->
+                zone.connected() != null
+                    && zone.connected().stream().anyMatch(relay -> !relay.keys().isEmpty()))
+        .map(zone -> NO_PINS.formatted(zone.name()))
+        .toList();
   }
 
   private static List<String> undelivered(Survey survey) {

@@ -66,7 +66,7 @@ class RedundancyRulesTest {
         judge(
             CATALOG,
             List.of(replying("c1"), silent),
-            new Survey.Zone("ams", 1, List.of("a", "b"), null));
+            new Survey.Zone("ams", 1, true, List.of("a", "b"), null));
 
     assertThat(safe(found, Role.RELAY)).isEmpty();
     assertThat(safe(found, Role.COORDINATOR)).isEqualTo("c2");
@@ -103,7 +103,7 @@ class RedundancyRulesTest {
   @Test
   void theRelaysOfAZoneWithNoSourcesAreNotMissed() {
     assertThat(
-            judge(CATALOG, PAIR, new Survey.Zone("ams", 0, List.of("a", "b"), List.of()))
+            judge(CATALOG, PAIR, new Survey.Zone("ams", 0, true, List.of("a", "b"), List.of()))
                 .problems())
         .isEmpty();
   }
@@ -137,6 +137,24 @@ class RedundancyRulesTest {
         .contains("zone ams", "180 ms", "chronyd");
   }
 
+  @Test
+  void aZoneWithKeysAndNoPinsIsNamed() {
+    List<Expiry> keys = List.of(new Expiry(Expiry.Key.CERTIFICATE, Instant.MAX));
+    List<RelayReport> secure =
+        List.of(new RelayReport("a", Duty.ACTIVE, keys, 0), relay("b", Duty.STANDBY));
+    List<RelayReport> insecure = List.of(relay("a", Duty.ACTIVE), relay("b", Duty.STANDBY));
+
+    Redundancy found =
+        judge(
+            CATALOG,
+            PAIR,
+            new Survey.Zone("ams", 1, true, List.of(), secure),
+            new Survey.Zone("fra", 1, false, List.of(), secure),
+            new Survey.Zone("lab", 1, false, List.of(), insecure));
+
+    assertThat(found.warnings()).singleElement().asString().contains("zone fra has no pins");
+  }
+
   private static Redundancy judge(
       List<MemberHealth> catalog, List<Survey.Coordinator> coordinators, Survey.Zone... zones) {
     return Redundancy.of(catalog, new Survey("c1", coordinators, List.of(zones)), NOW);
@@ -166,7 +184,7 @@ class RedundancyRulesTest {
   }
 
   private static Survey.Zone zone(List<String> known, RelayReport... connected) {
-    return new Survey.Zone("ams", 1, known, List.of(connected));
+    return new Survey.Zone("ams", 1, true, known, List.of(connected));
   }
 
   private static RelayReport relay(String id, Duty duty) {
