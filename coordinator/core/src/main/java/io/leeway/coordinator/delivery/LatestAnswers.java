@@ -143,6 +143,12 @@ public final class LatestAnswers {
     return hasInterval(query) && requireNonNull(latest.get(query.id())).result().actOn() != null;
   }
 
+  /** Returns whether the query's last answer was given without the catalog's confirmation. */
+  public boolean wasUnconfirmed(StandingQuery query) {
+    Answer last = latest.get(query.id());
+    return last != null && last.reason() == Reason.CATALOG_UNCONFIRMED;
+  }
+
   /** Returns whether the query has been answered for an instant, or for a later one. */
   public boolean hasAnswered(StandingQuery query, long instantUs) {
     return hasInterval(query) && requireNonNull(latest.get(query.id())).timestampUs() >= instantUs;

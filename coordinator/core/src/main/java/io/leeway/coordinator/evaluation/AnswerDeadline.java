@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
  * the reply to a probe, or the catalog's confirmation. The wait ends at the deadline, which is the
  * last moment at which clients can be told before the previous answer expires. A query that has
  * just lost a source, or that lacks a zone, waits only until the beat's evidence is due. If it
- * lacked members before, it still waits for the catalog.
+ * lacked members before, it still waits for the catalog, unless its last answer lacked that too.
  */
 public final class AnswerDeadline {
   private enum Stage {

@@ -446,7 +446,7 @@ public final class QueryEvaluator {
   }
 
   private void answer(LiveQuery query, AnswerBuilder builder, Pacing pacing) {
-    boolean mayWait = deadline.isOverdue() && !isBadNews(query);
+    boolean mayWait = deadline.isOverdue() && !isBadNews(query) && !staysUnconfirmed(query);
     if (awaitsTheCatalog(query)
         || isNewToAPeer(query)
         || (mayWait && members.isAnyAwaited(query, roster))) {
@@ -631,7 +631,16 @@ public final class QueryEvaluator {
   private boolean awaitsTheCatalog(LiveQuery query) {
     return deadline.isOverdue()
         && !isConfirmed()
+        && !staysUnconfirmed(query)
         && !(latestAnswers.hadAllMembers(query.standing()) && isBadNews(query));
+  }
+
+  /**
+   * Returns whether the catalog is overdue, and the query's last answer lacked it too. A wait would
+   * then spare its clients nothing, and that answer would expire at the far ones.
+   */
+  private boolean staysUnconfirmed(LiveQuery query) {
+    return !isConfirmed() && latestAnswers.wasUnconfirmed(query.standing());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,6 +56,32 @@ class MissingMembersTest {
         .hasSize(10)
         .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED)
         .allMatch(answer -> answer.reported() != null && answer.missing() == 0);
+  }
+
+  /** A client may take an answer to expire 0.4 s early, so the next must not come later. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersWithoutTheCatalogComeBeforeAFarClientWithdrawsTheLast(boolean losesItsPeers) {
+    CoordinatorHost last = scene.ownerOf("a");
+    scene.world.log().impair((host, way) -> true, Conditions.CUT);
+    List<CoordinatorHost> all = scene.world.coordinators();
+    if (losesItsPeers) {
+      scene
+          .world
+          .network()
+          .impair((from, to) -> all.contains(from) && all.contains(to), Conditions.CUT);
+    }
+    scene.run(3 * BEAT_US);
+
+    List<Told> told =
+        scene.run(10 * BEAT_US).stream()
+            .filter(one -> one.by() == last && one.answer().query().equals("all"))
+            .toList();
+
+    assertThat(told).hasSize(10);
+    for (int next = 1; next < told.size(); next++) {
+      assertThat(told.get(next).atUs()).isLessThan(told.get(next - 1).answer().expiresUs() - 400_000);
+    }
   }
 
   /** The relays reach all three, but hold links only to the two that are cut off. */
