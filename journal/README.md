@@ -187,6 +187,7 @@ These explain today's design.
 | --- | --- |
 | [datagram-seal](datagram-seal.md) | Nonces and challenges stop replays, with no clock or disk. |
 | [safe-defaults](safe-defaults.md) | An instant query tolerates no missing server, a coordinator on a network must be told of its clock, and zones are pinned. |
+| [foretelling](foretelling.md) | A dry run fails as the real run would, and a command removes only what it is asked to. |
 | [tls-and-rotation](tls-and-rotation.md) | Certificates name roles, and keys are rotated in three steps. |
 | [joining](joining.md) | Relays give servers their keys for a token, and the same exchange says why an agent is not connected. |
 | [hostile-input](hostile-input.md) | Decoders are fuzzed, and so is a running cluster in which one zone lies. |

@@ -131,11 +131,17 @@ class Client:
     ) -> MaintenanceWindow:
         """Takes sources out of every query, and returns once they are out.
 
-        They come back by themselves. It replaces any window of the same name, which extends it.
+        They come back by themselves. It replaces any window of the same name.
         """
         scope = {"sources": list(sources), "selector": selector}
         request = {"duration_ms": round(duration_s * 1000), **scope}
         body, _ = self._request("PUT", _path_of(name, "maintenance"), request)
+        return MaintenanceWindow.from_json(body)
+
+    def extend_maintenance(self, name: str, duration_s: float) -> MaintenanceWindow:
+        """Has a window last for at least so long from now, with the sources that it has."""
+        request = {"duration_ms": round(duration_s * 1000)}
+        body, _ = self._request("PUT", _path_of(name, "maintenance") + "/until", request)
         return MaintenanceWindow.from_json(body)
 
     def end_maintenance(self, name: str) -> None:

@@ -15,6 +15,7 @@ import io.leeway.model.query.Metadata;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -59,7 +60,7 @@ public final class ApplyCommand implements Callable<Integer> {
 
   @Option(
       names = {"-n", "--dry-run"},
-      description = "Show the difference, and change nothing.")
+      description = "Show the difference, or what would be refused, and change nothing.")
   boolean dryRun;
 
   // This makes the file the whole truth about queries; there is no figure for that gain. It is off
@@ -101,6 +102,9 @@ public final class ApplyCommand implements Callable<Integer> {
    */
   private final Map<Change, Consumer<Plan>> steps = new LinkedHashMap<>();
 
+  /** For some of those changes, what asks the cluster whether it would refuse them. */
+  private final Map<Change, Runnable> checks = new HashMap<>();
+
   /** The file's queries as the cluster last gave them, with their warnings, by id. */
   private final Map<String, Query> applied = new TreeMap<>();
 
@@ -134,7 +138,7 @@ public final class ApplyCommand implements Callable<Integer> {
     registered.stream()
         .filter(query -> manifest.queries().containsKey(query.id()))
         .forEach(ApplyCommand::refuseIfOfRule);
-    planQueries(manifest.queries(), registered);
+    planQueries(manifest.queries(), registered, client);
     if (prune) {
       // Coordinators put and delete the rankings themselves, while an alert fires.
       List<Query> strays =
@@ -148,9 +152,9 @@ public final class ApplyCommand implements Callable<Integer> {
       planDeletions(strays);
     }
     if (pruneMetrics) {
-      planMetricDeletions(manifest, client);
+      planMetricDeletions(manifest, registered, client);
     }
-    return new Rounds.Round(steps, (change, refusal) -> false, change -> false, false);
+    return new Rounds.Round(steps, checks, (change, refusal) -> false, change -> false, false);
   }
 
   private static void refuseIfOfRule(Query query) {
@@ -162,9 +166,10 @@ public final class ApplyCommand implements Callable<Integer> {
     }
   }
 
-  private Rounds.Round planRules(RulePlan plan, RuleSet wanted, List<Query> registered) {
+  private Rounds.Round planRules(
+      RulePlan plan, RuleSet wanted, List<Query> registered, LeewayClient client) {
     steps.clear();
-    planQueries(plan.queries(), registered);
+    planQueries(plan.queries(), registered, client);
     if (prune) {
       Map<String, Long> lost =
           plan.dropped().stream().collect(groupingBy(plan::presentFileOf, counting()));
@@ -175,7 +180,7 @@ public final class ApplyCommand implements Callable<Integer> {
       lost.forEach((name, count) -> refuseIfCutShort(name, "rules", wanted.countOf(name), count));
       planDeletions(plan.dropped());
     }
-    return new Rounds.Round(steps, plan::takeRefusal, plan::onlyFollows, true);
+    return new Rounds.Round(steps, checks, plan::takeRefusal, plan::onlyFollows, true);
   }
 
   /** Returns whether every rule can run. */
@@ -194,7 +199,7 @@ public final class ApplyCommand implements Callable<Integer> {
           RulePlan next = new RulePlan(wanted, registered, facts);
           latest.set(next);
           warnings.addAll(next.warnings());
-          return planRules(next, wanted, registered);
+          return planRules(next, wanted, registered, client);
         });
     RulePlan plan = requireNonNull(latest.get());
     List<Rule.Remark> refusals = plan.refusals();
@@ -243,8 +248,12 @@ public final class ApplyCommand implements Callable<Integer> {
   }
 
   /** Texts are compared in their canonical spelling, which is how the cluster lists them. */
-  private void planQueries(Map<String, Manifest.Entry> queries, List<Query> all) {
+  private void planQueries(
+      Map<String, Manifest.Entry> queries, List<Query> all, LeewayClient client) {
     applied.clear();
+    checks.clear();
+    List<String> undeclared =
+        steps.keySet().stream().filter(step -> step.before() == null).map(Change::name).toList();
     Map<String, Query> registered = new TreeMap<>();
     all.forEach(query -> registered.put(query.id(), query));
     queries.forEach(
@@ -256,9 +265,17 @@ public final class ApplyCommand implements Callable<Integer> {
           if (old != null && text.equals(old.query()) && metadata.equals(metadataOf(old))) {
             applied.put(id, old);
           } else {
-            steps.put(
+            Change change =
                 new Change(
-                    "query", id, old == null ? null : spell(old.query(), metadataOf(old)), wanted),
+                    "query", id, old == null ? null : spell(old.query(), metadataOf(old)), wanted);
+            // The cluster would take a metric that is yet to be declared for an exporter's.
+            if (Collections.disjoint(entry.query().expression().metrics(), undeclared)) {
+              checks.put(
+                  change,
+                  () -> client.checkQuery(id, text, metadata.labels(), metadata.annotations()));
+            }
+            steps.put(
+                change,
                 plan ->
                     applied.put(
                         id, plan.putQuery(id, text, metadata.labels(), metadata.annotations())));
@@ -268,17 +285,27 @@ public final class ApplyCommand implements Callable<Integer> {
 
   private void planDeletions(List<Query> queries) {
     for (Query old : queries) {
-      steps.put(
-          new Change("query", old.id(), old.query(), null), plan -> plan.deleteQuery(old.id()));
+      steps.put(deletionOf(old), plan -> plan.deleteQuery(old.id()));
     }
   }
 
+  private static Change deletionOf(Query query) {
+    return new Change("query", query.id(), query.query(), null);
+  }
+
   /** These come last, after the queries that used them have been changed or deleted. */
-  private void planMetricDeletions(Manifest manifest, LeewayClient client) {
+  private void planMetricDeletions(Manifest manifest, List<Query> registered, LeewayClient client) {
     List<String> wanted = manifest.metrics().stream().map(Metric::name).toList();
     List<Metric> strays =
         client.listMetrics().stream().filter(old -> !wanted.contains(old.name())).toList();
     refuseIfCutShort(files.get(0).toString(), "metrics", wanted.size(), strays.size());
+    Map<String, String> remaining = new TreeMap<>();
+    registered.stream()
+        .filter(query -> !query.id().startsWith(StandingQuery.RANKING_PREFIX))
+        .filter(query -> !steps.containsKey(deletionOf(query)))
+        .forEach(query -> remaining.put(query.id(), query.query()));
+    manifest.queries().forEach((id, entry) -> remaining.put(id, entry.query().toString()));
+    remaining.forEach((id, text) -> refuseIfItUses(strays, id, text));
     for (Metric old : strays) {
       steps.put(
           new Change("metric", old.name(), spell(old), null),
@@ -286,9 +313,21 @@ public final class ApplyCommand implements Callable<Integer> {
     }
   }
 
+  private static void refuseIfItUses(List<Metric> pruned, String id, String text) {
+    List<String> used = io.leeway.model.query.Query.parseStored(text).expression().metrics();
+    for (Metric metric : pruned) {
+      if (used.contains(metric.name())) {
+        throw new CommandFailure(
+            Exit.CONFLICT,
+            "the metric %s would be deleted, but the query %s uses it. Nothing was changed"
+                .formatted(metric.name(), id));
+      }
+    }
+  }
+
   /** A template or a copy that fails leaves a file empty, or with only its beginning. */
   private void refuseIfCutShort(String file, String kind, long inFile, long lost) {
-    if (force || dryRun || lost == 0) {
+    if (force || lost == 0) {
       return;
     }
     String advice = "Nothing was changed; if you mean it, add --force";

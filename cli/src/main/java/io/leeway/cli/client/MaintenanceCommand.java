@@ -25,7 +25,7 @@ public final class MaintenanceCommand {
   @Command(
       description = "Take sources out, and return once they are out. They come back by themselves.",
       footer = {
-        "%nStarting a window again replaces it, which extends it.",
+        "%nStarting a window again replaces it, and selects its sources anew. To keep them, use extend.",
         "%nExamples:",
         "  leeway maintenance start cache-17 --for 10m && ssh cache-17 reboot",
         "  leeway maintenance start rack-7 --for 1h --selector '{site=\"ams-3\", rack=\"r7\"}'"
@@ -54,8 +54,23 @@ public final class MaintenanceCommand {
         sources == null && selector == null
             ? Scope.ofIds(name)
             : new Scope(Objects.requireNonNullElse(sources, List.of()), selector);
-    MaintenanceWindow window =
-        options.patientClient().fleet().startMaintenance(name, scope, duration);
+    print(options.patientClient().fleet().startMaintenance(name, scope, duration), options);
+  }
+
+  @Command(description = "Make a window last longer, with the sources that it has.")
+  void extend(
+      @Parameters(paramLabel = "NAME", description = "The window's name.") String name,
+      @Option(
+              names = "--for",
+              required = true,
+              paramLabel = "DURATION",
+              description = "For at least how long from now.")
+          Duration duration,
+      @Mixin ClientOptions options) {
+    print(options.patientClient().fleet().extendMaintenance(name, duration), options);
+  }
+
+  private static void print(MaintenanceWindow window, ClientOptions options) {
     options.print(
         window,
         () -> "In maintenance until %s: %s.".formatted(until(window), spell(window.sources())));

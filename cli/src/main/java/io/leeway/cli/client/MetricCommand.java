@@ -1,9 +1,11 @@
 package io.leeway.cli.client;
 
 import io.leeway.cli.Table;
+import io.leeway.client.LeewayClient;
 import io.leeway.client.Metric;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,9 +28,8 @@ public final class MetricCommand {
       @Option(
               names = "--unit",
               paramLabel = "UNIT",
-              defaultValue = "",
-              description = "For people to read; nothing is converted.")
-          String unit,
+              description = "For people to read; nothing is converted. Default: the one it has.")
+          @Nullable String unit,
       @Option(
               names = "--min",
               paramLabel = "X",
@@ -48,9 +49,19 @@ public final class MetricCommand {
               description = "The smallest step that matters. It is kept, but rounds nothing.")
           double resolution,
       @Mixin ClientOptions options) {
-    Metric metric = new Metric(name, unit, min, max, resolution);
-    options.client().putMetric(metric);
+    LeewayClient client = options.client();
+    Metric metric =
+        new Metric(name, unit == null ? unitOf(name, client) : unit, min, max, resolution);
+    client.putMetric(metric);
     options.print(metric, () -> "Declared " + name + ".");
+  }
+
+  private static String unitOf(String name, LeewayClient client) {
+    return client.listMetrics().stream()
+        .filter(old -> old.name().equals(name))
+        .map(Metric::unit)
+        .findAny()
+        .orElse("");
   }
 
   @Command(description = "Delete a metric's declaration, unless a query uses it.")

@@ -6,8 +6,10 @@ import io.leeway.cli.Table;
 import io.leeway.client.Answer;
 import io.leeway.client.Interval;
 import io.leeway.client.LeewayClient;
+import io.leeway.client.LeewayException;
 import io.leeway.client.MissingMembers;
 import io.leeway.client.Query;
+import io.leeway.model.query.Metadata;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +29,7 @@ import picocli.CommandLine.Parameters;
 public final class QueryCommand {
   @Command(
       description =
-          "Register a query, or replace the one with this id. Once this succeeds, the change survives any crash.",
+          "Register a query, or replace the text of the one with this id. Once this succeeds, the change survives any crash.",
       footer = {
         "%nA query is an aggregate in PromQL's spelling, and then a bound:",
         "  within 1%%        plus or minus 1%% of the value",
@@ -50,13 +52,30 @@ public final class QueryCommand {
       @Parameters(paramLabel = "ID", description = "A name of your choice.") String id,
       @Parameters(paramLabel = "QUERY", description = "The query, in single quotes.") String text,
       @Mixin ClientOptions options) {
-    Query query = QueryMistakes.pointingInto(text, sent -> options.client().putQuery(id, sent));
+    LeewayClient client = options.client();
+    Metadata kept = metadataOf(id, client);
+    Query query =
+        QueryMistakes.pointingInto(
+            text, sent -> client.putQuery(id, sent, kept.labels(), kept.annotationsToSend()));
     options.print(
         query,
         () ->
             "Registered %s at revision %d. Follow it with: leeway watch %s"
                 .formatted(id, query.revision(), id));
     options.warnOf(query);
+  }
+
+  /** Returns the labels and annotations that a query has now, by which its pages are routed. */
+  private static Metadata metadataOf(String id, LeewayClient client) {
+    try {
+      Query old = client.getQuery(id);
+      return Metadata.of(old.labels(), old.annotations());
+    } catch (LeewayException e) {
+      if (e.kind() != LeewayException.Kind.NOT_FOUND) {
+        throw e;
+      }
+      return Metadata.NONE;
+    }
   }
 
   @Command(description = "List the registered queries, with their text.")

@@ -4,6 +4,7 @@ import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.client.LeewayException;
 import io.leeway.client.Plan;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,7 @@ final class Rounds {
    * What one reading of the cluster calls for.
    *
    * @param steps each change and what makes it, in the order in which they must be made
+   * @param checks for some changes, what fails as the change would, and changes nothing
    * @param takeFailure returns true if a failure is that step's alone, so that the rest go on
    * @param mayRepeat returns true if making a change again would undo nobody's edit
    * @param dependsOnOthers whether the steps follow from queries that they do not write. Those may
@@ -36,6 +38,7 @@ final class Rounds {
    */
   record Round(
       Map<Change, Consumer<Plan>> steps,
+      Map<Change, Runnable> checks,
       BiPredicate<Change, LeewayException> takeFailure,
       Predicate<Change> mayRepeat,
       boolean dependsOnOthers) {}
@@ -51,7 +54,7 @@ final class Rounds {
 
   void run(Supplier<Plan> begin, Supplier<Round> read) {
     if (isDryRun) {
-      made.addAll(read.get().steps().keySet());
+      foretell(read);
       return;
     }
     Plan plan = begin.get();
@@ -66,6 +69,36 @@ final class Rounds {
     throw new CommandFailure(
         Exit.FAILED,
         "others kept changing the same queries; apply the file again to make the rest");
+  }
+
+  /** A refusal may change what else is to be done, so it is followed by another round. */
+  private void foretell(Supplier<Round> read) {
+    Set<Change> checked = new HashSet<>();
+    for (boolean wasAnyRefused = true; wasAnyRefused; ) {
+      Round round = read.get();
+      wasAnyRefused = false;
+      made.clear();
+      for (Change change : round.steps().keySet()) {
+        if (checked.add(change) && isRefused(change, round)) {
+          wasAnyRefused = true;
+        } else {
+          made.add(change);
+        }
+      }
+    }
+  }
+
+  private boolean isRefused(Change change, Round round) {
+    try {
+      round.checks().getOrDefault(change, () -> {}).run();
+      return false;
+    } catch (LeewayException e) {
+      if (round.takeFailure().test(change, e)) {
+        return true;
+      }
+      remark.accept("would stop at %s %s".formatted(change.kind(), change.name()));
+      throw e;
+    }
   }
 
   Set<Change> made() {

@@ -1,16 +1,16 @@
 package io.leeway.cli.keys;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import io.leeway.security.Identity.Pin;
 import io.leeway.cli.Exit;
+import io.leeway.security.Identity.Pin;
 import io.leeway.security.authority.Authority;
 import io.leeway.security.authority.KeyFolder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -55,7 +55,9 @@ public final class InitCommand implements Callable<Integer> {
         "Made %s. Give each machine only the parts named for it, at the same path.%n",
         folder.root());
     for (int number = 1; number <= hosts.size(); number++) {
-      out.printf("%nOn %s, with catalog/ and coordinator/%s:%n", hosts.get(number - 1), config.needsChrony() ? ", and with chronyd running" : "");
+      out.printf(
+          "%nOn %s, with catalog/ and coordinator/%s:%n",
+          hosts.get(number - 1), config.needsChrony() ? ", and with chronyd running" : "");
       out.printf("  leeway catalog --config %s --bootstrap%n", config.writeCatalog(number));
       out.printf("  leeway coordinator --config %s%n", config.writeCoordinator(number));
     }

@@ -1,12 +1,9 @@
 package io.leeway.cli.keys;
 
-import java.util.ArrayList;
-import java.util.Objects;
-import java.util.stream.Stream;
-import io.leeway.security.PinChange;
 import io.leeway.cli.Table;
 import io.leeway.security.Access;
 import io.leeway.security.Identity.Pin;
+import io.leeway.security.PinChange;
 import io.leeway.security.Tokens;
 import io.leeway.security.authority.Authority;
 import io.leeway.security.authority.KeyFolder;
@@ -15,7 +12,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;

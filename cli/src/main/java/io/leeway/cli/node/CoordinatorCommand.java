@@ -1,11 +1,11 @@
 package io.leeway.cli.node;
 
 import io.leeway.cli.LoopbackRule;
-import io.leeway.protocol.text.Notation;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.share.Answering;
 import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
+import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.relay.RelayConfig;
 import io.leeway.relay.host.RelayHost;

@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
 class ApplyCommandTest {
@@ -68,7 +70,8 @@ class ApplyCommandTest {
         - query stray: avg(x) within 1
         Would make 3 changes.
         """);
-    assertThat(coordinator.received.keySet()).allMatch(request -> request.startsWith("GET"));
+    assertThat(coordinator.received.keySet()).allMatch(one -> one.matches("GET .*|POST .*/check"));
+    coordinator.received.clear();
 
     assertThat(coordinator.leeway("apply", file).out()).endsWith("Made 2 changes.\n");
     assertThat(coordinator.received.keySet())
@@ -81,8 +84,11 @@ class ApplyCommandTest {
   void metricsArePrunedOnlyOnRequestAndAfterTheirQueries(@TempDir Path dir) throws IOException {
     String file = manifest(dir, "[queries]\n");
 
-    assertThat(coordinator.leeway("apply", file, "-n", "--prune").out()).doesNotContain("metric");
-    assertThat(coordinator.leeway("apply", file, "-n", "--prune", "--prune-metrics").out())
+    assertThat(coordinator.leeway("apply", file, "-n", "--prune", "--force").out())
+        .contains("- query tighter")
+        .doesNotContain("metric");
+    assertThat(
+            coordinator.leeway("apply", file, "-n", "--prune", "--prune-metrics", "--force").out())
         .containsSubsequence("- query tighter", "- metric x", "Would make 4 changes.");
   }
 
@@ -98,10 +104,45 @@ class ApplyCommandTest {
     assertThat(refused.exit()).isEqualTo(2);
     assertThat(refused.err()).contains("--force");
 
+    assertThat(coordinator.leeway("apply", file, option, "--dry-run")).isEqualTo(refused);
+
     List.of("queries/same", "queries/stray", "queries/tighter", "metrics/x")
         .forEach(path -> coordinator.reply("DELETE /v1/" + path, 200, "{}"));
-    assertThat(coordinator.leeway("apply", file, option, "--force").exit()).isZero();
+    String[] forced =
+        Stream.of("apply", file, "--prune", option, "--force").distinct().toArray(String[]::new);
+    assertThat(coordinator.leeway(forced).exit()).isZero();
     assertThat(coordinator.received).containsKey("DELETE /v1/" + pruned);
+  }
+
+  @Test
+  void aMetricThatAQueryWillStillUseStopsTheRunBeforeAnyChange(@TempDir Path dir)
+      throws IOException {
+    String file = manifest(dir, "[queries]\nnew = 'sum(y) within 1'\n");
+
+    Run dry = coordinator.leeway("apply", file, "--prune-metrics", "--force", "-n");
+
+    assertThat(dry.exit()).isNotZero();
+    assertThat(dry.err()).contains("the query same uses it");
+    assertThat(coordinator.leeway("apply", file, "--prune-metrics", "--force")).isEqualTo(dry);
+    assertThat(coordinator.received).doesNotContainKey("PUT /v1/queries/new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leeway.toml", "rules.yml"})
+  void aDryRunForetellsTheClustersRefusal(String name, @TempDir Path dir) throws IOException {
+    manifest(dir, "[queries]\nnew = 'sum(x) within 1'\n");
+    Files.writeString(
+        dir.resolve("rules.yml"), "groups: [{name: g, rules: [{alert: new, expr: sum(x) > 1}]}]");
+    String refusal = "{\"error\":{\"code\":\"bad_request\",\"message\":\"too many groups\"}}";
+    coordinator.reply("PUT /v1/queries/new", 400, refusal);
+    coordinator.reply("POST /v1/queries/new/check", 400, refusal);
+    String file = dir.resolve(name).toString();
+
+    Run dry = coordinator.leeway("apply", file, "--dry-run");
+
+    assertThat(dry.err()).contains("too many groups");
+    assertThat(dry.out()).doesNotContain("+ query new");
+    assertThat(dry.exit()).isNotZero().isEqualTo(coordinator.leeway("apply", file).exit());
   }
 
   @Test

@@ -123,6 +123,22 @@ class ClientCommandsTest {
   }
 
   @Test
+  void aNewTextKeepsAQuerysLabelsAndANewRangeKeepsAMetricsUnit() {
+    coordinator.reply("GET /v1/queries/hot", 200, "{\"labels\":{\"severity\":\"page\"}}");
+    coordinator.reply(
+        "GET /v1/metrics",
+        200,
+        """
+        {"metrics":[{"name":"x","unit":"ms","min":0,"max":10,"resolution":0.5}]}""");
+
+    coordinator.leeway("query", "add", "hot", "max(x) > 2");
+    coordinator.leeway("metric", "add", "x", "--min=0", "--max=20", "--resolution=1");
+
+    assertThat(coordinator.received.get("PUT /v1/queries/hot")).contains("\"severity\":\"page\"");
+    assertThat(coordinator.received.get("PUT /v1/metrics/x")).contains("\"unit\":\"ms\"");
+  }
+
+  @Test
   void aMistypedIdDeletesNothing() {
     coordinator.reply("GET /v1/queries/eu", 200, "{}");
 

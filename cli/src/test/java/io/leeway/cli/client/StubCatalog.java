@@ -54,7 +54,7 @@ final class StubCatalog {
   private Reply replyTo(String request, StubCoordinator coordinator) {
     if (request.equals("POST /v1/ask")) {
       return ok(Map.of("answer", Map.of("groups", List.of())));
-    } else if (request.startsWith("GET")) {
+    } else if (request.startsWith("GET") || request.endsWith("/check")) {
       return ok(Map.of("queries", queries.values(), "data", exported));
     }
     String path = request.substring(request.indexOf('/'));

@@ -73,9 +73,9 @@ final class StubCoordinator implements AutoCloseable {
     String request = exchange.getRequestMethod() + " " + exchange.getRequestURI();
     received.put(request, new String(exchange.getRequestBody().readAllBytes(), UTF_8));
     headers = exchange.getRequestHeaders();
+    Reply notFound = new Reply(404, "{\"error\":{\"code\":\"not_found\",\"message\":\"none\"}}");
     Reply reply =
-        replies.getOrDefault(
-            request, new Reply(404, "{\"error\":{\"code\":\"not_found\",\"message\":\"none\"}}"));
+        replies.getOrDefault(request, request.endsWith("/check") ? new Reply(200, "{}") : notFound);
     reply = review.apply(request, reply);
     exchange.getResponseHeaders().add("Leeway-Now-Us", "1100000");
     exchange.getResponseHeaders().add("Leeway-Sequence", Long.toString(sequence.getAsLong()));

@@ -11,6 +11,8 @@ public final class FleetClient {
 
   record Start(long durationMs, List<String> sources, @Nullable String selector) {}
 
+  record Extension(long durationMs) {}
+
   record Windows(List<MaintenanceWindow> windows) {}
 
   record Expected(List<String> sources) {}
@@ -25,12 +27,20 @@ public final class FleetClient {
 
   /**
    * Takes sources out of every query, and returns once they are out. They come back by themselves.
-   * It replaces any window of the same name, which is how one is extended.
+   * It replaces any window of the same name.
    */
   public MaintenanceWindow startMaintenance(
       String name, MaintenanceWindow.Scope scope, Duration duration) {
     Start start = new Start(duration.toMillis(), scope.sources(), scope.selector());
     return requests.put(LeewayClient.path("maintenance", name), start, MaintenanceWindow.class);
+  }
+
+  /** Has a window last for at least so long from now, with the sources that it has. */
+  public MaintenanceWindow extendMaintenance(String name, Duration duration) {
+    return requests.put(
+        LeewayClient.path("maintenance", name) + "/until",
+        new Extension(duration.toMillis()),
+        MaintenanceWindow.class);
   }
 
   /** Ends a window early, if it exists, and returns once its sources count again. */

@@ -84,6 +84,13 @@ public final class LeewayClient implements AutoCloseable {
     return requests.put(path("queries", id), definitionOf(query, labels, annotations), Query.class);
   }
 
+  /** Throws what {@link #putQuery} would as things stand, and changes nothing. */
+  public void checkQuery(
+      String id, String query, Map<String, String> labels, Map<String, String> annotations) {
+    requests.post(
+        path("queries", id) + "/check", definitionOf(query, labels, annotations), Object.class);
+  }
+
   public Query getQuery(String id) {
     return requests.get(path("queries", id), Query.class).body();
   }

@@ -368,6 +368,11 @@ public final class CoordinatorApi {
     return admission.problemWith(query);
   }
 
+  /** As {@link Admission#refusalOf}. */
+  public @Nullable String refusalOf(PutQuery put) {
+    return admission.refusalOf(put);
+  }
+
   /** As {@link Admission#rehearse}. */
   public void rehearse(PutQuery put) {
     admission.rehearse(put);

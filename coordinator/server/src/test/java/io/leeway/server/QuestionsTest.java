@@ -1,10 +1,10 @@
 package io.leeway.server;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.leeway.server.Cluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One-off questions, as users of the API, of a client and of Grafana ask them. */
 @Timeout(180)
@@ -108,6 +110,16 @@ class QuestionsTest implements ClusterMode {
   }
 
   @Test
+  void aCheckRefusesWhatAPutWouldAndRegistersNothing() {
+    String impossible = "sum(load{site='%s'}) within 1".formatted("x".repeat(2_000));
+
+    assertThatThrownBy(() -> client.checkQuery("tried", impossible, Map.of(), Map.of()))
+        .hasMessage(catchThrowable(() -> client.putQuery("tried", impossible)).getMessage());
+    client.checkQuery("tried", "sum(load) within 1", Map.of(), Map.of());
+    assertThat(client.listQueries()).noneMatch(query -> query.id().equals("tried"));
+  }
+
+  @Test
   void mistakesAreRefusedWithTheirCause() throws Exception {
     assertThatThrownBy(() -> client.ask("sum(free")).hasMessageContaining("expected");
     assertThatThrownBy(() -> client.ask("sum(free) > 1 for 5m"))
@@ -129,7 +141,10 @@ class QuestionsTest implements ClusterMode {
 
   @Test
   void missingServersAreWarnedOfAndNoUsableAnswerIsAnError() throws Exception {
-    assertThat(succeed("query", "query", "sum by (disk) (free)", "tolerate", "1").get("warnings").toString())
+    assertThat(
+            succeed("query", "query", "sum by (disk) (free)", "tolerate", "1")
+                .get("warnings")
+                .toString())
         .contains("1 of 3", "dead");
     for (String unusable :
         List.of(
@@ -173,7 +188,8 @@ class QuestionsTest implements ClusterMode {
         "topk(1, load) | 20"
       })
   void conditionsFilterAndRankingsList(String promql, String values) throws Exception {
-    JsonNode result = succeed("query", "query", promql + " within 0.1", "tolerate", "5% or 1").at("/data/result");
+    JsonNode result =
+        succeed("query", "query", promql + " within 0.1", "tolerate", "5% or 1").at("/data/result");
 
     assertThat(
             result

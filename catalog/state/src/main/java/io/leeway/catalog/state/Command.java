@@ -88,6 +88,7 @@ public interface Command extends MessageCodec.Message {
           .with(140, PageChange.ExplainAbsence.class, PageChange.ExplainAbsence::read)
           .with(30, StartMaintenance.class, StartMaintenance::read)
           .with(31, EndMaintenance.class, in -> new EndMaintenance(in.text(), in.text()))
+          .with(38, FleetChange.ExtendMaintenance.class, FleetChange.ExtendMaintenance::read)
           .with(32, ExpireMaintenance.class, in -> new ExpireMaintenance(in.signed()))
           .with(
               33,

@@ -73,6 +73,8 @@ record Edit(String thing, @Nullable String before, @Nullable String after) {
       return touching(restore.sources().stream().map(member -> "source " + member.id()));
     } else if (command instanceof FleetChange.StartMaintenance start) {
       return List.of(ofWindow(start.name(), start.toString(), catalog));
+    } else if (command instanceof FleetChange.ExtendMaintenance extend) {
+      return List.of(ofWindow(extend.name(), extend.toString(), catalog));
     } else if (command instanceof FleetChange.EndMaintenance end) {
       return List.of(ofWindow(end.name(), null, catalog));
     } else if (command instanceof FleetChange.RestoreMaintenance restore) {

@@ -48,6 +48,18 @@ public sealed interface FleetChange extends Command {
     }
   }
 
+  /** Has a window last for at least so long from now, with the sources that it has. */
+  record ExtendMaintenance(String name, long durationUs, String owner) implements FleetChange {
+    @Override
+    public void write(WireWriter out) {
+      out.text(name).signed(durationUs).text(owner);
+    }
+
+    static ExtendMaintenance read(WireReader in) {
+      return new ExtendMaintenance(in.text(), in.signed(), in.text());
+    }
+  }
+
   /** Ends a window early. Succeeds if there is none of that name, since it may have just ended. */
   record EndMaintenance(String name, String owner) implements FleetChange {
     @Override

@@ -4,6 +4,7 @@ import io.leeway.catalog.state.FleetChange.ConfirmRetirements;
 import io.leeway.catalog.state.FleetChange.EndMaintenance;
 import io.leeway.catalog.state.FleetChange.Expect;
 import io.leeway.catalog.state.FleetChange.ExpireMaintenance;
+import io.leeway.catalog.state.FleetChange.ExtendMaintenance;
 import io.leeway.catalog.state.FleetChange.MarkOutliers;
 import io.leeway.catalog.state.FleetChange.RestoreMaintenance;
 import io.leeway.catalog.state.FleetChange.RestoreOutliers;
@@ -39,6 +40,8 @@ final class FleetChangeHandler {
   Outcome apply(FleetChange command, Timetable timetable, Effect effect) {
     if (command instanceof StartMaintenance start) {
       return start(start, timetable, effect);
+    } else if (command instanceof ExtendMaintenance extend) {
+      return extend(extend, timetable, effect);
     } else if (command instanceof EndMaintenance end) {
       return end(end, effect);
     } else if (command instanceof ExpireMaintenance expire) {
@@ -79,7 +82,7 @@ final class FleetChangeHandler {
     if (problem != null) {
       return Outcome.failed(Kind.INVALID, problem);
     }
-    long untilUs = timetable.beatAfter(startUs(effect) + start.durationUs() - 1);
+    long untilUs = endOf(start.durationUs(), timetable, effect);
     MaintenanceWindow window =
         new MaintenanceWindow(start.name(), sourcesOf(start), untilUs, start.owner());
     if (window.sources().isEmpty()) {
@@ -87,6 +90,30 @@ final class FleetChangeHandler {
     }
     problem = maintenance.problemWith(window, rosters);
     return problem == null ? put(window, effect) : Outcome.failed(Kind.CONFLICT, problem);
+  }
+
+  private Outcome extend(ExtendMaintenance extend, Timetable timetable, Effect effect) {
+    MaintenanceWindow old = maintenance.windows().get(extend.name());
+    if (old == null) {
+      return Outcome.failed(
+          Kind.NOT_FOUND,
+          "no maintenance window is named %.100s; it may have ended".formatted(extend.name()));
+    } else if (!maintenance.mayChange(extend.name(), extend.owner())) {
+      return belongsToAnother(extend.name());
+    }
+    String problem = Maintenance.problemWithDuration(extend.durationUs(), extend.owner());
+    if (problem != null) {
+      return Outcome.failed(Kind.INVALID, problem);
+    }
+    long untilUs = Math.max(old.untilUs(), endOf(extend.durationUs(), timetable, effect));
+    MaintenanceWindow window =
+        new MaintenanceWindow(old.name(), old.sources(), untilUs, old.owner());
+    problem = extend.owner().isEmpty() ? null : maintenance.problemWith(window, rosters);
+    return problem == null ? put(window, effect) : Outcome.failed(Kind.CONFLICT, problem);
+  }
+
+  private long endOf(long durationUs, Timetable timetable, Effect effect) {
+    return timetable.beatAfter(startUs(effect) + durationUs - 1);
   }
 
   private @Nullable String problemWith(StartMaintenance start) {

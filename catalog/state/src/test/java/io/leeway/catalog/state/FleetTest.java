@@ -35,7 +35,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FleetTest {
   private static final long BEAT_US = Timetable.DEFAULT.beatUs();
@@ -179,18 +178,33 @@ class FleetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 2342: a repeated window selects its servers anew",
-      withExceptions = AssertionError.class)
-  void aRepeatedWindowKeepsAServerThatWasRelabelledInIt() {
+  void anExtendedWindowKeepsAServerThatWasRelabelledInIt() {
     var window =
         new StartMaintenance("site", List.of(), Selector.parse("{site='z0'}"), MINUTE_US, ADMIN);
     apply(window);
     apply(new Enrol("z0", List.of(agent("z0-0", "elsewhere", "load"))));
 
-    apply(window);
+    apply(new FleetChange.ExtendMaintenance("site", 9 * MINUTE_US, ADMIN));
 
     assertThat(members("sum(load)")).isEqualTo(900);
+  }
+
+  @Test
+  void aWindowIsExtendedOnlyByItsOwnerAndIsNeverShortened() {
+    apply(start("w", "deploy", "z0-0"));
+    Maintenance maintenance = catalog.fleet().maintenance();
+    long firstEndUs = maintenance.firstEndUs();
+
+    assertThat(apply(new FleetChange.ExtendMaintenance("v", MINUTE_US, ADMIN)).kind())
+        .isEqualTo(Outcome.Kind.NOT_FOUND);
+    assertThat(apply(new FleetChange.ExtendMaintenance("w", MINUTE_US, "other")).kind())
+        .isEqualTo(Outcome.Kind.CONFLICT);
+    assertThat(apply(new FleetChange.ExtendMaintenance("w", Long.MAX_VALUE, "deploy")).kind())
+        .isEqualTo(Outcome.Kind.INVALID);
+    apply(new FleetChange.ExtendMaintenance("w", 1, "deploy"));
+    assertThat(maintenance.firstEndUs()).isEqualTo(firstEndUs);
+    apply(new FleetChange.ExtendMaintenance("w", 30 * MINUTE_US, "deploy"));
+    assertThat(maintenance.firstEndUs()).isGreaterThan(firstEndUs);
   }
 
   @Test

@@ -92,6 +92,7 @@ public final class RandomCommands {
         () ->
             new FleetChange.StartMaintenance(name("w"), sources(), selector(), lengthUs(), owner()),
         () -> new FleetChange.EndMaintenance(name("w"), owner()),
+        () -> new FleetChange.ExtendMaintenance(name("w"), 60_000_000, owner()),
         () ->
             new FleetChange.RestoreMaintenance(
                 new MaintenanceWindow(name("w"), sources(), instantUs(), owner())),

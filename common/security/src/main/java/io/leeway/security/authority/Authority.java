@@ -1,8 +1,5 @@
 package io.leeway.security.authority;
 
-import io.leeway.security.PinChange;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.protocol.join.JoinToken;
@@ -15,6 +12,7 @@ import io.leeway.security.Credentials;
 import io.leeway.security.Expiries;
 import io.leeway.security.Identity;
 import io.leeway.security.Pem;
+import io.leeway.security.PinChange;
 import io.leeway.security.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,8 +20,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

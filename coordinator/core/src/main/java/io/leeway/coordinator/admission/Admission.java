@@ -18,6 +18,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.Names;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -167,6 +168,29 @@ public final class Admission {
 
   /** Returns why it was not submitted, or null if it was. */
   private @Nullable String trySubmit(WriteKey key, PutQuery asTyped, Consumer<Outcome> done) {
+    return tryAdmit(
+        asTyped,
+        (put, release) ->
+            replica.submit(
+                key,
+                put,
+                outcome -> {
+                  release.run();
+                  done.accept(outcome);
+                }));
+  }
+
+  /** Returns why a put would be refused as things stand, or null if it would be admitted. */
+  public @Nullable String refusalOf(PutQuery asTyped) {
+    return tryAdmit(asTyped, (put, release) -> release.run());
+  }
+
+  /**
+   * Returns why a put is refused, or null if it is admitted.
+   *
+   * @param admitted takes the compiled put, and what releases the room that is held for it
+   */
+  private @Nullable String tryAdmit(PutQuery asTyped, BiConsumer<PutQuery, Runnable> admitted) {
     StandingQuery old = replica.catalog().queries().get(asTyped.id());
     PutQuery put;
     try {
@@ -177,7 +201,7 @@ public final class Admission {
       return e.getMessage();
     }
     if (old != null && costsNoMore(put, old)) {
-      replica.submit(key, withOwnerThatHasRoom(put, old), done);
+      admitted.accept(withOwnerThatHasRoom(put, old), () -> {});
       return null;
     }
     String problem = problemWith(put.query(), put.owner());
@@ -192,13 +216,11 @@ public final class Admission {
       return problem;
     }
     budget.expressions().add(put.query(), put.owner());
-    replica.submit(
-        key,
+    admitted.accept(
         put,
-        outcome -> {
+        () -> {
           budget.expressions().remove(put.query(), put.owner());
           pending.remove(put.owner(), cost);
-          done.accept(outcome);
         });
     return null;
   }

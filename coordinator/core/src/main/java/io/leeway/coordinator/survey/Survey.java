@@ -31,7 +31,11 @@ public record Survey(String coordinator, List<Coordinator> coordinators, List<Zo
    * @param connected null if the zone's owner did not say
    */
   public record Zone(
-      String name, int sources, boolean hasPins, List<String> known, @Nullable List<RelayReport> connected) {}
+      String name,
+      int sources,
+      boolean hasPins,
+      List<String> known,
+      @Nullable List<RelayReport> connected) {}
 
   /** Returns the names of the inputs that agents have lately been unable to read, by server. */
   public Map<String, List<String>> failingInputs() {

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  * Every process of the cluster, and what an operator should know about them.
  *
  * @param problems redundancy that has been lost or cannot be seen, and keys that have expired
- * @param warnings redundancy that there never was, zones that need a clock or pins, and keys that expire
- *     soon
+ * @param warnings redundancy that there never was, zones that need a clock or pins, and keys that
+ *     expire soon
  */
 public record Redundancy(
     List<ProcessStatus> processes, List<String> problems, List<String> warnings) {

@@ -1,10 +1,10 @@
 package io.leeway.server.series;
 
-import java.util.regex.Matcher;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**

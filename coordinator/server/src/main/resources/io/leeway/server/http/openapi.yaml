@@ -100,6 +100,31 @@ paths:
                   warnings: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/queries/{id}/check:
+    parameters: [$ref: "#/components/parameters/Id"]
+    post:
+      operationId: checkQuery
+      summary: Refuse what a put of this query would, as things stand. Changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [query]
+              additionalProperties: false
+              properties:
+                query: {type: string}
+                labels: {type: object, additionalProperties: {type: string}}
+                annotations: {type: object, additionalProperties: {type: string}}
+      responses:
+        "200":
+          description: It would be admitted.
+          content:
+            application/json:
+              schema: {type: object, required: [id], properties: {id: {type: string}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/explain:
     post:
       operationId: explainQuery
@@ -464,6 +489,26 @@ paths:
                   windows: {type: array, items: {$ref: "#/components/schemas/MaintenanceWindow"}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/maintenance/{id}/until:
+    parameters: [$ref: "#/components/parameters/Id"]
+    put:
+      operationId: extendMaintenance
+      summary: Have a window last for at least so long from now, with the sources that it has.
+      description: It needs the role deploy or admin. A window that has ended is a 404.
+      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [duration_ms]
+              properties:
+                duration_ms: {type: integer, format: int64}
+      responses:
+        "200": {$ref: "#/components/responses/Window"}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/maintenance/{id}:
     parameters: [$ref: "#/components/parameters/Id"]
     put:
@@ -483,19 +528,7 @@ paths:
                 sources: {type: array, items: {type: string}}
                 selector: {type: string, description: "It picks more sources, once."}
       responses:
-        "200":
-          description: They are out from effective_us until until_us.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [name, sources, until_us, owner, effective_us]
-                properties:
-                  name: {type: string}
-                  sources: {type: array, items: {type: string}}
-                  until_us: {type: integer, format: int64}
-                  owner: {type: string}
-                  effective_us: {type: integer, format: int64}
+        "200": {$ref: "#/components/responses/Window"}
         default: {$ref: "#/components/responses/Refusal"}
     delete:
       operationId: endMaintenance
@@ -857,6 +890,19 @@ components:
       schema: {type: integer, format: int64}
 
   responses:
+    Window:
+      description: They are out from effective_us until until_us.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name, sources, until_us, owner, effective_us]
+            properties:
+              name: {type: string}
+              sources: {type: array, items: {type: string}}
+              until_us: {type: integer, format: int64}
+              owner: {type: string}
+              effective_us: {type: integer, format: int64}
     Query:
       description: The query, in its canonical spelling.
       content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}

@@ -1,19 +1,19 @@
 package io.leeway.server.series;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static io.leeway.server.series.ExportedLabels.ESCAPED;
 import static io.leeway.server.series.ExportedLabels.EXPORTED;
 import static io.leeway.server.series.ExportedLabels.NO_VALUE;
 import static io.leeway.server.series.ExportedLabels.mustMakeWay;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MissingMembersTest {
   private final ScenarioCluster scene = new ScenarioCluster();
@@ -80,7 +80,8 @@ class MissingMembersTest {
 
     assertThat(told).hasSize(10);
     for (int next = 1; next < told.size(); next++) {
-      assertThat(told.get(next).atUs()).isLessThan(told.get(next - 1).answer().expiresUs() - 400_000);
+      assertThat(told.get(next).atUs())
+          .isLessThan(told.get(next - 1).answer().expiresUs() - 400_000);
     }
   }
 

@@ -2,6 +2,7 @@ package io.leeway.server.http.catalog;
 
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -114,6 +115,7 @@ public final class CatalogEndpoints {
     routes.add(GET, "/v1/queries/:id", this::getQuery);
     routes.add(PUT, "/v1/queries/:id", request -> putQuery(request, routes));
     routes.add(DELETE, "/v1/queries/:id", this::deleteQuery);
+    routes.add(POST, "/v1/queries/:id/check", request -> checkQuery(request, routes));
     routes.add(PUT, "/v1/plan", this::beginPlan);
     routes.add(GET, "/v1/metrics", this::listMetrics);
     routes.add(PUT, "/v1/metrics/:id", this::putMetric);
@@ -168,6 +170,22 @@ public final class CatalogEndpoints {
                 gateway
                     .write(request, put)
                     .compose(done -> acknowledge(request, put, done.revision())));
+  }
+
+  /** Refuses what a put of the same body would, and changes nothing. */
+  private Future<Reply> checkQuery(ApiRequest request, Routes routes) {
+    String id = request.id("query id");
+    return request
+        .body("query", "labels", "annotations")
+        .compose(body -> routes.offLoop(request, () -> putOf(id, body, request.owner())))
+        .compose(put -> requireUnreserved(id).map(put))
+        .compose(put -> gateway.read(Catalog::revision).map(put))
+        .compose(put -> gateway.askCostly(request, api -> Optional.ofNullable(api.refusalOf(put))))
+        .compose(
+            refusal ->
+                refusal.isEmpty()
+                    ? Future.succeededFuture(Reply.json(Map.of("id", id)))
+                    : Future.failedFuture(ApiException.badRequest(refusal.get())));
   }
 
   /** A user's query from before the prefix was reserved can still be changed. */

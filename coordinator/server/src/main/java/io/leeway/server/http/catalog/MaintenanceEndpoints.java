@@ -7,6 +7,7 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.FleetChange.EndMaintenance;
+import io.leeway.catalog.state.FleetChange.ExtendMaintenance;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.MaintenanceWindow;
 import io.leeway.catalog.state.Outcome;
@@ -43,6 +44,7 @@ public final class MaintenanceEndpoints {
   public void addTo(Routes routes) {
     routes.add(GET, "/v1/maintenance", request -> list(request, routes));
     routes.add(PUT, "/v1/maintenance/:id", request -> start(request, routes));
+    routes.add(PUT, "/v1/maintenance/:id/until", this::extend);
     routes.add(DELETE, "/v1/maintenance/:id", this::end);
   }
 
@@ -59,14 +61,27 @@ public final class MaintenanceEndpoints {
         .compose(body -> routes.offLoop(request, () -> command(name, body, request.owner())))
         .compose(this::checkLabels)
         .compose(command -> write(request, command))
+        .compose(done -> acknowledge(name, done));
+  }
+
+  private Future<Reply> extend(ApiRequest request) {
+    String name = request.id("maintenance name");
+    return request
+        .body("duration_ms")
+        .map(body -> new ExtendMaintenance(name, durationUsOf(body), request.owner()))
+        .compose(command -> gateway.writeCostly(request, command))
+        .compose(done -> acknowledge(name, done));
+  }
+
+  private Future<Reply> acknowledge(String name, Outcome done) {
+    return find(name)
         .compose(
-            done ->
-                find(name)
-                    .compose(
-                        window ->
-                            gateway
-                                .awaitEffect(done)
-                                .map(Reply.json(new Started(window, done.effectiveUs())))));
+            window ->
+                gateway.awaitEffect(done).map(Reply.json(new Started(window, done.effectiveUs()))));
+  }
+
+  private static long durationUsOf(Body body) {
+    return TimeUnit.MILLISECONDS.toMicros(body.whole("duration_ms"));
   }
 
   /** Every server passes {@code !=} on a label that only series have, or that is misspelt. */
@@ -139,7 +154,7 @@ public final class MaintenanceEndpoints {
         name,
         body.has("sources") ? body.texts("sources") : List.of(),
         body.has("selector") ? Selector.parse(body.text("selector")) : null,
-        TimeUnit.MILLISECONDS.toMicros(body.whole("duration_ms")),
+        durationUsOf(body),
         owner);
   }
 

@@ -1,11 +1,11 @@
 package io.leeway.server.http.prometheus;
 
-import io.leeway.server.series.ExportedLabels;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.server.http.question.FleetNames;
 import io.leeway.server.http.question.Words;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.series.ExportedLabels;
 import io.leeway.server.series.History;
 import io.leeway.server.series.Selection;
 import io.leeway.server.series.Selection.Match;
@@ -70,7 +70,8 @@ record NameEndpoints(
         request,
         form,
         ofFleet,
-        match -> Stream.ofNullable(match.labels().getOrDefault(written, match.labels().get(label))));
+        match ->
+            Stream.ofNullable(match.labels().getOrDefault(written, match.labels().get(label))));
   }
 
   private Future<Words> valuesOf(ApiRequest request, String label, String selector) {

@@ -131,7 +131,8 @@ public final class PrometheusEndpoints {
         .toList();
   }
 
-  private Future<FleetSeries> ask(ApiRequest request, String text, Tolerance unlessGiven, boolean willRepeat) {
+  private Future<FleetSeries> ask(
+      ApiRequest request, String text, Tolerance unlessGiven, boolean willRepeat) {
     return asker
         .ask(request, text, unlessGiven, willRepeat)
         .compose(

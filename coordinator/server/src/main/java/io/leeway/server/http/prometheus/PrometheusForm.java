@@ -1,10 +1,10 @@
 package io.leeway.server.http.prometheus;
 
-import io.leeway.model.query.Tolerance;
-import io.leeway.model.query.QuerySyntaxException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.temporal.ChronoUnit.MICROS;
 
+import io.leeway.model.query.QuerySyntaxException;
+import io.leeway.model.query.Tolerance;
 import io.leeway.server.series.Steps;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.math.BigDecimal;

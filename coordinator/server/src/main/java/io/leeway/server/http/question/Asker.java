@@ -1,12 +1,12 @@
 package io.leeway.server.http.question;
 
-import io.leeway.model.query.Tolerance;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.question.QuestionResult;
 import io.leeway.coordinator.question.QuestionResult.Answered;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.expression.NameSeries;
 import io.leeway.server.http.gateway.CoordinatorGateway;

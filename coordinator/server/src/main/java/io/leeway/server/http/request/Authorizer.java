@@ -26,7 +26,8 @@ public final class Authorizer {
   private static final Set<String> PUBLIC = Set.of("/healthz", "/readyz", "/");
 
   /** These take a body, and change nothing. So does all of Prometheus's API. */
-  private static final Set<String> READS_BY_POST = Set.of("/v1/watch", "/v1/explain", "/v1/ask");
+  private static final Set<String> READS_BY_POST =
+      Set.of("/v1/watch", "/v1/explain", "/v1/ask", "/v1/queries/:id/check");
 
   private final Supplier<Tokens> tokens;
 
@@ -95,7 +96,7 @@ public final class Authorizer {
     }
     return switch (path) {
       case "/v1/queries/:id", "/v1/plan" -> Access.WRITE;
-      case "/v1/maintenance/:id" -> Access.DEPLOY;
+      case "/v1/maintenance/:id", "/v1/maintenance/:id/until" -> Access.DEPLOY;
       default -> Access.ADMIN;
     };
   }
