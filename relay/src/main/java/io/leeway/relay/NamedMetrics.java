@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.profile.Profile;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
@@ -22,10 +23,10 @@ import java.util.Map;
  * it was never asked, unless that question takes only some of a metric's series.
  */
 final class NamedMetrics {
-  private final List<MetricList> parts = new ArrayList<>(0);
+  private NamedMetrics() {}
 
   /** Adds to a reply the servers that have no record of any session, but have the metrics. */
-  static Recalled complete(Recalled reply, Recall asked, Layout layout, SourceTable sources) {
+  static Recalled complete(Recalled reply, Recall asked, Layout layout, SourceTable sources, ProfileCollector profiles) {
     Map<Recall.Item, Recalled.LastValue> values = new LinkedHashMap<>();
     reply.values().forEach(value -> values.put(value.item(), value));
     List<Recall.Item> unanswered =
@@ -43,7 +44,9 @@ final class NamedMetrics {
     for (Recall.Item item : unanswered) {
       EncodedExpression expression = byKey.get(~item.question());
       SourceState source = sources.find(item.server());
-      if (expression != null && source != null && source.hadSeriesOf(expression.decode())) {
+      SourceState.Incarnation run = source == null ? null : source.incarnation();
+      Profile profile = profiles.of(item.server());
+      if (expression != null && run != null && expression.decode().parts().stream().allMatch(part -> keepsSeries(part, run.member(), profile))) {
         values.put(item, Recalled.LastValue.someOf(item));
       }
     }
@@ -55,20 +58,11 @@ final class NamedMetrics {
         List.copyOf(values.values()));
   }
 
-  void add(MetricList part) {
-    parts.removeIf(old -> old.index() == part.index() || old.index() >= part.parts());
-    parts.add(part);
-  }
-
-  boolean giveSeriesOf(ServerExpression expression, Member server) {
-    return expression.parts().stream().allMatch(part -> keepsSeries(part, server));
-  }
-
-  private boolean keepsSeries(ServerExpression part, Member server) {
+  private static boolean keepsSeries(ServerExpression part, Member server, Profile profile) {
     if (part instanceof SeriesSelector selector) {
       return selector.onServer(server::label).tests().isEmpty()
           && selector.partialReach().isEmpty()
-          && parts.stream().anyMatch(list -> list.includes(selector.metric()));
+          && profile.jobs().stream().anyMatch(job -> job.names().includes(selector.metric()));
     } else if (part instanceof Binary binary) {
       return binary.operator().kind() != Operator.Kind.FILTER
           && binary.operator().kind() != Operator.Kind.SET;

@@ -2,6 +2,8 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.protocol.datagram.ProfileRequest;
+import io.leeway.protocol.datagram.ProfilePart;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -90,6 +92,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final ZoneBudget budget;
   private final ReportMemory memory;
   private final FailingInputLog failingInputs = new FailingInputLog();
+  private final ProfileCollector profiles;
   private final HeardRuns runs;
   private final RunReporter runReporter;
   private final StandbyCheck standbyCheck;
@@ -128,6 +131,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.ceiling = new TrafficCeiling(clock.monotonicUs());
     this.stalls = new StallWatch(clock.monotonicUs());
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
+    this.profiles = new ProfileCollector(sourceTable, config.heapBytes());
     this.runs = new HeardRuns(sourceTable::describes, clock.monotonicUs());
     this.runReporter = new RunReporter(runs, uplink::send);
   }
@@ -197,8 +201,15 @@ public final class Relay implements StateMachine, Link.Listener {
       onFragment(from, fragment, salt, assignment, now);
     } else if (datagram instanceof FailingInputs failing && sender != null) {
       failingInputs.onHeard(failing, now.monotonicUs());
+    } else if (datagram instanceof ProfilePart part && sender != null) {
+      ProfileRequest reply = sender.isCurrent(part.incarnation()) ? profiles.onPart(part) : null;
+      if (reply != null) {
+        port.send(from, reply);
+      }
     } else if (datagram instanceof MetricList part && sender != null) {
-      sender.onMetrics(part);
+      if (sender.incarnation() != null) {
+        profiles.onPart(part, sender.incarnation().id());
+      }
     } else if (datagram instanceof Streak streak && sender != null) {
       if (sender.isTrusted(streak.incarnation(), now.monotonicUs())
           && sender.limits().mayTellOfThePast(clock.monotonicUs())) {
@@ -251,6 +262,9 @@ public final class Relay implements StateMachine, Link.Listener {
           session.roster().size(), groups, session.assignment().timetable().beatUs(), nowUs);
       moves.setHeldBack(!ceiling.allowsMoves());
       nextUs = Math.min(nextUs, moves.poll(nowUs, this::sendMoves));
+    }
+    if (session != null) {
+      nextUs = Math.min(nextUs, profiles.poll(nowUs, uplink::send));
     }
     if (assignment != null && assignedOnThisLink) {
       nextUs = Math.min(nextUs, sourceTable.poll(assignment.timetable(), nowUs, uplink::send));
@@ -375,6 +389,7 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     sourceTable.locate(source, from, nowUs);
     source.onHeard(hello.sentAtUs(), nowUs);
+    profiles.onHello(hello);
     source.noteLeaving(hello.leaving());
     source.noteReady(runs.isReady(source.id(), hello.incarnation(), nowUs));
     source.await(nowUs, assigned.timetable());
@@ -545,6 +560,7 @@ public final class Relay implements StateMachine, Link.Listener {
       sourceTable.onOwnerChanged(nowUs);
     }
     sourceTable.assign(next.sources(), nowUs);
+    profiles.onAssignment(takingOver, /* isNewSession= */ continued == null);
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
       sourceTable.all().forEach(source -> source.lastHeard().forget());
@@ -633,7 +649,7 @@ public final class Relay implements StateMachine, Link.Listener {
       }
     } else if (frame instanceof Recall asked) {
       Recalled recorded = current.checker().recall(asked);
-      uplink.send(NamedMetrics.complete(recorded, asked, current.checker().layout(), sourceTable));
+      uplink.send(NamedMetrics.complete(recorded, asked, current.checker().layout(), sourceTable, profiles));
     } else if (frame instanceof StreakAsked asked) {
       askAgent(asked.request());
     } else if (frame instanceof ReplaysAsked asked) {

@@ -72,7 +72,6 @@ final class SourceState {
 
   private final LastHeard lastHeard = new LastHeard();
 
-  private final NamedMetrics metrics = new NamedMetrics();
   private final StandbyAsks standbyAsks = new StandbyAsks();
   private final ToldTime toldTime = new ToldTime();
   private final SourceLimits limits;
@@ -217,15 +216,6 @@ final class SourceState {
     current = newcomer;
     leaving = false;
     canEcho = false;
-  }
-
-  void onMetrics(MetricList part) {
-    metrics.add(part);
-  }
-
-  /** Returns whether the metrics that it has named show that it had series of an expression. */
-  boolean hadSeriesOf(ServerExpression expression) {
-    return current != null && metrics.giveSeriesOf(expression, current.member());
   }
 
   TwinDetector twins() {

@@ -1,5 +1,7 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.datagram.ProfileRequest;
+import io.leeway.protocol.datagram.ProfilePart;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -64,7 +66,7 @@ public final class Source implements StateMachine {
   private final ExpressionReporter expressions;
   private final GaugeSeries gaugeSeries;
   private final PastReports pastReports;
-  private final MetricAnnouncer announcer = new MetricAnnouncer();
+  private final ProfileAnnouncer announcer;
   private final Set<String> failingInputs = new ConcurrentSkipListSet<>();
   private long failingInputsDueAtUs = Long.MIN_VALUE;
 
@@ -138,6 +140,7 @@ public final class Source implements StateMachine {
       Runnable wakeUp,
       @Nullable Source predecessor) {
     this.config = config;
+    this.announcer = new ProfileAnnouncer(config.id());
     this.clock = clock;
     this.random = random;
     this.port = port;
@@ -288,6 +291,8 @@ public final class Source implements StateMachine {
       port.send(from, expressions.replyTo(request, incarnation));
     } else if (datagram instanceof ReplayRequest request) {
       port.send(from, pastReports.replyTo(request, incarnation));
+    } else if (datagram instanceof ProfileRequest request) {
+      sendIfAny(announcer.onRequest(from, request));
     } else if (datagram instanceof MovePause) {
       filters.forEach(Filter::pause);
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {
@@ -426,7 +431,7 @@ public final class Source implements StateMachine {
       recentreFilters(now);
       boolean wantsTime = wantsTime(now);
       report(now, lastBeatUs, wantsTime, /* isNewBeat= */ true);
-      announceMetrics();
+      sendIfAny(series.hasInputs() ? announcer.onBeat(series.profile(), incarnation, relay) : null);
       if (earliestUs - lastBeatUs < AnswerTimes.LOCAL_DUE_US) {
         reportedBeatAtUs = reportedAtUs;
       }
@@ -579,8 +584,7 @@ public final class Source implements StateMachine {
     addresses.forEach(address -> port.send(address, hello()));
   }
 
-  private void announceMetrics() {
-    MetricList part = enrolled ? announcer.next(id(), series, relay) : null;
+  private void sendIfAny(@Nullable ProfilePart part) {
     if (part != null) {
       port.send(relay, part);
     }

@@ -40,6 +40,7 @@ public interface Frame extends MessageCodec.Message {
         .with(120, OverheardRuns.class, OverheardRuns::read)
         .with(121, SoughtSources.class, SoughtSources::read)
         .with(119, Unanswering.class, Unanswering::read)
+        .with(140, HeardProfiles.class, HeardProfiles::read)
         .with(122, Twins.class, Twins::read)
         .with(123, Recall.class, Recall::read)
         .with(124, Recalled.class, Recalled::read)

@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.catalog.state.RecordProfiles;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Announce;
@@ -65,6 +66,7 @@ record CatalogChangeRouter(
     } else if (!(command instanceof Refuse
         || command instanceof PageChange
         || command instanceof RecordRead
+        || command instanceof RecordProfiles
         || command instanceof Retire
         || command instanceof FleetChange.RecordRuns
         || command instanceof FleetChange.MarkOutliers

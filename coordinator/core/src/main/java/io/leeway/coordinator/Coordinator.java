@@ -1,5 +1,8 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.profile.ProfileKeeper;
+import io.leeway.model.profile.ProfileView;
+import io.leeway.link.HeardProfiles;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -97,6 +100,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final Failover failover;
   private final SilenceRetirer silenceRetirer;
   private final RelayManager relayManager;
+  private final ProfileKeeper profiles;
   private final BusyHeartbeats busyHeartbeats;
   private final Sharing sharing;
   private final Rounds rounds;
@@ -160,6 +164,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.decisions = new Decisions(config.id(), replica);
     this.failover = new Failover(announcement, replica, peers, health, decisions);
     this.silenceRetirer = new SilenceRetirer(config.id(), replica, decisions);
+    this.profiles = new ProfileKeeper(config.id(), replica);
     this.relayManager =
         new RelayManager(
             config.id(),
@@ -372,6 +377,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
     planner.onBeatClosed(beatUs);
     sharing.onBeatClosed(beatUs, replica.catalog(), now);
+    profiles.onBeatClosed(rounds.rosterInFocus(now), relayManager::isPresent, now.monotonicUs());
     silenceRetirer.observe(rounds.silentSources(), now.monotonicUs());
 
     if (now.time().earliestUs() - beatUs > PlanningTimes.LAST_MOVE_US) {
@@ -459,6 +465,16 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public PastValues pastValues() {
       return pages.pastValues();
+    }
+
+    @Override
+    public ProfileView profiles() {
+      return profiles;
+    }
+
+    @Override
+    public void onProfiles(Zone zone, HeardProfiles news) {
+      profiles.onHeard(zone, news, clock.monotonicUs());
     }
 
     @Override

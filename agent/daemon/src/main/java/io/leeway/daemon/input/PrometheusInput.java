@@ -142,6 +142,7 @@ public final class PrometheusInput implements Input {
     Feed up = store.addFeed(feedConfig.withOnly(UP::equals));
     up.outlastRestartsAs("up " + identity);
     up.readEvery(sampling.interval());
+    up.awaitMetrics(expected);
     store.notes().add("health " + exporter, health);
     // A read that has not ended has not failed, so the last verdict stands until it does.
     up.standFor(sampling.maxAge().plus(endpoint.timeout()));
@@ -270,6 +271,7 @@ public final class PrometheusInput implements Input {
     Duration untilNext = sampling.interval().plus(lastReadTook.multipliedBy(2));
     feed.standFor(Collections.max(List.of(sampling.maxAge(), untilNext)));
     sample.publishTo(feed);
+    requireNonNull(feeds).up().awaitMetrics(null);
   }
 
   /**

@@ -259,6 +259,7 @@ final class Sender implements AutoCloseable {
   private void publish(Held collection) {
     if (feed == null) {
       feed = store.addFeed(feedConfig);
+      feed.profileAs(Labels.of("job", job()).from(config.labels()));
       feed.noteNewProcess(job());
       // Points are forgotten by when they arrived, and windows go by when they were made.
       feed.forgetCountersAfter(config.staleness().forgetAfterUs() - EXPORT_US);

@@ -32,6 +32,10 @@ public final class Feed implements AutoCloseable {
   private volatile boolean yieldsToPages;
   private final boolean isOfGauges;
 
+  private final FeedJobs jobs = new FeedJobs();
+  private volatile Labels profileLabels;
+  private volatile @Nullable MetricNames awaitedMetrics;
+
   /** The series whose samples the input is now missing, with no record of that. */
   private volatile @Nullable Loss loss;
 
@@ -61,7 +65,6 @@ public final class Feed implements AutoCloseable {
   private volatile Set<String> metrics = Set.of();
 
   private volatile Set<String> goneMetrics = Set.of();
-  private volatile int goneHash;
 
   private Set<String> formerMetrics = Set.of();
 
@@ -69,6 +72,7 @@ public final class Feed implements AutoCloseable {
     this.evaluator = evaluator;
     this.config = config;
     this.isOfGauges = isOfGauges;
+    this.profileLabels = config.labels();
     this.maxAgeUs = MICROSECONDS.convert(config.maxAge());
   }
 
@@ -144,6 +148,22 @@ public final class Feed implements AutoCloseable {
    */
   public void yieldToPages() {
     yieldsToPages = true;
+  }
+
+  /**
+   * Gives the server's profile only these of the feed's labels, since the others change with each
+   * of its senders. Call it before the first scrape.
+   */
+  public void profileAs(Labels lasting) {
+    profileLabels = lasting;
+  }
+
+  /**
+   * Says in the server's profile that the input has never been read, and is configured to have some
+   * metrics. Null says that it has been read.
+   */
+  public void awaitMetrics(@Nullable MetricNames configured) {
+    awaitedMetrics = configured;
   }
 
   /** Changes how long a scrape stands if no other follows. */
@@ -433,7 +453,6 @@ public final class Feed implements AutoCloseable {
       return false;
     }
     goneMetrics = metrics.stream().filter(name -> !listed.contains(name)).collect(toSet());
-    goneHash = goneMetrics.hashCode();
     return true;
   }
 
@@ -442,8 +461,24 @@ public final class Feed implements AutoCloseable {
     return metrics.stream().filter(name -> !goneMetrics.contains(name));
   }
 
-  int hashOfGoneMetrics() {
-    return goneHash;
+  Set<String> goneMetrics() {
+    return goneMetrics;
+  }
+
+  boolean hasHadTooManyMetrics() {
+    return hasHadTooManyMetrics;
+  }
+
+  Labels profileLabels() {
+    return profileLabels;
+  }
+
+  @Nullable MetricNames awaitedMetrics() {
+    return awaitedMetrics;
+  }
+
+  FeedJobs jobs() {
+    return jobs;
   }
 
   /** Returns whether the input has come to have any metric, as one may that has shown none. */

@@ -44,6 +44,14 @@ public record MetricNames(List<String> patterns, Set<String> exceptions)
         metrics.stream().filter(new MetricNames(patterns)).collect(Collectors.toUnmodifiableSet()));
   }
 
+  /** Returns what precedes each star, but for a lone one, which says nothing of any name. */
+  List<String> prefixes() {
+    return patterns.stream()
+        .filter(pattern -> pattern.endsWith("*") && pattern.length() > 1)
+        .map(pattern -> pattern.substring(0, pattern.length() - 1))
+        .toList();
+  }
+
   public List<String> wholeNames() {
     return patterns.stream().filter(pattern -> !pattern.endsWith("*")).toList();
   }

@@ -2,6 +2,7 @@ package io.leeway.agent.series;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -57,6 +58,7 @@ public final class SeriesStore {
   private final Evaluator evaluator;
   private final WorkBudget readingBudget;
   private final InputNotes notes = new InputNotes();
+  private final ProfileBuilder profiles = new ProfileBuilder();
   private final ClockSlips slips = new ClockSlips();
 
   /** The keys are the very objects that were last set. */
@@ -105,29 +107,9 @@ public final class SeriesStore {
     return metrics;
   }
 
-  /** Counts those metrics, once for each input that has had them. */
-  public int metricCount() {
-    int count = 0;
-    for (Feed feed : evaluator.feeds()) {
-      count += feed.metrics().size();
-    }
-    return count;
-  }
-
-  /** Returns the metrics that the inputs had in their last whole scrapes. It never waits. */
-  public Set<String> presentMetrics() {
-    Set<String> metrics = new HashSet<>();
-    evaluator.feeds().forEach(feed -> feed.presentMetrics().forEach(metrics::add));
-    return metrics;
-  }
-
-  /** Returns a hash of the metrics that the inputs have had, and lacked in those scrapes. */
-  public int hashOfGoneMetrics() {
-    int hash = 0;
-    for (Feed feed : evaluator.feeds()) {
-      hash += feed.hashOfGoneMetrics();
-    }
-    return hash;
+  /** Returns the metrics that each job had when it was last read. It never waits. */
+  public Profile profile() {
+    return profiles.of(evaluator.feeds(), server);
   }
 
   /**

@@ -72,6 +72,7 @@ public final class Catalog {
   private final TimeChangeHandler timeChanges;
   private final Placement placement;
   private final KnownRelays knownRelays = new KnownRelays();
+  private final Profiles profiles = new Profiles();
   private final Pages pages = new Pages();
   private final ReadInstants readInstants = new ReadInstants();
   private List<String> lastCompiled = List.of();
@@ -194,6 +195,10 @@ public final class Catalog {
 
   public ReadInstants readInstants() {
     return readInstants;
+  }
+
+  public Profiles profiles() {
+    return profiles;
   }
 
   public Pages pages() {
@@ -370,6 +375,9 @@ public final class Catalog {
     } else if (command instanceof PageChange change) {
       pages.apply(change, queries.byId(), stampUs);
       return Outcome.done(revision);
+    } else if (command instanceof RecordProfiles record) {
+      profiles.apply(record, rosters);
+      return Outcome.done(revision);
     } else if (command instanceof RecordRead read) {
       readInstants.record(read, stampUs, settings.timetable());
       return Outcome.done(revision);
@@ -515,6 +523,7 @@ public final class Catalog {
     fleet.runs().writeRestored(draft);
     pages.writeAbsences(draft.now());
     draft.now().texts(settings.passingLabels());
+    profiles.write(draft);
     return draft;
   }
 
@@ -551,6 +560,9 @@ public final class Catalog {
     }
     if (in.hasRemaining()) {
       catalog.settings = catalog.settings.withPassingLabels(in.texts());
+    }
+    if (in.hasRemaining()) {
+      catalog.profiles.read(in);
     }
     return catalog;
   }

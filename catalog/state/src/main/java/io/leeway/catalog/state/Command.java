@@ -72,6 +72,7 @@ public interface Command extends MessageCodec.Message {
               125,
               FleetChange.RestoreZone.class,
               in -> new FleetChange.RestoreZone(in.text(), in.list(Member::read)))
+          .with(150, RecordProfiles.class, RecordProfiles::read)
           .with(92, RecordRead.class, RecordRead::read)
           .with(93, RestoreOutliers.class, RestoreOutliers::read)
           .with(60, RecordRelays.class, in -> new RecordRelays(KnownRelays.readByZone(in)))

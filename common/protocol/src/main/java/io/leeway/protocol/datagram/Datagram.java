@@ -14,6 +14,8 @@ public sealed interface Datagram extends MessageCodec.Message
         MovePause,
         FailingInputs,
         MetricList,
+        ProfilePart,
+        ProfileRequest,
         ExpressionOrder,
         StreakRequest,
         Streak,
@@ -37,6 +39,8 @@ public sealed interface Datagram extends MessageCodec.Message
           .with(12, MovePause.class, MovePause::read)
           .with(13, FailingInputs.class, FailingInputs::read)
           .with(14, MetricList.class, MetricList::read)
+          .with(15, ProfilePart.class, ProfilePart::read)
+          .with(16, ProfileRequest.class, ProfileRequest::read)
           .with(20, ExpressionOrder.class, ExpressionOrder::read)
           .with(21, Fragment.class, Fragment::read)
           .with(30, StreakRequest.class, StreakRequest::read)

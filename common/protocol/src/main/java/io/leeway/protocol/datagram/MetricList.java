@@ -2,6 +2,10 @@ package io.leeway.protocol.datagram;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.TreeMap;
+import io.leeway.protocol.profile.Profile;
+import io.leeway.protocol.profile.NameList;
+import io.leeway.protocol.profile.Job;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -12,7 +16,7 @@ import java.util.Set;
 import java.util.zip.CRC32C;
 
 /**
- * One part of the list of the metrics that a server has.
+ * One part of the list of its metrics that an agent of version 11 sends in place of a profile.
  *
  * @param hashes four bytes for each name
  */
@@ -24,7 +28,7 @@ public record MetricList(String source, int index, int parts, Bytes hashes) impl
   public static List<MetricList> of(String source, Set<String> metrics) {
     int[] all =
         metrics.stream()
-            .mapToInt(MetricList::hashOf)
+            .mapToInt(NameList::hashOf)
             .sorted()
             .limit((long) MAX_PARTS * NAMES_PER_PART)
             .toArray();
@@ -39,14 +43,12 @@ public record MetricList(String source, int index, int parts, Bytes hashes) impl
     return parts;
   }
 
-  public boolean includes(String metric) {
-    int sought = hashOf(metric);
-    for (ByteBuffer rest = ByteBuffer.wrap(hashes.toArray()); rest.remaining() >= Integer.BYTES; ) {
-      if (rest.getInt() == sought) {
-        return true;
-      }
-    }
-    return false;
+  /** Reads the joined hashes of all the parts as one job, whose labels are not known. */
+  public static Profile joined(ByteBuffer hashes) {
+    boolean mayBeCut = hashes.remaining() >= Integer.BYTES * MAX_PARTS * NAMES_PER_PART;
+    return mayBeCut
+        ? Profile.UNLISTED
+        : Profile.of(List.of(new Job(new TreeMap<>(), NameList.ofHashes(hashes), false)));
   }
 
   @Override
@@ -58,11 +60,5 @@ public record MetricList(String source, int index, int parts, Bytes hashes) impl
     MetricList part = new MetricList(in.text(), in.index(), in.index(), Bytes.read(in));
     WireReader.require(part.index < part.parts && part.parts <= MAX_PARTS, "no such part");
     return part;
-  }
-
-  private static int hashOf(String metric) {
-    CRC32C sum = new CRC32C();
-    sum.update(metric.getBytes(UTF_8));
-    return (int) sum.getValue();
   }
 }

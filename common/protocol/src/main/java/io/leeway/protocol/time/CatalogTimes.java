@@ -102,6 +102,12 @@ public final class CatalogTimes {
   /** The wait of an alert's "for" is written to the catalog about this often, or more often. */
   public static final long WAIT_RECORD_US = 30_000_000;
 
+  /** In the long run, a zone's profiles are written at most this often. */
+  public static final long PROFILE_WRITE_US = 30_000_000;
+
+  /** A name stays in a server's profile until the server has been heard so long without it. */
+  public static final long FORGOTTEN_NAME_US = 900_000_000;
+
   /**
    * The coordinators that start within this time of each other are taken for one rolling restart.
    */

@@ -29,6 +29,9 @@ public final class Versions {
   /** An agent of an earlier version does not remember since when a condition has held. */
   public static final int OLDEST_AGENT_WITH_STREAKS = 11;
 
+  /** An agent of an earlier version does not tell its relay the names of its metrics. */
+  public static final int OLDEST_AGENT_WITH_NAMES = 11;
+
   /** An agent of an earlier version refuses an order that names steps of the cluster's time. */
   public static final int OLDEST_AGENT_WITH_STEPS = 11;
 

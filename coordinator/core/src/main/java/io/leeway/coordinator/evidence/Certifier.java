@@ -2,6 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.leeway.model.profile.ProfileView;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
@@ -62,6 +63,8 @@ public final class Certifier {
     void whenCurrent(Consumer<Boolean> done);
 
     ZoneLists zoneLists();
+
+    ProfileView profiles();
 
     PastValues pastValues();
   }

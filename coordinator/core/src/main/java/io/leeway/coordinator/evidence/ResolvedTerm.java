@@ -2,6 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.model.profile.SoughtSeries;
 import io.leeway.coordinator.answer.Assumption;
 import io.leeway.coordinator.answer.Witnesses;
 import io.leeway.link.evidence.Subject;
@@ -93,6 +94,8 @@ public class ResolvedTerm {
   /** Nearly all missing members have the same. Threads that race only repeat the work. */
   private @Nullable Assumed lastAssumed;
 
+  private @Nullable SoughtSeries sought;
+
   public ResolvedTerm(Term term, MemberSetCache membership) {
     if (!membership.selector().equals(term.selector())) {
       throw new IllegalArgumentException(term + " was given the members of another selector");
@@ -124,6 +127,14 @@ public class ResolvedTerm {
 
   public final Term term() {
     return term;
+  }
+
+  /** Returns what a server must have to be one of its holders. */
+  public final SoughtSeries sought() {
+    if (sought == null) {
+      sought = SoughtSeries.of(term);
+    }
+    return sought;
   }
 
   public final long key() {

@@ -241,6 +241,11 @@ public final class OwnedZone {
     withRecords.clear();
   }
 
+  boolean isPresent(String source) {
+    int position = relaySession == null ? -1 : relaySession.zone().positionOf(source);
+    return position >= 0 && lastPresent.get(position);
+  }
+
   boolean mayStandbyHear(String source, long nowUs) {
     return relays().size() > 1 && overheard.mayInclude(source, timetable, nowUs);
   }

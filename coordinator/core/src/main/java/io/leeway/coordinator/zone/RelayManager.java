@@ -3,6 +3,7 @@ package io.leeway.coordinator.zone;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
+import io.leeway.link.HeardProfiles;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.FleetChange;
@@ -79,6 +80,9 @@ public final class RelayManager {
     void onMoves(RelaySession relaySession, Moves moves, List<Moves.OfSource> spikes);
 
     void onGauges(RelaySession relaySession, GaugeStatistics statistics);
+
+    /** The zone is given in its latest version. */
+    void onProfiles(Zone zone, HeardProfiles news);
 
     void onRecalled(Recalled reply);
 
@@ -157,6 +161,12 @@ public final class RelayManager {
   boolean mayStandbyHear(String source, Zone zone, long nowUs) {
     OwnedZone ownedZone = ownedZones.get(zone.name());
     return ownedZone != null && ownedZone.mayStandbyHear(source, nowUs);
+  }
+
+  /** Returns whether a member of one of its zones was in the active relay's latest digest. */
+  public boolean isPresent(Zone zone, String source) {
+    OwnedZone ownedZone = ownedZones.get(zone.name());
+    return ownedZone != null && ownedZone.isPresent(source);
   }
 
   /** Returns what the relays of a zone say of the failing inputs of its own members. */
@@ -454,6 +464,8 @@ public final class RelayManager {
       ownedZone.onDirectory(connection, directory, nowUs);
     } else if (frame instanceof Unanswering unanswering) {
       ownedZone.onUnanswering(connection, unanswering, nowUs);
+    } else if (frame instanceof HeardProfiles news && ownedZone.isActive(connection)) {
+      listener.onProfiles(latest(ownedZone), news);
     } else if (frame instanceof Twins twins) {
       ownedZone.onTwins(connection, twins);
     } else if (frame instanceof RunClaims claims) {

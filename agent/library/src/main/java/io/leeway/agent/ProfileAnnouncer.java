@@ -1,0 +1,89 @@
+package io.leeway.agent;
+
+import io.leeway.protocol.datagram.ProfilePart;
+import io.leeway.protocol.datagram.ProfileRequest;
+import io.leeway.protocol.profile.Profile;
+import io.leeway.protocol.wire.Bytes;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each new relay the server's profile, and gives it again when it changes. The relay asks for
+ * one part after another, and a part that gets no reply is sent again at a later beat.
+ */
+final class ProfileAnnouncer {
+  /** A profile that has only lost names waits this long, so that one that flaps costs little. */
+  private static final int BEATS_PER_LOSS = 30;
+
+  /** A relay that ignores so many tries is probably of an older version, and is tried seldom. */
+  private static final int QUICK_TRIES = 5;
+
+  private static final int BEATS_PER_SLOW_TRY = 30;
+
+  private final String source;
+
+  private @Nullable InetSocketAddress told;
+  private @Nullable Profile profile;
+  private long incarnation;
+  private long serial;
+  private int nextPart;
+  private int beatsSinceChange;
+  private int beatsUnanswered;
+
+  ProfileAnnouncer(String source) {
+    this.source = source;
+  }
+
+  /** The relay may have forgotten the profile. */
+  void onNewReader() {
+    told = null;
+  }
+
+  /** Returns the part, if any, to send at this beat. */
+  @Nullable ProfilePart onBeat(Profile present, long run, InetSocketAddress relay) {
+    beatsSinceChange = Math.min(BEATS_PER_LOSS, beatsSinceChange + 1);
+    if (isNews(present) || !relay.equals(told) || run != incarnation) {
+      told = relay;
+      profile = present;
+      incarnation = run;
+      serial++;
+      nextPart = 0;
+      beatsSinceChange = 0;
+      beatsUnanswered = 0;
+    }
+    int tries = beatsUnanswered++;
+    return tries < QUICK_TRIES || tries % BEATS_PER_SLOW_TRY == 0 ? next() : null;
+  }
+
+  /** Returns the part, if any, that answers a request of the present relay. */
+  @Nullable ProfilePart onRequest(InetSocketAddress from, ProfileRequest request) {
+    // A repeated request gets no reply, or each duplicate would start an exchange of its own.
+    if (profile == null
+        || !from.equals(told)
+        || request.key() != profile.key()
+        || request.index() == nextPart) {
+      return null;
+    }
+    nextPart = request.index();
+    beatsUnanswered = 0;
+    return next();
+  }
+
+  private boolean isNews(Profile present) {
+    return profile == null
+        || (!present.equals(profile)
+            && (beatsSinceChange == BEATS_PER_LOSS || !profile.includesAll(present)));
+  }
+
+  private @Nullable ProfilePart next() {
+    int parts = profile == null ? 0 : ProfilePart.countFor(profile.bytes());
+    if (profile == null || nextPart >= parts) {
+      return null;
+    }
+    int from = nextPart * ProfilePart.PART_BYTES;
+    int until = Math.min(profile.bytes(), from + ProfilePart.PART_BYTES);
+    Bytes bytes = Bytes.of(Arrays.copyOfRange(profile.toBytes(), from, until));
+    return new ProfilePart(source, incarnation, serial, profile.key(), nextPart, parts, bytes);
+  }
+}

@@ -1,0 +1,98 @@
+package io.leeway.catalog.state;
+
+import io.leeway.model.profile.ProfileTable;
+import io.leeway.model.profile.ProfileView;
+import io.leeway.model.profile.ZoneProfiles;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.profile.Profile;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's memory of which metrics each server has. The zones' owners keep it up to date. */
+public final class Profiles implements ProfileView {
+  private final Map<Integer, ZoneProfiles> byZone = new HashMap<>();
+  private final ProfileTable table = new ProfileTable();
+  private final ZoneProfiles none = ZoneProfiles.none();
+
+  @Override
+  public ZoneProfiles of(Zone zone) {
+    return zone.isOfUnenrolled() ? none : byZone.computeIfAbsent(zone.number(), Profiles::empty);
+  }
+
+  /** Returns whether some server has this profile. */
+  public boolean includes(Profile profile) {
+    return table.find(profile.key()) != null;
+  }
+
+  /** Returns each profile once, in no particular order. */
+  public Stream<Profile> distinct() {
+    return table.stream();
+  }
+
+  /** Returns about how much memory the distinct profiles take. */
+  public long bytes() {
+    return table.bytes();
+  }
+
+  void apply(RecordProfiles command, RosterHistory rosters) {
+    Map<Long, Profile> sent = new HashMap<>();
+    command.profiles().forEach(profile -> sent.put(profile.key(), profile));
+    Map<Integer, Map<String, @Nullable Profile>> changes = new HashMap<>();
+    for (RecordProfiles.Change change : command.changes()) {
+      Zone zone = rosters.zoneNamed(change.zone());
+      Long key = change.key();
+      Profile profile = key == null ? null : sent.getOrDefault(key, table.find(key));
+      if (zone == null || zone.isOfUnenrolled() || (key != null && profile == null)) {
+        continue;
+      }
+      Profile old = of(zone).of(change.server());
+      changes
+          .computeIfAbsent(zone.number(), first -> new HashMap<>())
+          .put(
+              change.server(),
+              command.isRestore() && old != null && profile != null ? profile.union(old) : profile);
+    }
+    changes.forEach(this::change);
+  }
+
+  private void change(int zone, Map<String, @Nullable Profile> byServer) {
+    ZoneProfiles old = byZone.computeIfAbsent(zone, Profiles::empty);
+    byServer.replaceAll((server, profile) -> profile == null ? null : table.add(profile));
+    byServer.keySet().forEach(server -> table.remove(old.of(server)));
+    byZone.put(zone, old.with(byServer));
+  }
+
+  void write(SnapshotDraft draft) {
+    SortedMap<Integer, ZoneProfiles> zones = new TreeMap<>(byZone);
+    zones.values().removeIf(zone -> zone.byServer().isEmpty());
+    draft.later(out -> out.list(zones.entrySet(), Profiles::writeZone));
+  }
+
+  private static void writeZone(Map.Entry<Integer, ZoneProfiles> zone, WireWriter out) {
+    out.unsigned(zone.getKey())
+        .list(
+            new TreeMap<>(zone.getValue().byServer()).entrySet(),
+            (server, o) -> o.text(server.getKey()).shared(server.getValue(), Profile::write));
+  }
+
+  void read(WireReader in) {
+    for (int zones = in.length(); zones > 0; zones--) {
+      int zone = in.index();
+      Map<String, @Nullable Profile> byServer = new HashMap<>();
+      for (int servers = in.length(); servers > 0; servers--) {
+        byServer.put(in.text(), in.shared(Profile.class, Profile::read));
+      }
+      change(zone, byServer);
+    }
+  }
+
+  private static ZoneProfiles empty(int zone) {
+    return ZoneProfiles.none();
+  }
+}

@@ -1,0 +1,81 @@
+package io.leeway.model.profile;
+
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.profile.Profile;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Groups one version of a zone by its few kinds of server, so that a search tests each kind once.
+ */
+final class HolderIndex {
+  /** One-off questions can seek any number of series, so the results are dropped at this many. */
+  private static final int MOST_KEPT = 10_000;
+
+  private record Kind(Profile profile, MemberMetrics gauges) {}
+
+  private final Zone zone;
+  private final Map<Kind, BitSet> byKind = new HashMap<>();
+  private final Set<String> labels = new HashSet<>();
+  private final Map<String, Holding> bySought = new HashMap<>();
+  private final Map<Holding, Holding> distinct = new HashMap<>();
+
+  HolderIndex(Zone zone, ZoneProfiles profiles) {
+    this.zone = zone;
+    for (int position = 0; position < zone.slots(); position++) {
+      Member member = zone.occupant(position);
+      if (member != null) {
+        Kind kind = new Kind(profileOf(member, profiles), member.metrics());
+        byKind.computeIfAbsent(kind, first -> new BitSet()).set(position);
+      }
+    }
+    for (Kind kind : byKind.keySet()) {
+      kind.profile().jobs().forEach(job -> labels.addAll(job.labels().keySet()));
+    }
+  }
+
+  boolean isOf(Zone version) {
+    return zone == version;
+  }
+
+  Holding holdersOf(SoughtSeries sought) {
+    String key = sought.keyAmong(labels);
+    Holding holding = bySought.get(key);
+    if (holding == null) {
+      if (bySought.size() == MOST_KEPT) {
+        bySought.clear();
+        distinct.clear();
+      }
+      holding = distinct.computeIfAbsent(search(sought), first -> first);
+      bySought.put(key, holding);
+    }
+    return holding;
+  }
+
+  private Holding search(SoughtSeries sought) {
+    Holding found = new Holding(new BitSet(), new BitSet());
+    byKind.forEach(
+        (kind, positions) -> {
+          if (sought.mayBeIn(kind.profile(), kind.gauges().names()::contains)) {
+            found.holders().or(positions);
+          } else if (!kind.profile().isListed()) {
+            found.unprofiled().or(positions);
+          }
+        });
+    return found;
+  }
+
+  /** An agent with no inputs sends no profile, since the roster already lists its gauges. */
+  private static Profile profileOf(Member member, ZoneProfiles profiles) {
+    Profile known = profiles.of(member.id());
+    if (known != null) {
+      return known;
+    }
+    return member.metrics().inputs() || member.metrics().open() ? Profile.UNLISTED : Profile.EMPTY;
+  }
+}

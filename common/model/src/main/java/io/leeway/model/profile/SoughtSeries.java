@@ -1,0 +1,149 @@
+package io.leeway.model.profile;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import io.leeway.model.query.Liveness;
+import io.leeway.model.query.Specialiser;
+import io.leeway.model.query.Term;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.Call;
+import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.NameSeries;
+import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.profile.Job;
+import io.leeway.protocol.profile.Profile;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The series that a server must have for an expression to give any: one selector's, or all or any
+ * of several. Only one thread may use it.
+ */
+public final class SoughtSeries {
+  private static final SoughtSeries NOTHING = new SoughtSeries(null, List.of(), true);
+
+  /** Null unless it is one selector's series. */
+  private final @Nullable SeriesSelector selector;
+
+  private final List<SoughtSeries> parts;
+  private final boolean needsAllParts;
+
+  private @Nullable String text;
+  private @Nullable Set<String> narrowedLabels;
+  private SoughtSeries narrowed = this;
+
+  private SoughtSeries(
+      @Nullable SeriesSelector selector, List<SoughtSeries> parts, boolean needsAllParts) {
+    this.selector = selector;
+    this.parts = parts;
+    this.needsAllParts = needsAllParts;
+  }
+
+  public static SoughtSeries of(Term term) {
+    return of(
+        term.isOfGauge()
+            ? requireNonNullElse(
+                Specialiser.of(term, term.selector().openLabels()), term.expression())
+            : term.expression());
+  }
+
+  public static SoughtSeries of(ServerExpression expression) {
+    if (expression instanceof SeriesSelector series) {
+      boolean isOfEveryServer =
+          series.metric().equals(Liveness.SOURCE_UP)
+              || series.metric().startsWith(NameSeries.PREFIX);
+      return isOfEveryServer ? NOTHING : new SoughtSeries(series, List.of(), true);
+    } else if (expression.isScalar()
+        || (expression instanceof Call call && call.function() == Call.Function.ABSENT)) {
+      return NOTHING;
+    } else if (expression instanceof Binary binary && binary.operator() == Operator.UNLESS) {
+      return of(binary.left());
+    }
+    boolean needsAll = !(expression instanceof Binary binary && binary.operator() == Operator.OR);
+    List<SoughtSeries> parts =
+        expression.operands().stream()
+            .map(SoughtSeries::of)
+            .filter(part -> !needsAll || part != NOTHING)
+            .toList();
+    return switch (parts.size()) {
+      case 0 -> NOTHING;
+      case 1 -> parts.get(0);
+      default -> new SoughtSeries(null, parts, needsAll);
+    };
+  }
+
+  /** Returns whether a server with a listed profile, and with these gauges, may have the series. */
+  public boolean mayBeIn(Profile profile, Predicate<String> gauges) {
+    if (selector != null) {
+      return gauges.test(selector.metric()) || profile.jobs().stream().anyMatch(this::mayBeIn);
+    }
+    return needsAllParts
+        ? parts.stream().allMatch(part -> part.mayBeIn(profile, gauges))
+        : parts.stream().anyMatch(part -> part.mayBeIn(profile, gauges));
+  }
+
+  /** Returns whether one job may have the series by itself. */
+  public boolean mayBeIn(Job job) {
+    if (selector == null) {
+      return mayBeIn(Profile.of(List.of(job)), gauge -> false);
+    }
+    return (job.names().includes(selector.metric()) || (job.isUnread() && isNamed(selector, job)))
+        && selector.tests().stream().allMatch(test -> mayPass(job, test));
+  }
+
+  /**
+   * Returns a text that is equal for all that seek the same among jobs with no labels but these, as
+   * the terms of different customers do.
+   */
+  String keyAmong(Set<String> labels) {
+    if (labels != narrowedLabels && !labels.equals(narrowedLabels)) {
+      narrowed = testingOnly(labels);
+    }
+    narrowedLabels = labels;
+    return narrowed.toString();
+  }
+
+  @Override
+  public String toString() {
+    if (text == null) {
+      text =
+          selector != null
+              ? selector.text()
+              : parts.stream()
+                  .map(SoughtSeries::toString)
+                  .collect(joining(needsAllParts ? " and " : " or ", "(", ")"));
+    }
+    return text;
+  }
+
+  private SoughtSeries testingOnly(Set<String> labels) {
+    if (selector == null) {
+      return new SoughtSeries(
+          null, parts.stream().map(part -> part.testingOnly(labels)).toList(), needsAllParts);
+    }
+    LabelMatcher[] kept =
+        selector.tests().stream()
+            .filter(test -> labels.contains(test.label()))
+            .toArray(LabelMatcher[]::new);
+    return new SoughtSeries(SeriesSelector.of(selector.metric(), kept), List.of(), true);
+  }
+
+  private static boolean isNamed(SeriesSelector selector, Job job) {
+    return !job.labels().getOrDefault(Job.LABEL, "").isEmpty()
+        && selector.matchers().stream()
+            .filter(test -> test.label().equals(Job.LABEL))
+            .map(LabelMatcher::kind)
+            .anyMatch(kind -> kind == LabelMatcher.Kind.EQUAL || kind == LabelMatcher.Kind.MATCHES);
+  }
+
+  /** A label that a job does not fix may have any value in its series, and so may pass. */
+  private static boolean mayPass(Job job, LabelMatcher test) {
+    String value = job.labels().get(test.label());
+    return value == null || test.compile(steps -> {}).test(value);
+  }
+}

@@ -1,0 +1,62 @@
+package io.leeway.model.profile;
+
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.profile.Profile;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The profiles of one zone's servers, by id. They never change, and any thread may read them, but
+ * only one thread may search for holders.
+ */
+public final class ZoneProfiles {
+  /** Answers for two beats may be under way, and a third roster may be about to count. */
+  private static final int VERSIONS_INDEXED = 3;
+
+  private final Map<String, Profile> byServer;
+  private final Deque<HolderIndex> indexes = new ArrayDeque<>(VERSIONS_INDEXED);
+
+  private ZoneProfiles(Map<String, Profile> byServer) {
+    this.byServer = byServer;
+  }
+
+  public static ZoneProfiles none() {
+    return new ZoneProfiles(Map.of());
+  }
+
+  public @Nullable Profile of(String server) {
+    return byServer.get(server);
+  }
+
+  public Map<String, Profile> byServer() {
+    return Collections.unmodifiableMap(byServer);
+  }
+
+  /** Returns the profiles after some changes, in which null removes a server's. */
+  public ZoneProfiles with(Map<String, ? extends @Nullable Profile> changes) {
+    if (changes.isEmpty()) {
+      return this;
+    }
+    Map<String, Profile> changed = new HashMap<>(byServer);
+    changes.forEach((server, profile) -> changed.compute(server, (id, old) -> profile));
+    return new ZoneProfiles(changed);
+  }
+
+  /** Sorts the servers of one version of the zone. It returns the same object while it can. */
+  public Holding holdersOf(SoughtSeries sought, Zone zone) {
+    for (HolderIndex index : indexes) {
+      if (index.isOf(zone)) {
+        return index.holdersOf(sought);
+      }
+    }
+    if (indexes.size() == VERSIONS_INDEXED) {
+      indexes.removeLast();
+    }
+    indexes.addFirst(new HolderIndex(zone, this));
+    return indexes.getFirst().holdersOf(sought);
+  }
+}

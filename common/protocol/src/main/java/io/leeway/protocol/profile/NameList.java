@@ -1,0 +1,124 @@
+package io.leeway.protocol.profile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable set of metric names, of which it keeps only a 32-bit hash each. It never leaves a
+ * name out. A list of 4,000 includes about one in a million of the names that it was not given.
+ */
+public final class NameList {
+  /** Most servers have the same few lists, so a process keeps one copy of each. */
+  private static final Map<NameList, WeakReference<NameList>> COPIES = new WeakHashMap<>();
+
+  private final int[] hashes;
+  private final List<String> prefixes;
+  private final int hashCode;
+
+  private NameList(IntStream hashes, Stream<String> prefixes) {
+    this.hashes = hashes.sorted().distinct().toArray();
+    this.prefixes = prefixes.sorted().distinct().toList();
+    this.hashCode = 31 * Arrays.hashCode(this.hashes) + this.prefixes.hashCode();
+  }
+
+  public static NameList of(Collection<String> names) {
+    return of(names, List.of());
+  }
+
+  /** Returns a list that also includes every name with one of these prefixes. */
+  public static NameList of(Collection<String> names, Collection<String> prefixes) {
+    return shared(names.stream().mapToInt(NameList::hashOf), prefixes.stream());
+  }
+
+  /** Takes four bytes for each name. */
+  public static NameList ofHashes(ByteBuffer hashes) {
+    return shared(unpack(hashes), Stream.empty());
+  }
+
+  public boolean includes(String name) {
+    return Arrays.binarySearch(hashes, hashOf(name)) >= 0
+        || prefixes.stream().anyMatch(name::startsWith);
+  }
+
+  public boolean includesAll(NameList other) {
+    return this == other
+        || (prefixes.containsAll(other.prefixes)
+            && IntStream.of(other.hashes).allMatch(it -> Arrays.binarySearch(hashes, it) >= 0));
+  }
+
+  NameList union(NameList other) {
+    return shared(
+        IntStream.concat(IntStream.of(hashes), IntStream.of(other.hashes)),
+        Stream.concat(prefixes.stream(), other.prefixes.stream()));
+  }
+
+  /** Returns about how many bytes it takes when it is written. */
+  public int bytes() {
+    return Integer.BYTES * hashes.length + prefixes.stream().mapToInt(String::length).sum();
+  }
+
+  public void write(WireWriter out) {
+    byte[] packed = new byte[Integer.BYTES * hashes.length];
+    ByteBuffer.wrap(packed).asIntBuffer().put(hashes);
+    out.bytes(packed).texts(prefixes);
+  }
+
+  public static NameList read(WireReader in) {
+    return shared(unpack(ByteBuffer.wrap(in.bytes())), in.texts().stream());
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof NameList that
+        && Arrays.equals(hashes, that.hashes)
+        && prefixes.equals(that.prefixes);
+  }
+
+  @Override
+  public int hashCode() {
+    return hashCode;
+  }
+
+  @Override
+  public String toString() {
+    return hashes.length + " names" + (prefixes.isEmpty() ? "" : " and " + prefixes);
+  }
+
+  private static IntStream unpack(ByteBuffer packed) {
+    int[] hashes = new int[packed.remaining() / Integer.BYTES];
+    packed.asIntBuffer().get(hashes);
+    return IntStream.of(hashes);
+  }
+
+  private static NameList shared(IntStream hashes, Stream<String> prefixes) {
+    NameList list = new NameList(hashes, prefixes);
+    synchronized (COPIES) {
+      WeakReference<NameList> reference = COPIES.get(list);
+      NameList copy = reference == null ? null : reference.get();
+      if (copy == null) {
+        COPIES.put(list, new WeakReference<>(list));
+      }
+      return copy == null ? list : copy;
+    }
+  }
+
+  /** Agents of version 11 send this same hash, and catalogs store it. */
+  public static int hashOf(String name) {
+    CRC32C sum = new CRC32C();
+    sum.update(name.getBytes(UTF_8));
+    return (int) sum.getValue();
+  }
+}

@@ -1,0 +1,142 @@
+package io.leeway.protocol.profile;
+
+import io.leeway.protocol.seal.Sha256;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The immutable list of a server's jobs, each with the names of its metrics. A profile says which
+ * series a server may have. It is never evidence of a value, or of membership.
+ */
+public final class Profile {
+  /** This is room for about 8,000 names. */
+  public static final int MAX_BYTES = 32_000;
+
+  public static final int MAX_JOBS = 500;
+
+  /** The profile of a server whose agent is too old to list its names, or has too many. */
+  public static final Profile UNLISTED = new Profile(false, List.of());
+
+  public static final Profile EMPTY = new Profile(true, List.of());
+
+  private final boolean isListed;
+  private final List<Job> jobs;
+  private final long key;
+  private final int bytes;
+
+  private Profile(boolean isListed, List<Job> jobs) {
+    this.isListed = isListed;
+    this.jobs = jobs;
+    byte[] encoded = toBytes();
+    this.key = ByteBuffer.wrap(Sha256.of(encoded)).getLong();
+    this.bytes = encoded.length;
+  }
+
+  /** Joins the jobs that have the same labels. Returns {@link #UNLISTED} beyond the limits. */
+  public static Profile of(Collection<Job> jobs) {
+    Map<SortedMap<String, String>, Job> byLabels = new HashMap<>();
+    jobs.forEach(job -> byLabels.merge(job.labels(), job, Job::union));
+    if (byLabels.size() > MAX_JOBS) {
+      return UNLISTED;
+    }
+    Profile profile =
+        new Profile(
+            true,
+            byLabels.values().stream()
+                .sorted(Comparator.comparing(job -> job.labels().toString()))
+                .toList());
+    return profile.bytes > MAX_BYTES ? UNLISTED : profile;
+  }
+
+  public boolean isListed() {
+    return isListed;
+  }
+
+  public List<Job> jobs() {
+    return jobs;
+  }
+
+  /** Returns a digest of its contents, by which it is named to whoever already has it. */
+  public long key() {
+    return key;
+  }
+
+  public int bytes() {
+    return bytes;
+  }
+
+  /** Returns whether {@link #union} with another would add nothing to this one. */
+  public boolean includesAll(Profile other) {
+    return !isListed
+        || key == other.key
+        || (other.isListed && other.jobs.stream().allMatch(this::includesAll));
+  }
+
+  public Profile union(Profile other) {
+    if (includesAll(other)) {
+      return this;
+    }
+    return other.isListed
+        ? of(Stream.concat(jobs.stream(), other.jobs.stream()).toList())
+        : UNLISTED;
+  }
+
+  /** Returns this profile, in which each unread job has the names that an earlier one gave it. */
+  public Profile recallingUnreadFrom(Profile earlier) {
+    return union(
+        of(
+            earlier.jobs.stream()
+                .filter(
+                    old -> jobs.stream().anyMatch(it -> it.isUnread() && hasSameLabels(it, old)))
+                .toList()));
+  }
+
+  public byte[] toBytes() {
+    WireWriter out = new WireWriter();
+    write(out);
+    return out.toBytes();
+  }
+
+  /** Writes each list of names only once in a message. */
+  public void write(WireWriter out) {
+    out.flag(isListed).list(jobs, Job::write);
+  }
+
+  public static Profile read(WireReader in) {
+    boolean isListed = in.flag();
+    List<Job> jobs = in.list(MAX_JOBS, Job::read);
+    return isListed ? of(jobs) : UNLISTED;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Profile that && key == that.key;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(key);
+  }
+
+  @Override
+  public String toString() {
+    return isListed ? jobs.toString() : "unlisted";
+  }
+
+  private boolean includesAll(Job other) {
+    return jobs.stream().anyMatch(job -> hasSameLabels(job, other) && job.includesAll(other));
+  }
+
+  private static boolean hasSameLabels(Job one, Job other) {
+    return one.labels().equals(other.labels());
+  }
+}
