@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * one part after another, and a part that gets no reply is sent again at a later beat.
  */
 final class ProfileAnnouncer {
-  /** A profile that has only lost names waits this long, so that one that flaps costs little. */
+  /** Profiles that only lose names are rationed, so that a metric which flaps costs little. */
   private static final int BEATS_PER_LOSS = 30;
+
+  private static final int MOST_CREDIT = 3 * BEATS_PER_LOSS;
 
   /** A relay that ignores so many tries is probably of an older version, and is tried seldom. */
   private static final int QUICK_TRIES = 5;
@@ -28,7 +30,7 @@ final class ProfileAnnouncer {
   private long incarnation;
   private long serial;
   private int nextPart;
-  private int beatsSinceChange;
+  private int credit = MOST_CREDIT;
   private int beatsUnanswered;
 
   ProfileAnnouncer(String source) {
@@ -42,14 +44,13 @@ final class ProfileAnnouncer {
 
   /** Returns the part, if any, to send at this beat. */
   @Nullable ProfilePart onBeat(Profile present, long run, InetSocketAddress relay) {
-    beatsSinceChange = Math.min(BEATS_PER_LOSS, beatsSinceChange + 1);
-    if (isNews(present) || !relay.equals(told) || run != incarnation) {
+    credit = Math.min(MOST_CREDIT, credit + 1);
+    if (takeAsNews(present) || !relay.equals(told) || run != incarnation) {
       told = relay;
       profile = present;
       incarnation = run;
       serial++;
       nextPart = 0;
-      beatsSinceChange = 0;
       beatsUnanswered = 0;
     }
     int tries = beatsUnanswered++;
@@ -70,10 +71,13 @@ final class ProfileAnnouncer {
     return next();
   }
 
-  private boolean isNews(Profile present) {
-    return profile == null
-        || (!present.equals(profile)
-            && (beatsSinceChange == BEATS_PER_LOSS || !profile.includesAll(present)));
+  private boolean takeAsNews(Profile present) {
+    if (profile == null || !profile.includesAll(present)) {
+      return true;
+    }
+    boolean isDue = !present.equals(profile) && credit >= BEATS_PER_LOSS;
+    credit -= isDue ? BEATS_PER_LOSS : 0;
+    return isDue;
   }
 
   private @Nullable ProfilePart next() {

@@ -377,7 +377,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
     planner.onBeatClosed(beatUs);
     sharing.onBeatClosed(beatUs, replica.catalog(), now);
-    profiles.onBeatClosed(rounds.rosterInFocus(now), relayManager::isPresent, now.monotonicUs());
+    profiles.onBeatClosed(beatUs, relayManager::isPresent, now.monotonicUs());
     silenceRetirer.observe(rounds.silentSources(), now.monotonicUs());
 
     if (now.time().earliestUs() - beatUs > PlanningTimes.LAST_MOVE_US) {
@@ -474,7 +474,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public void onProfiles(Zone zone, HeardProfiles news) {
-      profiles.onHeard(zone, news, clock.monotonicUs());
+      profiles.onHeard(zone, news, wallClock.read());
     }
 
     @Override

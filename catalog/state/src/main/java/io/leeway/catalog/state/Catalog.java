@@ -376,7 +376,7 @@ public final class Catalog {
       pages.apply(change, queries.byId(), stampUs);
       return Outcome.done(revision);
     } else if (command instanceof RecordProfiles record) {
-      profiles.apply(record, rosters);
+      profiles.apply(record, rosters, stampUs);
       return Outcome.done(revision);
     } else if (command instanceof RecordRead read) {
       readInstants.record(read, stampUs, settings.timetable());

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.ProfileTable;
 import io.leeway.model.profile.ProfileView;
 import io.leeway.model.profile.ZoneProfiles;
@@ -40,30 +41,30 @@ public final class Profiles implements ProfileView {
     return table.bytes();
   }
 
-  void apply(RecordProfiles command, RosterHistory rosters) {
+  void apply(RecordProfiles command, RosterHistory rosters, long stampUs) {
     Map<Long, Profile> sent = new HashMap<>();
     command.profiles().forEach(profile -> sent.put(profile.key(), profile));
-    Map<Integer, Map<String, @Nullable Profile>> changes = new HashMap<>();
+    Map<Integer, Map<String, @Nullable ProfileRecord>> changes = new HashMap<>();
     for (RecordProfiles.Change change : command.changes()) {
       Zone zone = rosters.zoneNamed(change.zone());
-      Long key = change.key();
-      Profile profile = key == null ? null : sent.getOrDefault(key, table.find(key));
-      if (zone == null || zone.isOfUnenrolled() || (key != null && profile == null)) {
+      RecordProfiles.ByKeys keys = change.record();
+      ProfileRecord record =
+          keys == null ? null : keys.resolve(key -> sent.getOrDefault(key, table.find(key)));
+      if (zone == null || zone.isOfUnenrolled() || (keys != null && record == null)) {
         continue;
       }
-      Profile old = of(zone).of(change.server());
-      changes
-          .computeIfAbsent(zone.number(), first -> new HashMap<>())
-          .put(
-              change.server(),
-              command.isRestore() && old != null && profile != null ? profile.union(old) : profile);
+      ProfileRecord present = of(zone).of(change.server());
+      if (command.isRestore() && present != null && record != null) {
+        record = record.listing(present.listed(), stampUs);
+      }
+      changes.computeIfAbsent(zone.number(), first -> new HashMap<>()).put(change.server(), record);
     }
     changes.forEach(this::change);
   }
 
-  private void change(int zone, Map<String, @Nullable Profile> byServer) {
+  private void change(int zone, Map<String, @Nullable ProfileRecord> byServer) {
     ZoneProfiles old = byZone.computeIfAbsent(zone, Profiles::empty);
-    byServer.replaceAll((server, profile) -> profile == null ? null : table.add(profile));
+    byServer.replaceAll((server, record) -> record == null ? null : table.add(record));
     byServer.keySet().forEach(server -> table.remove(old.of(server)));
     byZone.put(zone, old.with(byServer));
   }
@@ -78,15 +79,15 @@ public final class Profiles implements ProfileView {
     out.unsigned(zone.getKey())
         .list(
             new TreeMap<>(zone.getValue().byServer()).entrySet(),
-            (server, o) -> o.text(server.getKey()).shared(server.getValue(), Profile::write));
+            (server, o) -> server.getValue().write(o.text(server.getKey())));
   }
 
   void read(WireReader in) {
     for (int zones = in.length(); zones > 0; zones--) {
       int zone = in.index();
-      Map<String, @Nullable Profile> byServer = new HashMap<>();
+      Map<String, @Nullable ProfileRecord> byServer = new HashMap<>();
       for (int servers = in.length(); servers > 0; servers--) {
-        byServer.put(in.text(), in.shared(Profile.class, Profile::read));
+        byServer.put(in.text(), ProfileRecord.read(in));
       }
       change(zone, byServer);
     }

@@ -1,47 +1,83 @@
 package io.leeway.catalog.state;
 
+import io.leeway.model.profile.ProfileRecord;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Changes the profiles that the catalog remembers of some servers. It makes no new version of the
+ * Changes what the catalog remembers of some servers' metrics. It makes no new version of the
  * roster.
  *
  * @param profiles those that the changes name, but for any that the writer's catalog already had
- * @param isRestore whether it adds to what each server has, instead of replacing that
+ * @param isRestore whether the records are a backup's, and so older than any that the catalog has
  */
 public record RecordProfiles(List<Profile> profiles, List<Change> changes, boolean isRestore)
     implements Command {
-  /**
-   * One server's new profile. It is skipped if no profile has that key.
-   *
-   * @param key null removes the profile, which outlasts its server until then
-   */
-  public record Change(String zone, String server, @Nullable Long key) {
+  /** One server's new record. Null removes the record, which outlasts its server until then. */
+  public record Change(String zone, String server, @Nullable ByKeys record) {
     private void write(WireWriter out) {
       out.shared(zone, (name, o) -> o.text(name)).text(server);
-      out.optional(key, (value, o) -> o.shared(value, (it, to) -> to.fixed64(it)));
+      out.optional(record, (keys, o) -> o.shared(keys, ByKeys::write));
     }
 
     private static Change read(WireReader in) {
       return new Change(
           in.shared(String.class, WireReader::text),
           in.text(),
-          in.optional(i -> i.shared(Long.class, WireReader::fixed64)));
+          in.optional(i -> i.shared(ByKeys.class, ByKeys::read)));
+    }
+  }
+
+  /** A {@link ProfileRecord} that gives only the key of each profile. */
+  public record ByKeys(long listed, List<Former> former, long restingSinceUs) {
+    public record Former(long key, long untilUs) {}
+
+    static ByKeys of(ProfileRecord record) {
+      return new ByKeys(
+          record.listed().key(),
+          record.former().stream().map(it -> new Former(it.profile().key(), it.untilUs())).toList(),
+          record.restingSinceUs());
+    }
+
+    /** Returns null if a key is not known. Its writer then sends the profile with its next try. */
+    @Nullable ProfileRecord resolve(LongFunction<@Nullable Profile> byKey) {
+      List<ProfileRecord.Former> found = new ArrayList<>();
+      for (Former old : former) {
+        Profile profile = byKey.apply(old.key());
+        if (profile == null) {
+          return null;
+        }
+        found.add(new ProfileRecord.Former(profile, old.untilUs()));
+      }
+      Profile profile = byKey.apply(listed);
+      return profile == null ? null : new ProfileRecord(profile, found, restingSinceUs);
+    }
+
+    private void write(WireWriter out) {
+      out.fixed64(listed).list(former, (old, o) -> o.fixed64(old.key()).signed(old.untilUs()));
+      out.signed(restingSinceUs);
+    }
+
+    private static ByKeys read(WireReader in) {
+      return new ByKeys(
+          in.fixed64(),
+          in.list(ProfileRecord.MAX_FORMER, i -> new Former(i.fixed64(), i.signed())),
+          in.signed());
     }
   }
 
   /** Gathers changes until they are enough for one entry of the log. */
   public static final class Builder {
     private static final int FULL_BYTES = 200_000;
+    private static final int BYTES_PER_KEY = 20;
 
     private final Predicate<Profile> isStored;
     private final Set<Profile> profiles = new LinkedHashSet<>();
@@ -52,21 +88,11 @@ public record RecordProfiles(List<Profile> profiles, List<Change> changes, boole
       this.isStored = isStored;
     }
 
-    /** Adds a zone's changes, by server, for as long as there is room. */
-    public void add(String zone, Iterable<Map.Entry<String, @Nullable Profile>> byServer) {
-      for (Map.Entry<String, @Nullable Profile> entry : byServer) {
-        if (isFull()) {
-          break;
-        }
-        add(zone, entry.getKey(), entry.getValue());
-      }
-    }
-
-    public void add(String zone, String server, @Nullable Profile profile) {
-      changes.add(new Change(zone, server, profile == null ? null : profile.key()));
-      bytes += server.length() + Long.BYTES;
-      if (profile != null && !isStored.test(profile) && profiles.add(profile)) {
-        bytes += profile.bytes();
+    public void add(String zone, String server, @Nullable ProfileRecord record) {
+      changes.add(new Change(zone, server, record == null ? null : ByKeys.of(record)));
+      bytes += server.length() + BYTES_PER_KEY;
+      for (Profile profile : record == null ? List.<Profile>of() : record.profiles().toList()) {
+        bytes += !isStored.test(profile) && profiles.add(profile) ? profile.bytes() : BYTES_PER_KEY;
       }
     }
 

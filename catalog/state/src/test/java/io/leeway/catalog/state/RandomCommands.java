@@ -1,5 +1,9 @@
 package io.leeway.catalog.state;
 
+import io.leeway.protocol.profile.Profile;
+import io.leeway.protocol.profile.NameList;
+import io.leeway.protocol.profile.Job;
+import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.RunId;
 import io.leeway.model.metric.Metric;
@@ -68,6 +72,20 @@ public final class RandomCommands {
     return nowUs.getAsLong() + pick(0L, 0L, 0L, 0L, 0L, -5_000_000L, 86_400_000_000L);
   }
 
+  private Command profiles() {
+    RecordProfiles.Builder command = new RecordProfiles.Builder(any -> random.nextInt(4) == 0);
+    for (String source : sources()) {
+      ProfileRecord record = ProfileRecord.of(profile()).listing(profile(), instantUs());
+      command.add(zone(), source, random.nextInt(4) == 0 ? null : record);
+    }
+    return command.build(random.nextBoolean());
+  }
+
+  private Profile profile() {
+    return Profile.of(
+        List.of(new Job(labels(), NameList.of(some(() -> name("m"))), random.nextBoolean())));
+  }
+
   private List<Supplier<Command>> usersKinds() {
     return List.of(
         () -> new Command.PutQuery(name("q"), query(), owner(), metadata()),
@@ -121,6 +139,7 @@ public final class RandomCommands {
         () -> new Command.DeclareHeap(name("c"), pick(0L, 1L << 29, Long.MAX_VALUE)),
         () -> new Command.CompleteLeaseChange(revision()),
         () -> new Command.RecordRelays(Map.of(zone(), some(() -> name("r")))),
+        this::profiles,
         () -> new Command.ForgetRelay(zone(), name("r")),
         () -> new FleetChange.ExpireMaintenance(instantUs()),
         () ->

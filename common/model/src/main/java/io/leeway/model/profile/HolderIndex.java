@@ -1,5 +1,6 @@
 package io.leeway.model.profile;
 
+import java.util.List;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Zone;
@@ -17,7 +18,7 @@ final class HolderIndex {
   /** One-off questions can seek any number of series, so the results are dropped at this many. */
   private static final int MOST_KEPT = 10_000;
 
-  private record Kind(Profile profile, MemberMetrics gauges) {}
+  private record Kind(List<Profile> profiles, MemberMetrics gauges) {}
 
   private final Zone zone;
   private final Map<Kind, BitSet> byKind = new HashMap<>();
@@ -30,12 +31,12 @@ final class HolderIndex {
     for (int position = 0; position < zone.slots(); position++) {
       Member member = zone.occupant(position);
       if (member != null) {
-        Kind kind = new Kind(profileOf(member, profiles), member.metrics());
+        Kind kind = new Kind(profilesOf(member, profiles), member.metrics());
         byKind.computeIfAbsent(kind, first -> new BitSet()).set(position);
       }
     }
     for (Kind kind : byKind.keySet()) {
-      kind.profile().jobs().forEach(job -> labels.addAll(job.labels().keySet()));
+      kind.profiles().stream().flatMap(it -> it.jobs().stream()).forEach(job -> labels.addAll(job.labels().keySet()));
     }
   }
 
@@ -61,9 +62,10 @@ final class HolderIndex {
     Holding found = new Holding(new BitSet(), new BitSet());
     byKind.forEach(
         (kind, positions) -> {
-          if (sought.mayBeIn(kind.profile(), kind.gauges().names()::contains)) {
+          List<String> gauges = kind.gauges().names();
+          if (kind.profiles().stream().anyMatch(it -> sought.mayBeIn(it, gauges::contains))) {
             found.holders().or(positions);
-          } else if (!kind.profile().isListed()) {
+          } else if (!kind.profiles().get(0).isListed()) {
             found.unprofiled().or(positions);
           }
         });
@@ -71,11 +73,12 @@ final class HolderIndex {
   }
 
   /** An agent with no inputs sends no profile, since the roster already lists its gauges. */
-  private static Profile profileOf(Member member, ZoneProfiles profiles) {
-    Profile known = profiles.of(member.id());
+  private static List<Profile> profilesOf(Member member, ZoneProfiles profiles) {
+    ProfileRecord known = profiles.of(member.id());
     if (known != null) {
-      return known;
+      return known.profiles().toList();
     }
-    return member.metrics().inputs() || member.metrics().open() ? Profile.UNLISTED : Profile.EMPTY;
+    boolean mayHaveAny = member.metrics().inputs() || member.metrics().open();
+    return List.of(mayHaveAny ? Profile.UNLISTED : Profile.EMPTY);
   }
 }

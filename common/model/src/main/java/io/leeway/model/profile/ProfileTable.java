@@ -60,6 +60,23 @@ public final class ProfileTable {
     }
   }
 
+  /** Counts each of a record's profiles, and returns the record with the copies that are kept. */
+  public ProfileRecord add(ProfileRecord record) {
+    return new ProfileRecord(
+        add(record.listed()),
+        record.former().stream()
+            .map(old -> new ProfileRecord.Former(add(old.profile()), old.untilUs()))
+            .toList(),
+        record.restingSinceUs());
+  }
+
+  /** Undoes the adding of a record. It does nothing for null. */
+  public void remove(@Nullable ProfileRecord record) {
+    if (record != null) {
+      record.profiles().forEach(this::remove);
+    }
+  }
+
   public long bytes() {
     return bytes;
   }

@@ -17,10 +17,10 @@ public final class ZoneProfiles {
   /** Answers for two beats may be under way, and a third roster may be about to count. */
   private static final int VERSIONS_INDEXED = 3;
 
-  private final Map<String, Profile> byServer;
+  private final Map<String, ProfileRecord> byServer;
   private final Deque<HolderIndex> indexes = new ArrayDeque<>(VERSIONS_INDEXED);
 
-  private ZoneProfiles(Map<String, Profile> byServer) {
+  private ZoneProfiles(Map<String, ProfileRecord> byServer) {
     this.byServer = byServer;
   }
 
@@ -28,21 +28,21 @@ public final class ZoneProfiles {
     return new ZoneProfiles(Map.of());
   }
 
-  public @Nullable Profile of(String server) {
+  public @Nullable ProfileRecord of(String server) {
     return byServer.get(server);
   }
 
-  public Map<String, Profile> byServer() {
+  public Map<String, ProfileRecord> byServer() {
     return Collections.unmodifiableMap(byServer);
   }
 
   /** Returns the profiles after some changes, in which null removes a server's. */
-  public ZoneProfiles with(Map<String, ? extends @Nullable Profile> changes) {
+  public ZoneProfiles with(Map<String, ? extends @Nullable ProfileRecord> changes) {
     if (changes.isEmpty()) {
       return this;
     }
-    Map<String, Profile> changed = new HashMap<>(byServer);
-    changes.forEach((server, profile) -> changed.compute(server, (id, old) -> profile));
+    Map<String, ProfileRecord> changed = new HashMap<>(byServer);
+    changes.forEach((server, record) -> changed.compute(server, (id, old) -> record));
     return new ZoneProfiles(changed);
   }
 

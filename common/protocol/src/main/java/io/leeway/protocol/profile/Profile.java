@@ -90,14 +90,17 @@ public final class Profile {
         : UNLISTED;
   }
 
-  /** Returns this profile, in which each unread job has the names that an earlier one gave it. */
-  public Profile recallingUnreadFrom(Profile earlier) {
-    return union(
-        of(
-            earlier.jobs.stream()
-                .filter(
-                    old -> jobs.stream().anyMatch(it -> it.isUnread() && hasSameLabels(it, old)))
-                .toList()));
+  public Profile withoutUnreadJobs() {
+    return jobs.stream().noneMatch(Job::isUnread)
+        ? this
+        : of(jobs.stream().filter(job -> !job.isUnread()).toList());
+  }
+
+  /** Returns whether one of another profile's jobs is unread in this one. */
+  public boolean hasUnreadJobOf(Profile other) {
+    return jobs.stream()
+        .filter(Job::isUnread)
+        .anyMatch(job -> other.jobs.stream().anyMatch(old -> hasSameLabels(job, old)));
   }
 
   public byte[] toBytes() {

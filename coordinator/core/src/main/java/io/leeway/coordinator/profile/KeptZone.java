@@ -1,6 +1,7 @@
 package io.leeway.coordinator.profile;
 
 import io.leeway.link.HeardProfiles;
+import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.ProfileTable;
 import io.leeway.model.profile.ZoneProfiles;
 import io.leeway.model.roster.Zone;
@@ -8,6 +9,7 @@ import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -17,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The profiles of one zone that this coordinator owns: the catalog's, with the changes that are yet
- * to be written. A name joins a profile as soon as it is heard. It leaves once its server has been
- * heard in service without it for a whole {@link CatalogTimes#FORGOTTEN_NAME_US}.
+ * to be written. A name counts as soon as it is heard. It is forgotten once its server has been
+ * heard in service without it for {@link CatalogTimes#FORGOTTEN_NAME_US}.
  */
 final class KeptZone {
   /** A zone that starts has its agents' first profiles over several beats. */
@@ -29,96 +31,108 @@ final class KeptZone {
 
   private static final long ROOM_BYTES_PER_SERVER = 500;
 
-  /** A server whose profile has more than its agent now lists. */
-  private static final class Fading {
-    /** All that its agent has listed since the wait began. */
-    Profile listed;
+  /** One of a server's former profiles, by the time at which it ended. */
+  private record Loss(String server, long untilUs) {}
 
-    long waitedUs;
+  private final SortedMap<String, @Nullable ProfileRecord> unwritten = new TreeMap<>();
 
-    Fading(Profile listed) {
-      this.listed = listed;
-    }
-  }
+  /** How long each server has been heard in service since each of its losses. */
+  private final Map<Loss, Long> waitedUs = new HashMap<>();
 
-  private final Map<String, Profile> heard = new HashMap<>();
-  private final Map<String, Fading> fading = new HashMap<>();
-  private final SortedMap<String, @Nullable Profile> unwritten = new TreeMap<>();
   private final TokenBucket writes;
 
   private ZoneProfiles stored = ZoneProfiles.none();
-  private ZoneProfiles current = stored;
 
-  /** Has the current profiles. */
+  /** Null until it is next needed, once there has been a change. */
+  private @Nullable ZoneProfiles current;
+
+  /** Counts the memory of the current profiles. */
   private ProfileTable table = new ProfileTable();
 
-  private long room = ROOM_BYTES;
-  private long prunedForVersion = -1;
+  private long followedVersion = -1;
 
   KeptZone(long nowUs) {
     this.writes = new TokenBucket(WRITES_AT_ONCE, 1e6 / CatalogTimes.PROFILE_WRITE_US, nowUs);
   }
 
-  /** Returns the profiles to go by, given those that the catalog has now. */
-  ZoneProfiles over(ZoneProfiles inCatalog) {
-    if (inCatalog != stored) {
-      follow(inCatalog);
+  ZoneProfiles current() {
+    if (current == null) {
+      current = stored.with(unwritten);
     }
     return current;
   }
 
-  void onHeard(HeardProfiles news, Zone zone, boolean isCatalogFull) {
-    room = isCatalogFull ? 0 : ROOM_BYTES + ROOM_BYTES_PER_SERVER * zone.size();
-    Map<String, @Nullable Profile> changes = new HashMap<>();
+  /** Takes the catalog's profiles, which a write of its own or a restore may have changed. */
+  void follow(ZoneProfiles inCatalog) {
+    if (inCatalog != stored) {
+      stored = inCatalog;
+      unwritten.entrySet().removeIf(it -> Objects.equals(it.getValue(), stored.of(it.getKey())));
+      current = null;
+      table = new ProfileTable();
+      current().byServer().forEach(this::count);
+      followedVersion = -1;
+    }
+  }
+
+  /** Takes profiles that were sent with the reports of a beat. */
+  void onHeard(HeardProfiles news, Zone zone, long beatUs, boolean isCatalogFull) {
+    long room = isCatalogFull ? 0 : ROOM_BYTES + ROOM_BYTES_PER_SERVER * zone.size();
     for (HeardProfiles.OfServer server : news.servers()) {
       if (zone.positionOf(server.id()) >= 0) {
         boolean fits = table.bytesToAdd(server.profile()) <= Math.max(0, room - table.bytes());
-        heard.put(server.id(), fits ? server.profile() : Profile.UNLISTED);
-        addHeard(server.id(), changes);
+        Profile profile = fits ? server.profile() : Profile.UNLISTED;
+        ProfileRecord old = recordOf(server.id());
+        change(
+            server.id(), old == null ? ProfileRecord.of(profile) : old.listing(profile, beatUs + 1));
+        followedVersion = -1;
       }
     }
-    current = current.with(changes);
   }
 
   /**
-   * Lets time pass for the names that are no longer heard, and drops the servers that have left.
+   * Dates the starts of maintenance, and drops the servers that have left.
    *
-   * @param counting the version of the zone that answers go by, which may still have such a server
-   * @param isHealthy tests whether a server is heard, and is not in maintenance
+   * @param counting the version of the zone for a beat, which may be behind the latest
    */
-  void onBeat(Zone latest, Zone counting, long beatUs, Predicate<String> isHealthy) {
-    Map<String, @Nullable Profile> changes = new HashMap<>();
-    if (counting.version() != prunedForVersion) {
-      prunedForVersion = counting.version();
-      for (String server : current.byServer().keySet()) {
-        if (latest.positionOf(server) < 0 && counting.positionOf(server) < 0) {
-          heard.remove(server);
-          fading.remove(server);
-          change(server, null, changes);
-        }
-      }
+  void followRoster(Zone latest, Zone counting, long beatUs) {
+    if (counting.version() == followedVersion) {
+      return;
     }
-    fading.forEach(
-        (server, wait) -> {
-          wait.waitedUs += isHealthy.test(server) ? beatUs : 0;
-          Profile old = current.of(server);
-          if (wait.waitedUs >= CatalogTimes.FORGOTTEN_NAME_US && old != null) {
-            change(server, wait.listed.recallingUnreadFrom(old), changes);
-            wait.listed = heard.getOrDefault(server, old);
-            wait.waitedUs = 0;
-          }
-        });
-    current = current.with(changes);
-    changes.forEach(
-        (server, profile) -> {
-          if (Objects.equals(profile, heard.get(server))) {
-            fading.remove(server);
-          }
-        });
+    followedVersion = counting.version();
+    current()
+        .byServer()
+        .forEach(
+            (server, record) -> {
+              if (latest.positionOf(server) < 0 && counting.positionOf(server) < 0) {
+                change(server, null);
+              } else if (counting.maintenance().containsKey(server)) {
+                change(server, record.restingSince(Math.min(beatUs, record.restingSinceUs())));
+              } else if (!latest.maintenance().containsKey(server)) {
+                change(server, record.restingSince(ProfileRecord.NEVER));
+              }
+            });
   }
 
-  /** Returns the changes that the catalog lacks, by server. Null removes a profile. */
-  SortedMap<String, @Nullable Profile> unwritten() {
+  /** Lets time pass for the former profiles of the servers that are heard, and are in service. */
+  void age(long elapsedUs, Predicate<String> isHealthy) {
+    for (Loss loss : List.copyOf(waitedUs.keySet())) {
+      ProfileRecord record = recordOf(loss.server());
+      Predicate<ProfileRecord.Former> isOfLoss = old -> old.untilUs() == loss.untilUs();
+      if (record == null || record.former().stream().noneMatch(isOfLoss)) {
+        waitedUs.remove(loss);
+      } else if (isHealthy.test(loss.server())
+          && waitedUs.merge(loss, elapsedUs, Long::sum) >= CatalogTimes.FORGOTTEN_NAME_US) {
+        waitedUs.put(loss, 0L);
+        // An input that has not been read since its agent restarted may still have its names.
+        change(
+            loss.server(),
+            record.forgetting(isOfLoss.and(old -> !record.listed().hasUnreadJobOf(old.profile()))));
+      }
+    }
+  }
+
+  /** Returns the changes that the catalog lacks, by server. Null removes a record. */
+  SortedMap<String, @Nullable ProfileRecord> unwritten() {
     return unwritten;
   }
 
@@ -126,48 +140,27 @@ final class KeptZone {
     return writes.tryTake(nowUs);
   }
 
-  /** The catalog has this coordinator's last write, or that of a restore or of an earlier owner. */
-  private void follow(ZoneProfiles inCatalog) {
-    stored = inCatalog;
-    unwritten
-        .entrySet()
-        .removeIf(change -> Objects.equals(change.getValue(), stored.of(change.getKey())));
-    current = stored.with(unwritten);
-    table = new ProfileTable();
-    current.byServer().values().forEach(table::add);
-    Map<String, @Nullable Profile> changes = new HashMap<>();
-    heard.keySet().forEach(server -> addHeard(server, changes));
-    current = current.with(changes);
-    prunedForVersion = -1;
+  private @Nullable ProfileRecord recordOf(String server) {
+    return unwritten.getOrDefault(server, stored.of(server));
   }
 
-  private void addHeard(String server, Map<String, @Nullable Profile> changes) {
-    Profile listed = Objects.requireNonNull(heard.get(server));
-    Profile old = changes.getOrDefault(server, current.of(server));
-    // A server that could not list its names has had all that it lists now.
-    Profile both = old == null || !old.isListed() ? listed : old.union(listed);
-    change(server, both, changes);
-    if (both.equals(listed)) {
-      fading.remove(server);
-    } else {
-      Fading wait = fading.computeIfAbsent(server, first -> new Fading(listed));
-      wait.listed = wait.listed.union(listed);
-    }
-  }
-
-  private void change(
-      String server, @Nullable Profile profile, Map<String, @Nullable Profile> changes) {
-    Profile old = changes.getOrDefault(server, current.of(server));
-    if (Objects.equals(old, profile)) {
+  private void change(String server, @Nullable ProfileRecord record) {
+    ProfileRecord old = recordOf(server);
+    if (Objects.equals(old, record)) {
       return;
     }
-    Profile kept = profile == null ? null : table.add(profile);
+    ProfileRecord kept = record == null ? null : count(server, record);
     table.remove(old);
-    changes.put(server, kept);
+    current = null;
     if (Objects.equals(kept, stored.of(server))) {
       unwritten.remove(server);
     } else {
       unwritten.put(server, kept);
     }
+  }
+
+  private ProfileRecord count(String server, ProfileRecord record) {
+    record.former().forEach(old -> waitedUs.putIfAbsent(new Loss(server, old.untilUs()), 0L));
+    return table.add(record);
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.profile;
 
+import io.leeway.protocol.time.TimeFix;
 import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -37,39 +38,47 @@ public final class ProfileKeeper implements ProfileView {
   public ZoneProfiles of(Zone zone) {
     ZoneProfiles stored = replica.catalog().profiles().of(zone);
     KeptZone kept = zone.isOfUnenrolled() ? null : byZone.get(zone.number());
-    return kept == null ? stored : kept.over(stored);
+    if (kept == null) {
+      return stored;
+    }
+    kept.follow(stored);
+    return kept.current();
   }
 
   /** Takes news from the active relay of a zone, which is given in its latest version. */
-  public void onHeard(Zone zone, HeardProfiles news, long nowUs) {
-    if (replica.catalog().placement().owns(self, zone.number())) {
-      keep(zone, nowUs).onHeard(news, zone, replica.catalog().profiles().bytes() > MOST_BYTES);
+  public void onHeard(Zone zone, HeardProfiles news, TimeFix now) {
+    Catalog catalog = replica.catalog();
+    if (catalog.placement().owns(self, zone.number())) {
+      long beatUs = catalog.settings().timetable().beatAtOrBefore(now.time().latestUs());
+      keep(zone, now.monotonicUs())
+          .onHeard(news, zone, beatUs, catalog.profiles().bytes() > MOST_BYTES);
     }
   }
 
   /**
    * Lets a beat pass, and writes the changes that are due.
    *
-   * @param counting the roster of that beat
-   * @param wasHeard tests whether a server of a zone reported for it
+   * @param wasHeard tests whether a server of a zone reported for that beat
    */
-  public void onBeatClosed(Roster counting, BiPredicate<Zone, String> wasHeard, long nowUs) {
+  public void onBeatClosed(long beatUs, BiPredicate<Zone, String> wasHeard, long nowUs) {
     Catalog catalog = replica.catalog();
+    Roster counting = catalog.rosters().settledAt(beatUs);
     byZone.keySet().removeIf(zone -> !catalog.placement().owns(self, zone));
     RecordProfiles.Builder command = new RecordProfiles.Builder(catalog.profiles()::includes);
     List<Zone> written = new ArrayList<>();
     for (Zone zone : catalog.rosters().latest().zones()) {
-      if (zone.isOfUnenrolled() || !catalog.placement().owns(self, zone.number())) {
+      if (counting == null || zone.isOfUnenrolled() || !catalog.placement().owns(self, zone.number())) {
         continue;
       }
       KeptZone kept = keep(zone, nowUs);
-      kept.onBeat(
-          zone,
-          counting.versionOf(zone),
+      kept.followRoster(zone, counting.versionOf(zone), beatUs);
+      kept.age(
           catalog.settings().timetable().beatUs(),
           server -> !zone.maintenance().containsKey(server) && wasHeard.test(zone, server));
       if (!isWriting && !command.isFull() && isDue(zone, kept, nowUs)) {
-        command.add(zone.name(), kept.unwritten().entrySet());
+        kept.unwritten().entrySet().stream()
+            .takeWhile(any -> !command.isFull())
+            .forEach(change -> command.add(zone.name(), change.getKey(), change.getValue()));
         written.add(zone);
       }
     }
@@ -90,7 +99,7 @@ public final class ProfileKeeper implements ProfileView {
 
   private KeptZone keep(Zone zone, long nowUs) {
     KeptZone kept = byZone.computeIfAbsent(zone.number(), first -> new KeptZone(nowUs));
-    kept.over(replica.catalog().profiles().of(zone));
+    kept.follow(replica.catalog().profiles().of(zone));
     return kept;
   }
 }

@@ -1448,6 +1448,16 @@ components:
                     enum: [above, below, was_above, was_below, unchecked_above, unchecked_below,
                            unheard_above, unheard_below]
         maintenance: {type: array, items: {$ref: "#/components/schemas/MaintenanceWindow"}}
+        profiles:
+          type: object
+          description: Which metrics the sources have. A backup restores without it.
+          required: [records, servers]
+          properties:
+            records: {type: string, description: "The distinct profiles, encoded."}
+            servers:
+              type: array
+              description: For each of those profiles, the ids of the sources that have it.
+              items: {type: array, items: {type: string}}
         pages:
           type: array
           description: The open pages of each alert that has any.

@@ -1,5 +1,7 @@
 package io.leeway.server.http.catalog;
 
+import java.util.LinkedHashMap;
+import io.leeway.model.profile.ZoneProfiles;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -46,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It is not a record, since every field of a record must be in the JSON and some here need not.
  */
 final class Backup {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   private static final int QUERIES_PER_COMMAND = 10;
   private static final List<Mark> UNHEARD =
@@ -199,6 +201,10 @@ final class Backup {
   @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
   List<SavedPages> pages = List.of();
 
+  @JsonProperty
+  @JsonSetter(nulls = Nulls.FAIL)
+  private SavedProfiles profiles = SavedProfiles.NONE;
+
   /** A backup of format 1 has these in the place of pages. */
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -216,7 +222,7 @@ final class Backup {
       @JsonProperty("metrics") List<Metric> metrics,
       @JsonProperty("zones") List<SavedZone> zones,
       @JsonProperty("queries") List<SavedQuery> queries) {
-    if (format != FORMAT && format != OldBackup.FORMAT) {
+    if (format < OldBackup.FORMAT || format > FORMAT) {
       throw new IllegalArgumentException(
           "it has format " + format + "; use the Leeway that made it");
     }
@@ -250,6 +256,8 @@ final class Backup {
     List<Member> expected = List.copyOf(catalog.fleet().inventory().values());
     List<MaintenanceWindow> windows = List.copyOf(catalog.fleet().maintenance().windows().values());
     List<OutlierMarks.Saved> marks = catalog.fleet().outliers().save(catalog.rosters());
+    Map<Zone, ZoneProfiles> profiles = new LinkedHashMap<>();
+    roster.zones().forEach(zone -> profiles.put(zone, catalog.profiles().of(zone)));
     List<Supplier<SavedPages>> open = new ArrayList<>();
     for (StandingQuery query : queries) {
       List<Page> recorded = List.copyOf(catalog.pages().of(query.id()).values());
@@ -275,6 +283,7 @@ final class Backup {
       backup.retired = saveRetired(expected, roster);
       backup.maintenance = windows;
       backup.outliers = marks;
+      backup.profiles = SavedProfiles.of(profiles);
       backup.pages =
           open.stream().map(Supplier::get).filter(some -> !some.groups().isEmpty()).toList();
       return backup;
@@ -357,6 +366,7 @@ final class Backup {
               Batches.IDS_PER_COMMAND,
               some -> new FleetChange.RestoreMaintenance(window.withSources(some))));
     }
+    commands.addAll(profiles.commands(zones));
     List<StandingQuery> standing = queries.stream().map(SavedQuery::standing).toList();
     Map<String, List<SavedPages>> byQuery =
         pages.stream().collect(Collectors.groupingBy(SavedPages::query));

@@ -1,0 +1,90 @@
+package io.leeway.model.profile;
+
+import io.leeway.protocol.profile.Profile;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * What is remembered of one server's metrics.
+ *
+ * @param listed the profile that its agent last sent
+ * @param former its recent profiles that had names which that one lacks, oldest first
+ * @param restingSinceUs the first beat of its present maintenance, or {@link #NEVER}
+ */
+public record ProfileRecord(Profile listed, List<Former> former, long restingSinceUs) {
+  public static final long NEVER = Long.MAX_VALUE;
+
+  /** Beyond this many, the two oldest are joined. */
+  public static final int MAX_FORMER = 4;
+
+  /** A profile, and a time just after the first beat for which its server had another. */
+  public record Former(Profile profile, long untilUs) {}
+
+  public ProfileRecord {
+    former = List.copyOf(former);
+  }
+
+  public static ProfileRecord of(Profile listed) {
+    return new ProfileRecord(listed, List.of(), NEVER);
+  }
+
+  /** Returns the listed profile, and then the former ones. */
+  public Stream<Profile> profiles() {
+    return Stream.concat(Stream.of(listed), former.stream().map(Former::profile));
+  }
+
+  /** Returns the record once the agent has sent a profile at some time. */
+  public ProfileRecord listing(Profile next, long atUs) {
+    if (next.equals(listed)) {
+      return this;
+    }
+    List<Former> kept = new ArrayList<>(former);
+    kept.add(new Former(listed.withoutUnreadJobs(), atUs));
+    kept.removeIf(old -> next.includesAll(old.profile()) || !old.profile().isListed());
+    if (kept.size() > MAX_FORMER) {
+      Profile both = kept.remove(0).profile().union(kept.get(0).profile());
+      kept.set(0, new Former(both, kept.get(0).untilUs()));
+    }
+    return new ProfileRecord(next, kept, restingSinceUs);
+  }
+
+  public ProfileRecord forgetting(Predicate<Former> isOld) {
+    return new ProfileRecord(listed, former.stream().filter(isOld.negate()).toList(), restingSinceUs);
+  }
+
+  public ProfileRecord restingSince(long beatUs) {
+    return new ProfileRecord(listed, former, beatUs);
+  }
+
+  /**
+   * Returns when the server last had some series. That is {@link #NEVER} if it still lists them, and
+   * the least long if it is not known to have had them.
+   */
+  public long listedUntilUs(Predicate<Profile> hasSeries) {
+    return hasSeries.test(listed)
+        ? NEVER
+        : former.stream()
+            .filter(old -> hasSeries.test(old.profile()))
+            .mapToLong(Former::untilUs)
+            .max()
+            .orElse(Long.MIN_VALUE);
+  }
+
+  /** Writes each profile only once in a message. */
+  public void write(WireWriter out) {
+    out.shared(listed, Profile::write)
+        .list(former, (old, o) -> o.shared(old.profile(), Profile::write).signed(old.untilUs()))
+        .optional(restingSinceUs == NEVER ? null : restingSinceUs, (at, o) -> o.signed(at));
+  }
+
+  public static ProfileRecord read(WireReader in) {
+    return new ProfileRecord(
+        in.shared(Profile.class, Profile::read),
+        in.list(MAX_FORMER, i -> new Former(i.shared(Profile.class, Profile::read), i.signed())),
+        in.flag() ? in.signed() : NEVER);
+  }
+}
