@@ -1,18 +1,16 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.profile.Profile;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.model.roster.Member;
-import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
-import java.util.ArrayList;
+import io.leeway.protocol.profile.Profile;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +24,8 @@ final class NamedMetrics {
   private NamedMetrics() {}
 
   /** Adds to a reply the servers that have no record of any session, but have the metrics. */
-  static Recalled complete(Recalled reply, Recall asked, Layout layout, SourceTable sources, ProfileCollector profiles) {
+  static Recalled complete(
+      Recalled reply, Recall asked, Layout layout, SourceTable sources, ProfileCollector profiles) {
     Map<Recall.Item, Recalled.LastValue> values = new LinkedHashMap<>();
     reply.values().forEach(value -> values.put(value.item(), value));
     List<Recall.Item> unanswered =
@@ -46,7 +45,10 @@ final class NamedMetrics {
       SourceState source = sources.find(item.server());
       SourceState.Incarnation run = source == null ? null : source.incarnation();
       Profile profile = profiles.of(item.server());
-      if (expression != null && run != null && expression.decode().parts().stream().allMatch(part -> keepsSeries(part, run.member(), profile))) {
+      if (expression != null
+          && run != null
+          && expression.decode().parts().stream()
+              .allMatch(part -> keepsSeries(part, run.member(), profile))) {
         values.put(item, Recalled.LastValue.someOf(item));
       }
     }

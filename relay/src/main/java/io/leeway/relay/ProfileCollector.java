@@ -1,7 +1,5 @@
 package io.leeway.relay;
 
-import java.nio.ByteBuffer;
-import java.util.function.Function;
 import io.leeway.link.Frame;
 import io.leeway.link.HeardProfiles;
 import io.leeway.model.profile.ProfileTable;
@@ -15,6 +13,7 @@ import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

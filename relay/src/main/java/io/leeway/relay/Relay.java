@@ -2,8 +2,6 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.protocol.datagram.ProfileRequest;
-import io.leeway.protocol.datagram.ProfilePart;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -36,6 +34,8 @@ import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.datagram.ProfilePart;
+import io.leeway.protocol.datagram.ProfileRequest;
 import io.leeway.protocol.datagram.ReplayPiece;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
@@ -649,7 +649,9 @@ public final class Relay implements StateMachine, Link.Listener {
       }
     } else if (frame instanceof Recall asked) {
       Recalled recorded = current.checker().recall(asked);
-      uplink.send(NamedMetrics.complete(recorded, asked, current.checker().layout(), sourceTable, profiles));
+      uplink.send(
+          NamedMetrics.complete(
+              recorded, asked, current.checker().layout(), sourceTable, profiles));
     } else if (frame instanceof StreakAsked asked) {
       askAgent(asked.request());
     } else if (frame instanceof ReplaysAsked asked) {

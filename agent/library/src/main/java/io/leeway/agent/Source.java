@@ -1,7 +1,5 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.datagram.ProfileRequest;
-import io.leeway.protocol.datagram.ProfilePart;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -10,10 +8,11 @@ import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
-import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.datagram.ProfilePart;
+import io.leeway.protocol.datagram.ProfileRequest;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.ReplayRequest;
 import io.leeway.protocol.datagram.Report;

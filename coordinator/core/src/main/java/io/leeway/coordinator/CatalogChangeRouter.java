@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.catalog.state.RecordProfiles;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Announce;
@@ -11,6 +10,7 @@ import io.leeway.catalog.state.Command.RestoreQueries;
 import io.leeway.catalog.state.Command.Retire;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.PageChange;
+import io.leeway.catalog.state.RecordProfiles;
 import io.leeway.catalog.state.RecordRead;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;

@@ -2,13 +2,13 @@ package io.leeway.agent.series;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;

@@ -1,12 +1,9 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.profile.Profile;
-import io.leeway.protocol.profile.NameList;
-import io.leeway.protocol.profile.Job;
-import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.RunId;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
@@ -14,6 +11,9 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Limits;
+import io.leeway.protocol.profile.Job;
+import io.leeway.protocol.profile.NameList;
+import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;

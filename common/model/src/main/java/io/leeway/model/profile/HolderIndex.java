@@ -1,6 +1,5 @@
 package io.leeway.model.profile;
 
-import java.util.List;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Zone;
@@ -8,6 +7,7 @@ import io.leeway.protocol.profile.Profile;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -36,7 +36,9 @@ final class HolderIndex {
       }
     }
     for (Kind kind : byKind.keySet()) {
-      kind.profiles().stream().flatMap(it -> it.jobs().stream()).forEach(job -> labels.addAll(job.labels().keySet()));
+      kind.profiles().stream()
+          .flatMap(it -> it.jobs().stream())
+          .forEach(job -> labels.addAll(job.labels().keySet()));
     }
   }
 

@@ -53,7 +53,8 @@ public record ProfileRecord(Profile listed, List<Former> former, long restingSin
   }
 
   public ProfileRecord forgetting(Predicate<Former> isOld) {
-    return new ProfileRecord(listed, former.stream().filter(isOld.negate()).toList(), restingSinceUs);
+    return new ProfileRecord(
+        listed, former.stream().filter(isOld.negate()).toList(), restingSinceUs);
   }
 
   public ProfileRecord restingSince(long beatUs) {
@@ -61,8 +62,8 @@ public record ProfileRecord(Profile listed, List<Former> former, long restingSin
   }
 
   /**
-   * Returns when the server last had some series. That is {@link #NEVER} if it still lists them, and
-   * the least long if it is not known to have had them.
+   * Returns when the server last had some series. That is {@link #NEVER} if it still lists them,
+   * and the least long if it is not known to have had them.
    */
   public long listedUntilUs(Predicate<Profile> hasSeries) {
     return hasSeries.test(listed)

@@ -1,7 +1,6 @@
 package io.leeway.model.profile;
 
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.profile.Profile;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;

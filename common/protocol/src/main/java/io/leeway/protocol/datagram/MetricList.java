@@ -1,11 +1,8 @@
 package io.leeway.protocol.datagram;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.TreeMap;
-import io.leeway.protocol.profile.Profile;
-import io.leeway.protocol.profile.NameList;
 import io.leeway.protocol.profile.Job;
+import io.leeway.protocol.profile.NameList;
+import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -13,7 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.zip.CRC32C;
+import java.util.TreeMap;
 
 /**
  * One part of the list of its metrics that an agent of version 11 sends in place of a profile.

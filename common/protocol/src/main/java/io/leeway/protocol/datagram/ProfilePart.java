@@ -9,7 +9,8 @@ import io.leeway.protocol.wire.WireWriter;
  * One part of an agent's encoded {@link Profile}. The relay answers each with a {@link
  * ProfileRequest}.
  *
- * @param serial rises with each profile of one run, so that a late part cannot bring back an old one
+ * @param serial rises with each profile of one run, so that a late part cannot bring back an old
+ *     one
  * @param key the whole profile's, which a relay may already have from another agent
  */
 public record ProfilePart(

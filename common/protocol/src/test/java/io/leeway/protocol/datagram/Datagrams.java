@@ -90,7 +90,9 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
         combine(id, name.set().ofMaxSize(9))
             .as((source, names) -> MetricList.of(source, names).get(0)),
         combine(id, signed, unsigned, signed, Arbitraries.bytes().array(byte[].class).ofMaxSize(99))
-            .as((source, run, serial, key, bytes) -> new ProfilePart(source, run, serial, key, 1, 2, Bytes.of(bytes))),
+            .as(
+                (source, run, serial, key, bytes) ->
+                    new ProfilePart(source, run, serial, key, 1, 2, Bytes.of(bytes))),
         combine(id, signed, Arbitraries.integers().between(0, 32)).as(ProfileRequest::new),
         streakRequests(),
         replayRequests(),

@@ -2,7 +2,6 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.model.profile.SoughtSeries;
 import io.leeway.coordinator.answer.Assumption;
 import io.leeway.coordinator.answer.Witnesses;
 import io.leeway.link.evidence.Subject;
@@ -13,6 +12,7 @@ import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.ExpressionRange;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.profile.SoughtSeries;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Specialiser;

@@ -83,7 +83,8 @@ final class KeptZone {
         Profile profile = fits ? server.profile() : Profile.UNLISTED;
         ProfileRecord old = recordOf(server.id());
         change(
-            server.id(), old == null ? ProfileRecord.of(profile) : old.listing(profile, beatUs + 1));
+            server.id(),
+            old == null ? ProfileRecord.of(profile) : old.listing(profile, beatUs + 1));
         followedVersion = -1;
       }
     }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.profile;
 
-import io.leeway.protocol.time.TimeFix;
 import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -10,6 +9,7 @@ import io.leeway.model.profile.ProfileView;
 import io.leeway.model.profile.ZoneProfiles;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -67,7 +67,9 @@ public final class ProfileKeeper implements ProfileView {
     RecordProfiles.Builder command = new RecordProfiles.Builder(catalog.profiles()::includes);
     List<Zone> written = new ArrayList<>();
     for (Zone zone : catalog.rosters().latest().zones()) {
-      if (counting == null || zone.isOfUnenrolled() || !catalog.placement().owns(self, zone.number())) {
+      if (counting == null
+          || zone.isOfUnenrolled()
+          || !catalog.placement().owns(self, zone.number())) {
         continue;
       }
       KeptZone kept = keep(zone, nowUs);

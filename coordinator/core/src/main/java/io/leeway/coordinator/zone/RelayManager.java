@@ -3,7 +3,6 @@ package io.leeway.coordinator.zone;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
-import io.leeway.link.HeardProfiles;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.FleetChange;
@@ -18,6 +17,7 @@ import io.leeway.coordinator.frame.SurveyReply.RelayReport;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Frame;
 import io.leeway.link.GaugeStatistics;
+import io.leeway.link.HeardProfiles;
 import io.leeway.link.InputFailures;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;

@@ -3,11 +3,11 @@ package io.leeway.simulation.scenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
-import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.Scrape;
 import io.leeway.model.profile.Holding;
 import io.leeway.model.profile.SoughtSeries;
 import io.leeway.model.query.Query;

@@ -1,7 +1,5 @@
 package io.leeway.server.http.catalog;
 
-import java.util.LinkedHashMap;
-import io.leeway.model.profile.ZoneProfiles;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -18,6 +16,7 @@ import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.profile.ZoneProfiles;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
@@ -33,6 +32,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;

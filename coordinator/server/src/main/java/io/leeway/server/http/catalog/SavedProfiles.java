@@ -27,7 +27,8 @@ import java.util.Map;
  *     which nobody could edit
  * @param servers for each of those records, the ids of the servers that have it
  */
-record SavedProfiles(String records, @JsonSetter(contentNulls = Nulls.FAIL) List<List<String>> servers) {
+record SavedProfiles(
+    String records, @JsonSetter(contentNulls = Nulls.FAIL) List<List<String>> servers) {
   static final SavedProfiles NONE = of(Map.of());
 
   static SavedProfiles of(Map<Zone, ZoneProfiles> byZone) {
