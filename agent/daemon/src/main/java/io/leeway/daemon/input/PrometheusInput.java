@@ -58,6 +58,7 @@ public final class PrometheusInput implements Input {
 
   private final Sampling sampling;
   private final FeedConfig feedConfig;
+  private final MetricNames expected;
   private final ExporterHealth health;
   private final List<Choice> choices = new ArrayList<>();
   private volatile long maxBytes = SeriesLimits.INPUT_BYTES;
@@ -97,6 +98,7 @@ public final class PrometheusInput implements Input {
     this.identity = digestOf(endpoint.url(), asksForUtf8Names, labels);
     this.exporter = digestOf(endpoint.url(), asksForUtf8Names);
     this.sampling = sampling;
+    this.expected = expected;
     this.health = new ExporterHealth(expected, new ExportersKernel(Path.of("/"), endpoint.url()));
     this.feedConfig =
         FeedConfig.of(sampling.maxAge())
