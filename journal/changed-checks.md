@@ -220,3 +220,10 @@ These await a second reader.
 | the audit's and the machines' coordinators | They are given `--clock-error 1ms`, which was the default. |
 | `ApplyCommandTest`, the dry runs that prune | They give `--force`, which the real run needs, and may send `POST .../check` as well as `GET`. The forced `--prune-metrics` also prunes the queries, as a real cluster demands. |
 | `FleetTest`, the marked case of bug 2342 | It extends the window by the new command, and expects the same members. |
+## Gaps and pushed series
+
+These changes await a second reader.
+
+| check | change, and the rule that it follows |
+| --- | --- |
+| `LostSamplesTest`, on drops (2470) | A page's name that was never pushed now outlasts a drop, so the case of a page that is no known exporter expects a value. `aPagesMetricMayAlsoHaveBeenInDroppedDatagrams` pushes the name once first. The two tests of ambiguity became one that expects both inputs' sum, and an empty window after a drop. |

@@ -100,9 +100,6 @@ public final class StatsdInput implements Input {
   @Override
   public void addFeeds(SeriesStore store) {
     feed = store.addFeed(feedConfig);
-    if (expected.equals(MetricNames.ANY)) {
-      feed.yieldToPages();
-    }
   }
 
   @Override
@@ -124,12 +121,14 @@ public final class StatsdInput implements Input {
   private void read(InputSample sample, long atUs, boolean followsLoss) throws IOException {
     if (followsLoss) {
       startAgain();
-      throw new IOException("the kernel dropped datagrams: send fewer, or raise net.core.rmem_max");
     }
     Scrape.Builder scrape = requireNonNull(feed).newScrape();
     List<String> refused = series.collect(scrape, atUs);
     series.tellForgotten(feed);
     sample.putSeries(scrape.build(), atUs, 0);
+    if (followsLoss) {
+      throw new IOException("the kernel dropped datagrams: send fewer, or raise net.core.rmem_max");
+    }
     readGauges(sample, atUs);
     if (!refused.isEmpty()) {
       throw new IOException(String.join("; ", refused));

@@ -102,10 +102,13 @@ final class StatsdSeries {
     forgottenGauges.clear();
     forgottenTotals.clear();
     table.removeIf(entry -> forgetIfDue(entry, nowUs));
+    List<Entry> entries = table.entries();
     if (rounds.isFirst()) {
+      entries.stream()
+          .flatMap(entry -> entry.names().stream())
+          .forEach(name -> scrape.unknown(name, Unknown.NOT_EVALUATED));
       scrape.othersUnknown(Unknown.NOT_EVALUATED);
     } else {
-      List<Entry> entries = table.entries();
       entries.forEach(entry -> entry.collect(scrape, nowUs));
       sharedNames(entries).forEach(name -> scrape.unknown(name, Unknown.AMBIGUOUS));
     }

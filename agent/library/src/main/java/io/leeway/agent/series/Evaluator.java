@@ -109,6 +109,10 @@ final class Evaluator {
     return graph.bootTimes();
   }
 
+  MetricOrigins origins() {
+    return graph.origins();
+  }
+
   ClockSlips slips() {
     return slips;
   }
@@ -257,11 +261,12 @@ final class Evaluator {
         });
   }
 
-  /** Notes a loss that is over. It takes effect at the next scrape of any feed. */
-  void onLoss(Loss loss) {
+  /** Notes that a feed has lost what was pushed. That takes effect at any feed's next scrape. */
+  void onDrop(Feed feed, Loss loss) {
     change(
         () -> {
           wakeAll();
+          feed.onDrop(loss.metrics());
           graph.endLoss(loss);
         });
   }

@@ -29,7 +29,6 @@ public final class Feed implements AutoCloseable {
   private volatile long maxAgeUs;
   private volatile long intervalUs = Long.MAX_VALUE;
   private volatile long memoryUs = Long.MAX_VALUE;
-  private volatile boolean yieldsToPages;
   private final boolean isOfGauges;
 
   private final FeedJobs jobs = new FeedJobs();
@@ -40,6 +39,9 @@ public final class Feed implements AutoCloseable {
   private volatile @Nullable Loss loss;
 
   private volatile @Nullable Claim claim;
+
+  /** What a dropped request may have had, until the input has heard all its senders again. */
+  private volatile @Nullable MetricNames dropped;
 
   // Only the evaluator changes these, under its lock.
   private boolean failed;
@@ -143,14 +145,6 @@ public final class Feed implements AutoCloseable {
   }
 
   /**
-   * Makes a selector of a page's own series ambiguous while this input has any that match. What the
-   * input drops then cannot have changed such a selector's value.
-   */
-  public void yieldToPages() {
-    yieldsToPages = true;
-  }
-
-  /**
    * Gives the server's profile only these of the feed's labels, since the others change with each
    * of its senders. Call it before the first scrape.
    */
@@ -200,20 +194,27 @@ public final class Feed implements AutoCloseable {
     publishUnknown();
   }
 
-  /** As {@link #forgetHistory()}, but spares what only pages or gauges have, unless it is named. */
+  /** As {@link #forgetHistory()}, for an input that lists what it may be pushed. */
   public void forgetHistory(MetricNames mayBePushed) {
     noteDropOf(config.withOnly(mayBePushed));
     publishUnknown();
   }
 
-  /** Says that something which was pushed has been lost. It may have been of any input's metric. */
+  /**
+   * Says that something which was pushed has been lost. It may have been of any metric, but for one
+   * that a page has and that was never pushed or listed.
+   */
   public void noteDrop() {
     noteDropOf(config);
   }
 
   private void noteDropOf(FeedConfig pushed) {
-    evaluator.onLoss(
-        Loss.of(pushed, yieldsToPages ? Loss.Kind.DROPPED_BESIDE_PAGES : Loss.Kind.DROPPED));
+    evaluator.onDrop(this, Loss.of(pushed, Loss.Kind.DROPPED));
+  }
+
+  /** An input that has yet to hear all its senders once cannot say what was never pushed. */
+  void onDrop(MetricNames mayBeLost) {
+    dropped = listsAllItsMetrics || dropped != null ? mayBeLost : null;
   }
 
   /** Says that series of these metrics are about to go only since they were silent for so long. */
@@ -429,10 +430,18 @@ public final class Feed implements AutoCloseable {
   /** Returns whether it will be thought to have the same metrics after a scrape as before. */
   boolean keepsItsMetricsIn(Scrape scrape) {
     return listsAllItsMetrics == (scrape.others().problem() == null)
+        && (dropped == null || mayOnlyLackADrop(scrape))
         && (hasHadTooManyMetrics || metrics.containsAll(scrape.metrics().keySet()));
   }
 
+  /** An input that has no room for some names may be sent a page's, and not know it. */
+  private static boolean mayOnlyLackADrop(Scrape scrape) {
+    Unknown ofOthers = scrape.others().problem();
+    return ofOthers != null && ofOthers != Unknown.TOO_MANY_SERIES;
+  }
+
   void noteMetricsOf(Scrape scrape) {
+    dropped = mayOnlyLackADrop(scrape) ? dropped : null;
     listsAllItsMetrics = scrape.others().problem() == null;
     if (!hasHadTooManyMetrics && !metrics.containsAll(scrape.metrics().keySet())) {
       Set<String> all = new HashSet<>(metrics);
@@ -514,7 +523,18 @@ public final class Feed implements AutoCloseable {
   /** Whether the input has ever had the metric, or nothing rules out that it has. */
   boolean mayHave(String metric) {
     return config.mayHave().test(metric)
-        && (!listsAllItsMetrics || hasHadTooManyMetrics || hasHad(metric));
+        && (hasHadTooManyMetrics
+            || hasHad(metric)
+            || !(listsAllItsMetrics || isSparedByDrop(metric)));
+  }
+
+  private boolean isSparedByDrop(String metric) {
+    MetricNames mayBeLost = dropped;
+    return mayBeLost != null && !mayBeLost.lists(metric) && isOnlyOnPages(metric);
+  }
+
+  boolean isOnlyOnPages(String metric) {
+    return evaluator.origins().isOnlyOnPages(metric);
   }
 
   /** Notes what the same input had in an earlier run. */
@@ -542,23 +562,13 @@ public final class Feed implements AutoCloseable {
     return metrics.contains(metric);
   }
 
-  boolean yieldsToPages() {
-    return yieldsToPages;
+  /** Returns whether the input's last whole scrape had the metric. */
+  boolean gives(String metric) {
+    return hasHad(metric) && !goneMetrics.contains(metric);
   }
 
-  /** Returns whether the input is a page whose last whole scrape had the metric. */
-  boolean isPageWith(String metric) {
-    return outlastsRestarts()
-        && !isOfGauges
-        && !closed
-        && hasHad(metric)
-        && !goneMetrics.contains(metric);
-  }
-
-  /** Returns whether the input calls itself the exporter of the metric's prefix. */
-  boolean isExporterOf(String metric) {
-    String prefix = metric.substring(0, metric.indexOf('_') + 1);
-    return hasHad(prefix + "exporter_build_info") || hasHad(prefix + "exporter_scrapes_total");
+  boolean isPage() {
+    return outlastsRestarts() && !isOfGauges;
   }
 
   boolean isOfGauges() {

@@ -51,6 +51,7 @@ final class Graph {
   private final Map<Object, Node> nodes = new HashMap<>();
 
   private final List<Feed> feeds = new CopyOnWriteArrayList<>();
+  private final MetricOrigins origins = new MetricOrigins(feeds);
 
   /** The closed feeds whose samples a new window could reach back to, and until when it could. */
   private final Map<Feed, Long> closed = new LinkedHashMap<>();
@@ -93,6 +94,7 @@ final class Graph {
 
   void onMoreMetricsOf(Feed feed) {
     feed.setEdition(++edition);
+    origins.noteNamesOf(feed);
     renewNames();
     countWindows();
   }
@@ -162,6 +164,10 @@ final class Graph {
 
   BootTimes bootTimes() {
     return bootTimes;
+  }
+
+  MetricOrigins origins() {
+    return origins;
   }
 
   Losses losses() {

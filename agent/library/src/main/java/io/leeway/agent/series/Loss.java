@@ -16,10 +16,8 @@ record Loss(MetricNames metrics, Labels labels, Kind kind) {
     UNRECORDED,
     /** It concerns only the metrics that no input has had. Each answers for the gaps in its own. */
     UNHEARD,
-    /** They were pushed and lost, and may have had any name, even one that another input has. */
-    DROPPED,
-    /** The same, but their input {@linkplain Feed#yieldToPages takes no series of a page}. */
-    DROPPED_BESIDE_PAGES
+    /** They were pushed and lost. They may have had a page's name only if that is pushed or listed. */
+    DROPPED
   }
 
   static final Loss OF_EVERYTHING = new Loss(MetricNames.ANY, Labels.NONE, Kind.UNRECORDED);

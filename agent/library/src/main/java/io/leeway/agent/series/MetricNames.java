@@ -28,13 +28,18 @@ public record MetricNames(List<String> patterns, Set<String> exceptions)
 
   @Override
   public boolean test(String metric) {
-    return !exceptions.contains(metric)
-        && patterns.stream()
-            .anyMatch(
-                pattern ->
-                    pattern.endsWith("*")
-                        ? metric.regionMatches(0, pattern, 0, pattern.length() - 1)
-                        : metric.equals(pattern));
+    return !exceptions.contains(metric) && (patterns.contains("*") || lists(metric));
+  }
+
+  /** Returns whether a pattern other than a lone star matches the metric. */
+  boolean lists(String metric) {
+    return patterns.stream()
+        .anyMatch(
+            pattern ->
+                pattern.endsWith("*")
+                    ? pattern.length() > 1
+                        && metric.regionMatches(0, pattern, 0, pattern.length() - 1)
+                    : metric.equals(pattern));
   }
 
   /** Returns the same patterns, with these exceptions. */

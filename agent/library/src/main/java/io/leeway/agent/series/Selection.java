@@ -29,7 +29,6 @@ record Selection(
     WorkBudget budget) {
 
   private static final String BUCKET = "bucket";
-  private static final String JOB = "job";
   private static final String EXPORTED = "exported_";
 
   /** Some series, and the index of each among those that were offered. */
@@ -94,13 +93,6 @@ record Selection(
     return selector.matchers().stream()
         .filter(matcher -> !feed.labels().get(matcher.label()).isEmpty())
         .anyMatch(matcher -> !matcher.compile(steps -> {}).test(""));
-  }
-
-  /** Says whether the selector admits only the job that an input adds to its series. */
-  boolean namesJobOf(Labels input) {
-    String job = input.get(JOB);
-    return !job.isEmpty()
-        && selector.matchers().contains(new LabelMatcher(JOB, LabelMatcher.Kind.EQUAL, job));
   }
 
   /**

@@ -34,7 +34,7 @@ final class SelectorNode extends Node {
   private long lostUntilUs = Long.MIN_VALUE;
   private long unheardUntilUs = Long.MIN_VALUE;
   private long droppedUntilUs = Long.MIN_VALUE;
-  private long droppedBesidePagesUntilUs = Long.MIN_VALUE;
+  private long droppedUnlistedUntilUs = Long.MIN_VALUE;
 
   private final boolean mayNeedAnEarlierRun;
   private @Nullable Gauge gauge;
@@ -173,10 +173,10 @@ final class SelectorNode extends Node {
       lostUntilUs = Math.max(lostUntilUs, untilUs);
     } else if (loss.kind() == Loss.Kind.UNHEARD) {
       unheardUntilUs = Math.max(unheardUntilUs, untilUs);
-    } else if (loss.kind() == Loss.Kind.DROPPED || selection.namesJobOf(loss.labels())) {
+    } else if (loss.metrics().lists(selection.metric())) {
       droppedUntilUs = Math.max(droppedUntilUs, untilUs);
     } else {
-      droppedBesidePagesUntilUs = Math.max(droppedBesidePagesUntilUs, untilUs);
+      droppedUnlistedUntilUs = Math.max(droppedUnlistedUntilUs, untilUs);
     }
   }
 
@@ -243,9 +243,6 @@ final class SelectorNode extends Node {
     for (FeedPart selected : byFeed) {
       if (bearsOnIt(selected) && !(selected.feed().isOfGauges() && isGaugeHidden())) {
         dependOn(selected.problem(), selected.feed().freshUntilUs());
-        if (imitatesAPage(selected)) {
-          dependOn(Unknown.AMBIGUOUS, Long.MAX_VALUE);
-        }
         if (sole == null) {
           values.copy(at, selected.values(), 0, selected.series().length);
         }
@@ -314,7 +311,7 @@ final class SelectorNode extends Node {
         && (!isMetricHeard() || (nowUs - reachUs < unheardUntilUs && isMetricPushed()))) {
       return true;
     } else if (nowUs - reachUs < droppedUntilUs
-        || (nowUs - reachUs < droppedBesidePagesUntilUs && !selectsAPagesOwn())) {
+        || (nowUs - reachUs < droppedUnlistedUntilUs && !isMetricOnlyOnPages())) {
       return true;
     } else if (lostUntilUs == Long.MIN_VALUE) {
       return false;
@@ -374,21 +371,10 @@ final class SelectorNode extends Node {
         .anyMatch(feed -> hasMetric(feed) && feed.config().gainsMetricsUnread());
   }
 
-  /** Returns whether a page has the metric, and is either its exporter or of the selected job. */
-  private boolean selectsAPagesOwn() {
-    String metric = selection.metric();
+  private boolean isMetricOnlyOnPages() {
     return Arrays.stream(byFeed)
         .map(FeedPart::feed)
-        .filter(feed -> feed.isPageWith(metric))
-        .anyMatch(
-            page -> page.isExporterOf(metric) || selection.namesJobOf(page.config().labels()));
-  }
-
-  private boolean imitatesAPage(FeedPart part) {
-    return part.feed().yieldsToPages()
-        && part.values().presentIndexes().length > 0
-        && !selection.namesJobOf(part.feed().config().labels())
-        && selectsAPagesOwn();
+        .anyMatch(feed -> hasMetric(feed) && feed.isOnlyOnPages(selection.metric()));
   }
 
   private boolean hasMetric(Feed feed) {

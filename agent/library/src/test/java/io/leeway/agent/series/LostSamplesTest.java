@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.expression.WindowCall;
 import java.time.Duration;
 import java.util.List;
@@ -174,9 +175,14 @@ class LostSamplesTest {
   }
 
   @Test
-  void aPagesMetricMayAlsoHaveBeenInDroppedDatagrams() {
+  void aPagesMetricThatWasOncePushedMayAlsoHaveBeenInDroppedDatagrams() {
     run.want(over(INCREASE, 100));
-    run.pass(200, "x 1");
+    try (Feed sender = run.store.addFeed(StoreFixture.EXPORTER)) {
+      sender.publish(StoreFixture.scrapeOf("x 1"), run.nowUs);
+    }
+    run.pass(4_000, "x 1");
+    assertThat(run.read(over(INCREASE, 100))).isEqualTo("[job, page]=0.0");
+
     run.pushed.forgetHistory();
     run.pass(20, "x 1");
 
@@ -202,7 +208,7 @@ class LostSamplesTest {
   @CsvSource({
     "'', node_x 1, node_exporter_build_info 1, 0.0",
     "page, node_x 1, y 1, 0.0",
-    "'', node_x 1, redis_exporter_build_info 1, WINDOW_FILLING",
+    "'', node_x 1, redis_exporter_build_info 1, 0.0",
     "'', node_y 1, node_exporter_build_info 1, WINDOW_FILLING",
     "page, node_y 1, y 1, WINDOW_FILLING"
   })
@@ -210,7 +216,6 @@ class LostSamplesTest {
     ServerExpression standing = increaseOfNodeX(job, 100);
     ServerExpression later = increaseOfNodeX(job, 90);
     Feed statsd = run.store.addFeed(StoreFixture.EXPORTER.gainingMetricsUnread());
-    statsd.yieldToPages();
     run.want(standing);
     for (int second = 0; second < 220; second++) {
       if (second == 200) {
@@ -228,51 +233,59 @@ class LostSamplesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "'', node_x 1, node_exporter_build_info 1, AMBIGUOUS",
-    "page, node_x 1, y 1, AMBIGUOUS",
-    "'', node_x 1, y 1, 0.0",
-    "page, node_y 1, node_exporter_build_info 1, 0.0"
-  })
-  void whatADropSparesCouldNotHaveBeenPushed(
-      String job, String line, String beside, String expected) {
+  @ValueSource(strings = {"", "page"})
+  void aNameThatIsBothPushedAndOnAPageCountsBothAndOutlastsNoDrop(String job) {
     ServerExpression increase = increaseOfNodeX(job, 100);
     Feed statsd = run.store.addFeed(StoreFixture.EXPORTER.gainingMetricsUnread());
-    statsd.yieldToPages();
     run.want(increase);
-    run.pass(1, "node_x 1");
-    for (int second = 0; second < 120; second++) {
-      run.pass(1, line, beside);
-      statsd.publish(
-          statsd.newScrape().add("node_x", Labels.of("job", "page"), 1).build(), run.nowUs);
+    for (int second = 0; second < 140; second++) {
+      if (second == 120) {
+        assertThat(run.read(increase)).matches("(299\\.99\\d*|300\\.0+)\\.\\.300\\.0.*");
+        statsd.forgetHistory();
+      }
+      run.pass(1, "node_x " + second, "node_exporter_build_info 1");
+      Labels labels = Labels.of("job", "page", "via", "statsd");
+      statsd.publish(statsd.newScrape().add("node_x", labels, 2 * second).build(), run.nowUs);
     }
 
-    assertThat(run.read(increase)).isEqualTo(expected);
+    assertThat(run.read(increase)).isEqualTo("WINDOW_FILLING");
   }
 
   @Test
-  void aDropDoesNotSpareAJobThatThePushedInputWasGivenToo() {
-    Feed statsd = run.store.addFeed(StoreFixture.EXPORTER.withLabels(Labels.of("job", "page")));
-    statsd.yieldToPages();
-    run.want(ofJob("page", INCREASE, 100));
+  void aDropIsNoLongerSparedOnceThePagesNameTurnsOutToBePushed() {
+    run.want(over(INCREASE, 100));
     run.pass(200, "x 1");
-    statsd.forgetHistory();
+    run.pushed.forgetHistory();
     run.pass(20, "x 1");
-    statsd.publish(Scrape.EMPTY, run.nowUs);
+    run.pushed.publish(StoreFixture.scrapeOf("x 1"), run.nowUs + 1);
+    run.pass(20, "x 1");
 
-    assertThat(run.read(ofJob("page", INCREASE, 100))).isEqualTo("WINDOW_FILLING");
+    assertThat(run.read(over(INCREASE, 100))).isEqualTo("WINDOW_FILLING");
   }
 
   @Test
-  @ExpectedToFail("Bug 2470: a program may push a name that is also on its page")
   void aPagesRateOutlastsADrop() {
-    run.pushed.yieldToPages();
     run.want(over(INCREASE, 100));
     run.pass(200, "x 1");
     run.pushed.forgetHistory();
     run.pass(20, "x 1");
 
     assertThat(run.read(over(INCREASE, 100))).isEqualTo("[job, page]=0.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, NOT_EVALUATED, 1.0", "200, TOO_MANY_SERIES, TOO_MANY_SERIES", "0, NOT_EVALUATED, NOT_EVALUATED"})
+  void aPagesValueIsKnownWhileSendersAreAwaitedAfterADrop(
+      int heardS, Unknown ofOthers, String expected) {
+    ServerExpression total = sum(SeriesSelector.of("x"));
+    run.want(total);
+    run.pass(heardS, "x 1");
+    run.pushed.forgetHistory();
+
+    run.scrape("x 1");
+    run.pushed.publish(run.pushed.newScrape().othersUnknown(ofOthers).build(), run.nowUs);
+
+    assertThat(run.read(total)).isEqualTo(expected);
   }
 
   @Test
