@@ -220,6 +220,7 @@ These await a second reader.
 | the audit's and the machines' coordinators | They are given `--clock-error 1ms`, which was the default. |
 | `ApplyCommandTest`, the dry runs that prune | They give `--force`, which the real run needs, and may send `POST .../check` as well as `GET`. The forced `--prune-metrics` also prunes the queries, as a real cluster demands. |
 | `FleetTest`, the marked case of bug 2342 | It extends the window by the new command, and expects the same members. |
+
 ## Gaps and pushed series
 
 These changes await a second reader.
@@ -227,3 +228,4 @@ These changes await a second reader.
 | check | change, and the rule that it follows |
 | --- | --- |
 | `LostSamplesTest`, on drops (2470) | A page's name that was never pushed now outlasts a drop, so the case of a page that is no known exporter expects a value. `aPagesMetricMayAlsoHaveBeenInDroppedDatagrams` pushes the name once first. The two tests of ambiguity became one that expects both inputs' sum, and an empty window after a drop. |
+| `ReportedSeriesTest` and `series.test` (1804) | Every window is widened by 200 ppm. Where a healthy rate had to be exactly 100, it must now be exactly that much wider. A ratio of 5 over two servers must hold 5 and be within 0.003 of it, where it had to be within 0.001. |

@@ -44,6 +44,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What a whole source reports of its series, while its host and its cluster make trouble. */
 class ReportedSeriesTest {
   private static final String HOLDS_100 = "((9[789]\\.\\d+|100\\.0)\\.\\.10[012]\\.\\d+|100\\.0)";
+
+  /** A rate of 100, widened by the 200 ppm that any clock may drift, and by nothing else. */
+  private static final String UNSLIPPED_100 = "99.97998046875..100.02001953125";
+
   private static final ServerExpression RATE = over(WindowCall.Function.RATE, "x", 30);
 
   /** A slip cannot widen this once it has been worked out. */
@@ -74,7 +78,7 @@ class ReportedSeriesTest {
     order(RATE, 0);
     order(RATE_IN_A_SUM, 0);
     passBeats(30);
-    assertThat(reportOf(RATE_IN_A_SUM)).isEqualTo("100.0");
+    assertThat(reportOf(RATE_IN_A_SUM)).isEqualTo(UNSLIPPED_100);
 
     clock.trueUs += haltMs * MS;
     clock.wallErrorUs -= doesWallClockRunOn ? 0 : haltMs * MS;
@@ -84,10 +88,10 @@ class ReportedSeriesTest {
     for (int beat = 0; beat < 25; beat++) {
       passBeats(1);
       assertThat(reportOf(RATE_IN_A_SUM))
-          .matches((haltMs <= 300 ? HOLDS_100 : "100\\.0") + "|WINDOW_FILLING");
+          .matches((haltMs <= 300 ? HOLDS_100 : UNSLIPPED_100) + "|WINDOW_FILLING");
       assertThat(reportOf(RATE)).matches(HOLDS_100 + "|WINDOW_FILLING");
     }
-    assertThat(reportOf(RATE_IN_A_SUM)).isEqualTo("100.0");
+    assertThat(reportOf(RATE_IN_A_SUM)).isEqualTo(UNSLIPPED_100);
   }
 
   @ParameterizedTest
@@ -108,7 +112,7 @@ class ReportedSeriesTest {
     assertThat(reportOf(RATE)).matches(HOLDS_100 + "|WINDOW_FILLING");
     assertThat(reportOf(count)).isEqualTo("1.0");
     passBeats(25);
-    assertThat(reportOf(RATE_IN_A_SUM)).isEqualTo("100.0");
+    assertThat(reportOf(RATE_IN_A_SUM)).isEqualTo(UNSLIPPED_100);
   }
 
   @Test
@@ -120,7 +124,7 @@ class ReportedSeriesTest {
     fixture.passBeat();
     passBeats(3);
 
-    assertThat(reportOf(RATE)).isEqualTo("100.0");
+    assertThat(reportOf(RATE)).isEqualTo(UNSLIPPED_100);
   }
 
   @Test
@@ -306,7 +310,6 @@ class ReportedSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1804: a pause within the doubt about the time leaves no trace")
   void aRateHoldsTheTruthAfterAPauseThatNoRoundTripShows() {
     assertARateHoldsTheTruthAfterAPauseOf(200);
   }
@@ -319,6 +322,19 @@ class ReportedSeriesTest {
     passBeats(5);
 
     assertThat(reportOf(RATE)).matches("100.0|99\\..*\\.\\.100\\..*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {300, -300})
+  void aRateHoldsTheTruthUnderADriftThatNoRoundTripShows(long driftUsPerBeat) {
+    order(RATE, 0);
+    for (int beat = 0; beat < 40; beat++) {
+      clock.trueUs += driftUsPerBeat;
+      clock.wallErrorUs -= driftUsPerBeat;
+      passBeats(1);
+    }
+
+    assertThat(reportOf(RATE)).matches("99\\.9.*\\.\\.100\\.0.*");
   }
 
   @Test
@@ -348,7 +364,7 @@ class ReportedSeriesTest {
       passBeats(1);
       assertThat(reportOf(rate)).matches(HOLDS_100);
     }
-    assertThat(reportOf(rate)).isEqualTo("100.0");
+    assertThat(reportOf(rate)).isEqualTo(UNSLIPPED_100);
   }
 
   @ParameterizedTest
@@ -379,7 +395,8 @@ class ReportedSeriesTest {
                 .isBetween(truth, 1.05 * truth);
           });
     }
-    assertThat(reportOf(over(WindowCall.Function.DERIV, "x", 80))).isEqualTo("100.0");
+    assertThat(reportOf(over(WindowCall.Function.DERIV, "x", 80)))
+        .isEqualTo("99.8955078125..100.1044921875");
   }
 
   @Test
@@ -403,7 +420,7 @@ class ReportedSeriesTest {
 
     for (int beat = 0; beat < 30; beat++) {
       passBeats(1);
-      assertThat(reportOf(RATE)).isEqualTo("100.0");
+      assertThat(reportOf(RATE)).isEqualTo(UNSLIPPED_100);
     }
   }
 
@@ -419,7 +436,7 @@ class ReportedSeriesTest {
       stepTheClustersTime(stepUs);
       for (int beat = 0; beat < 70; beat++) {
         passBeats(1);
-        assertThat(reportOf(rate)).isEqualTo("100.0");
+        assertThat(reportOf(rate)).isEqualTo(UNSLIPPED_100);
       }
     }
   }

@@ -58,6 +58,7 @@ public final class ClockSlips {
 
   private final List<Slip> slips = new ArrayList<>(0);
   private volatile boolean hasEverSlipped;
+  private volatile boolean isInCluster;
   private @Nullable TimeFix known;
 
   /** The latest large slip, if it was a gain. */
@@ -75,6 +76,7 @@ public final class ClockSlips {
    * @param steps the recent steps of the cluster's clocks
    */
   public synchronized boolean onTime(TimeFix now, List<ClockStep> steps) {
+    isInCluster = true;
     if (known == null) {
       known = now;
       spentSteps = steps;
@@ -186,6 +188,14 @@ public final class ClockSlips {
                   <= Math.max(LEAST_US, windowUs / PARTS_OF_A_RATE));
     }
     return expression.operands().stream().allMatch(operand -> spares(operand, maxAgeOf, atUs));
+  }
+
+  /**
+   * Returns how far the clock may have drifted from the cluster's time in so long, with no round
+   * trip to show it. A store that is in no cluster has only its own time.
+   */
+  long unseenDriftUs(long elapsedUs) {
+    return isInCluster ? TimeFix.driftUs(elapsedUs) : 0;
   }
 
   /**

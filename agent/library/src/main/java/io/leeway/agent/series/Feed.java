@@ -391,10 +391,12 @@ public final class Feed implements AutoCloseable {
     return firstSampledAtUs;
   }
 
-  /** Returns {@link ClockSlips#errorBetweenUs} of two times on the input's own clock. */
+  /** Returns how far off the time between two readings of the input's own clock may be. */
   long slipBetweenUs(long fromUs, long untilUs) {
     long leadUs = readAtUs - sampledAtUs;
-    return evaluator.slips().errorBetweenUs(fromUs + leadUs - maxAgeUs, untilUs + leadUs);
+    ClockSlips slips = evaluator.slips();
+    return slips.unseenDriftUs(untilUs - fromUs)
+        + slips.errorBetweenUs(fromUs + leadUs - maxAgeUs, untilUs + leadUs);
   }
 
   /** Counts the scrapes that it has published. */

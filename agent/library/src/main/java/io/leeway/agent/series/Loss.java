@@ -16,7 +16,9 @@ record Loss(MetricNames metrics, Labels labels, Kind kind) {
     UNRECORDED,
     /** It concerns only the metrics that no input has had. Each answers for the gaps in its own. */
     UNHEARD,
-    /** They were pushed and lost. They may have had a page's name only if that is pushed or listed. */
+    /**
+     * They were pushed and lost. They may have had a page's name only if that is pushed or listed.
+     */
     DROPPED
   }
 

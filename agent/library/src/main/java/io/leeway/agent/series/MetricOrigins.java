@@ -4,7 +4,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Tells the names that only pages have from those that are pushed. Any thread may ask, and never waits. */
+/**
+ * Tells the names that only pages have from those that are pushed. Any thread may ask, and never
+ * waits.
+ */
 final class MetricOrigins {
   /** Beyond so many pushed names, only those that a page has too are remembered. */
   private static final int MOST_PUSHED_NAMES = 20_000;

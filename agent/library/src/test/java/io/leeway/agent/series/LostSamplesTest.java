@@ -240,7 +240,7 @@ class LostSamplesTest {
     run.want(increase);
     for (int second = 0; second < 140; second++) {
       if (second == 120) {
-        assertThat(run.read(increase)).matches("(299\\.99\\d*|300\\.0+)\\.\\.300\\.0.*");
+        assertThat(run.read(increase)).startsWith("297.0..300.0");
         statsd.forgetHistory();
       }
       run.pass(1, "node_x " + second, "node_exporter_build_info 1");
@@ -274,7 +274,11 @@ class LostSamplesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"200, NOT_EVALUATED, 1.0", "200, TOO_MANY_SERIES, TOO_MANY_SERIES", "0, NOT_EVALUATED, NOT_EVALUATED"})
+  @CsvSource({
+    "200, NOT_EVALUATED, 1.0",
+    "200, TOO_MANY_SERIES, TOO_MANY_SERIES",
+    "0, NOT_EVALUATED, NOT_EVALUATED"
+  })
   void aPagesValueIsKnownWhileSendersAreAwaitedAfterADrop(
       int heardS, Unknown ofOthers, String expected) {
     ServerExpression total = sum(SeriesSelector.of("x"));
