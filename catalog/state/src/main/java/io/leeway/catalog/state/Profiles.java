@@ -6,6 +6,7 @@ import io.leeway.model.profile.ProfileView;
 import io.leeway.model.profile.ZoneProfiles;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.profile.Profile;
+import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.HashMap;
@@ -69,10 +70,12 @@ public final class Profiles implements ProfileView {
     byZone.put(zone, old.with(byServer));
   }
 
+  /** They are a message of their own, since the pages have their own numbers for shared items. */
   void write(SnapshotDraft draft) {
     SortedMap<Integer, ZoneProfiles> zones = new TreeMap<>(byZone);
     zones.values().removeIf(zone -> zone.byServer().isEmpty());
-    draft.later(out -> out.list(zones.entrySet(), Profiles::writeZone));
+    draft.later(
+        out -> out.bytes(new WireWriter().list(zones.entrySet(), Profiles::writeZone).toBytes()));
   }
 
   private static void writeZone(Map.Entry<Integer, ZoneProfiles> zone, WireWriter out) {
@@ -82,15 +85,19 @@ public final class Profiles implements ProfileView {
             (server, o) -> server.getValue().write(o.text(server.getKey())));
   }
 
-  void read(WireReader in) {
-    for (int zones = in.length(); zones > 0; zones--) {
-      int zone = in.index();
-      Map<String, @Nullable ProfileRecord> byServer = new HashMap<>();
-      for (int servers = in.length(); servers > 0; servers--) {
-        byServer.put(in.text(), ProfileRecord.read(in));
-      }
-      change(zone, byServer);
+  void read(WireReader snapshot) {
+    Bytes.read(snapshot)
+        .decode(in -> in.list(Profiles::readZone))
+        .forEach(zone -> change(zone.getKey(), zone.getValue()));
+  }
+
+  private static Map.Entry<Integer, Map<String, @Nullable ProfileRecord>> readZone(WireReader in) {
+    int zone = in.index();
+    Map<String, @Nullable ProfileRecord> byServer = new HashMap<>();
+    for (int servers = in.length(); servers > 0; servers--) {
+      byServer.put(in.text(), ProfileRecord.read(in));
     }
+    return Map.entry(zone, byServer);
   }
 
   private static ZoneProfiles empty(int zone) {
