@@ -247,6 +247,7 @@ These explain today's design.
 | [the-manual](the-manual.md) | The manual is arranged by reader and gives rules in plain words. A walk through it on a fresh clone found three faults in the product. |
 | [reviewing-cells](reviewing-cells.md) | A second reading of the cell pipeline found six faults, and a zone's digests now have a budget of work. |
 | [ci-side-by-side](ci-side-by-side.md) | CI builds once, and runs shards of the tests and the real programs side by side, in namespaces. |
+| [last-reports](last-reports.md) | A missing server's last values are sent once and copied to every coordinator, where pages and tolerances used to ask relays for them. |
 | [trying-the-last-fixes](trying-the-last-fixes.md) | Eleven late fixes were tried on real processes. Two kinds of page do not end. |
 
 ## Bugs

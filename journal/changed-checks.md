@@ -229,3 +229,12 @@ These changes await a second reader.
 | --- | --- |
 | `LostSamplesTest`, on drops (2470) | A page's name that was never pushed now outlasts a drop, so the case of a page that is no known exporter expects a value. `aPagesMetricMayAlsoHaveBeenInDroppedDatagrams` pushes the name once first. The two tests of ambiguity became one that expects both inputs' sum, and an empty window after a drop. |
 | `ReportedSeriesTest` and `series.test` (1804) | Every window is widened by 200 ppm. Where a healthy rate had to be exactly 100, it must now be exactly that much wider. A ratio of 5 over two servers must hold 5 and be within 0.003 of it, where it had to be within 0.001. |
+
+## Last reports
+
+These await a second reader.
+
+| check | change |
+| --- | --- |
+| `InstantDigestsTest.aMemberThatMissesOneBeatOrComesLateMovesNoCentre` | A digest now counts each last report as a report. The case expects the same one group, and that one last report. |
+| `dead-servers.test`, and `PagesEndOnEvidenceTest.aServersPageEndsThoughAnotherCulpritsLastValueIsLost` | They need the last values to be lost, which a restart of the coordinators no longer does. They restart the relays too, and expect the same. |

@@ -1,78 +1,51 @@
-# Where the last reports go
+# Last reports
+
+A missing server's last values are sent once, when it goes missing, and every coordinator keeps a copy.
 
 ## The problem
 
-In real processes, `kestrel` cost 1.83% in reports against a target of 1.7, and its sources sent 11.54% against 11.4. White noise over long links was just at its limit of 9.
+Tolerances and pages both need to know what a missing server last had. Only its relay knew, for one session, and each user asked it separately
+with `Recall`, in turns, at every answer. That gave three kinds of bug, each shown on real processes.
 
-Part of that is the measure. Those runs measured 30 s, which hold 17 beats and not 16.7, so the beats' own reports were 11.33% and not 11.11. With `--seconds 76` the window is 20 whole beats.
+- A change of coordinator began a new session, so an innocent dead server held a page open for good ([1623](bugs/bug-1623-last-values-end-with-a-session.md)).
+- Whatever could not wait for a reply guessed, from counts of holders or from labels. Those guesses kept pages open ([2796](bugs/bug-2796-aggregates-page-waits-for-another-sides-server.md),
+  [2350](bugs/bug-2350-replaced-instance-outlasts-retirement.md)), or cleared a rule whose only server was dead (2352).
+- An answer depended on replies to requests that pages had made, so neither could be moved to another thread.
 
-Counters, which were not kept, named the cause of every report in a replay of 60,000 sources (seed 4101, `c53b4470`). It cost 1.74.
+## The options
 
-| groups, for sums | groups, for maxes | moves; their frames | frames of estimates between coordinators | relays' heartbeats | digests' frames; stamps | the rest |
-| --- | --- | --- | --- | --- | --- | --- |
-| about 0.9 | about 0.2 | 0.13; 0.12 | 0.09 | 0.08 | 0.07; 0.05 | 0.08 |
-
-Every figure here is from one replay, and none is of real processes. A *slice* of `kestrel` is one region of that fleet, with 7,696 sources. Its groups cost about what the fleet's do, and its moves twice as much.
-A slice of series is every 24th pool of `--series --living --sources 60000 --queries 5000`, as in [one stretch](one-stretch.md). A trial often changed one thing each for sums, maxes and estimates, and the counters told their effects apart.
-
-## What was kept
-
-| change | why | by itself |
-| --- | --- | --- |
-| A max's close filter has 98% of its allowance, and not 90. | Its leaders move by more than their slack at most beats. | A fifth fewer of their escapes, or 0.02, on the slice. |
-| A max's swing is judged by the lowest third of its recent results, and its ceiling is at its level. | Spikes raised the mean, which counted as a swing, and lowered the ceiling. | About 0.02 on the slice, on top of the next. Without the next it gained nothing. |
-| A roaming cell that is only sent along with its group goes on roaming. | It got a close filter, and was reported again when it fell back. | 0.01 on the slice. |
-| A relay sends no idle heartbeat while its digests are echoed. | The echo proves the link and tells the time. | 0.009, by counting. |
-| A max's rivals are passed on from 0.5 bounds above its level, and not 0.2. Smaller parts go between coordinators. | A part costs nothing in a frame that is sent anyway. | 0.018 at full size, and a max was off 0.02 points more. |
-| Coordinators wait 20 ms longer between batches of estimates. | Of all the trades of accuracy for traffic, this had the best rate. | 0.024 at full size. **A max is off about 0.2 points more.** |
-| A quantile that is too wide inside its planned bins goes straight to its last probe. | The first asked for the bins that the relays had just sent. | Replies to probes fell from 1.41 to 0.80 on white noise. |
-| A relative bound stays relative when a key is zero. | A customer whose traffic ended changed the kind of all a ranking's filters. Every subject then forgot its noise, and was exact for six beats. | Groups fell from 4.99 to 4.84 on the slice where it was found, and from 6.22 to 6.15 on another. |
-
-## The result
-
-Before is `c53b4470`, and after is `3a55d281`. All have 60,000 sources, and none had an offence. Seeds 4104, 4105 and 4106 were not tuned on.
-
-| | reports | sources send | off | off, a max | spikes told in 250 ms |
-| --- | --- | --- | --- | --- | --- |
-| `kestrel`, seed 4104, 76 s, before | 1.744 | 11.31 | 1.05 | 1.48 | all 358 |
-| after | 1.677 | 11.31 | 1.12 | 1.68 | all 360 |
-| seed 5901, 70 s, as in the real runs, after | **1.716** | **11.54** | 1.24 | | |
-
-Real processes have cost about 0.04 more than a replay, so the target of 1.7 has no margin even by whole beats. In real processes the baseline `527fb20b` was off 1.37 to 1.47% of the time, and `0df8d7a5` 1.19 to 1.27%.
-
-| `--planet --profile`, with 18 s measured and `--clock-error 1ms` | reports | usable |
-| --- | --- | --- |
-| `white_noise`, seed 4103, before the change to probes | 8.91 | 76.9% |
-| with it, and before the changes to estimates | 8.10 | 76.7% |
-| `near_zero`, seed 4106, after | 6.16 | 86.7% |
-| `spikes`, likewise | 3.78 | 97.0% |
-| `lockstep`, likewise | 2.01 | 99.9% |
-
-With the change to probes, white noise's median age rose from 0.14 to 0.17 s, and its p99 from 0.22 to 0.32 s. We did not trace why. The other three were not run before.
-
-**Series still miss.** On the slice of seed 4105, groups cost 6.15 and their bytes 1.06, which is over the target of 7 before any partial is counted. The slice of seed 4102 gave 4.84 and 0.87.
-Bounds four times as loose saved 28% and 21% of the groups, where the target is a third of all reports.
-
-## What was not kept
-
-| option | result |
+| option | why not |
 | --- | --- |
-| Parts that hardly move an estimate wait for a batch (`fb174243`). | 6% fewer frames on the slice, and 1% at full size, where over half of the batches have a spike. |
-| Forecasts for maxes. | Their escapes rose by a tenth. |
-| A new centre may lean beyond its own slack. | Groups of series rose from 4.84 to 4.91. |
-| A memory of noise of 30 or 200 s, other curves of savings, a shorter forecast. | None clearly changed the groups. |
-| Half the margin in overbooking. | It saved about 0.015 in first digests, and cost 0.025 in probes. |
-| Overbooking up to eight times, in larger steps. | 4.83 against 4.84 for series, and later answers. |
-| A ceiling 0.3 widths higher. | Probes more than doubled, and cost more than it saved. |
-| Wider deadbands for noisy leaders, or a wider tolerance at the relay. | Each saved about 0.05 on the slice, and a max was off 0.4 points more. |
-| Rivals are passed on only from 0.9 bounds. | It saved 0.018 more, and a max was off about 0.3 points more. |
-| What a beat's reports show of maxes waits for the zone's next frame. | It saved 0.03 on the slice, and a max was off 0.17 points more. |
-| A key's weight follows how many zones have it. | 4.97 against 4.99. |
-| That, and a slack that grows as the square root. | 4.75 against 4.84, which is too little for a new protocol version. |
+| Keep asking, and copy more replies (`LastValueCopies`) | It covered 64 servers, only at the owner, and only while the owner answered the alert. |
+| Write the reports to the catalog | At 1% of 60,000 servers a minute that is ten writes a second, and a site's death is megabytes. Reports would stop with the quorum. |
+| Fold them into each term's summary, as first designed | A page drops the servers that it excuses, so it needs them one by one. A sum of the missing cannot be taken apart. It would also be made and sent again at every beat, for every term. |
+| **Send changes to every coordinator, ahead of the partial** | Chosen. A server that stays dead costs no traffic, and a term adds up its missing only if a tolerance or a page asks. |
 
-Three were not built. A standby's heartbeat on demand would save 0.05, but failover and the status rest on it. A small digest could be its own stamp, in a datagram, which would save about 0.035 until a few were sent twice.
-A histogram mostly escapes at edges far from its quantile, which could be looser, but it is the only cause of under 4% of the groups.
+The first three were rejected by reading, and only the first was ever built.
 
-## A wrong guess
+A partial carries no stamp of the reports. Both travel on one link, so the merger takes the sender's reports as they are when its partial arrives.
+Those are at least as new as the partial, and a value from after the instant is refused.
 
-We expected sums, which are half of all reports, to give the most. No setting of theirs gave anything. The gains came from reading single escapes and probes, and asking what each had been for.
+The values stay encoded, since each coordinator holds all of them and reads few. As objects they would take about five times as much.
+
+## When an old value still counts
+
+A page must not end on a value older than one that it fired on. So a value counts only if nobody can have heard the server since.
+
+- **The owner's copy** counts for as long as it owns the zone, since all that is heard passes through it.
+- **The relay's values** count unless its partner has been active. The catalog does not record which relay is active, and a partner that has died cannot be asked.
+  But agents turn to a relay that takes over. So a relay that has heard half of its agents at every beat since it last heard its owner has not been replaced (`Tenure`).
+  The count is taken from before the owner was last heard. A relay that is cut off goes on making digests of nobody, and half of nobody proves nothing.
+- **A peer's copy** does not count after the owner's death. The owner may have heard one more beat.
+
+This leaves one hole. A partner that reached under half of the agents may have heard a server that the relay could not. If that server, the partner and the owner then all die,
+the relay's older value counts.
+
+## What went wrong on the way
+
+- `PageOverflowTest.aGroupWithoutRoomIsAwaitedAfterARestart` failed as soon as values outlasted a restart, as it had in an earlier attempt. The values were right.
+  The overflow asked only whether the unlisted groups fail, and the missing server's own groups were listed once its values were added. So the loss of the values had hidden a wrong end.
+  The overflow now ends only if every group fails.
+- Deleting the tracing of replaced labels broke a rule that has a term without any reporting member. Such a term had never been completed from last values, and now is.
+- A server that has given nothing yet was to be marked by one flag. But a tally can also lack a server that did give a value, if the tally was refused. Each question is therefore marked by itself,
+  and such reports have a budget of their own, so that a new fleet's do not delay a dead server's.

@@ -1,6 +1,8 @@
 # Bug 1623: an innocent dead server holds a page open after a failover
 
-**Partly open.** After a zone changes its coordinator, a server that died innocently during an incident holds the page open. A change of relay does the same if over 64 are dead, or the zone's owner does not answer the alert. Retire the servers in the page's `waiting_for`, or put them in maintenance.
+**Fixed.** The relay and the owner each refill the other with [the last reports](../last-reports.md), so only the loss of both loses them. The rest of this entry is of the time before.
+
+After a zone changes its coordinator, a server that died innocently during an incident holds the page open. A change of relay does the same if over 64 are dead, or the zone's owner does not answer the alert. Retire the servers in the page's `waiting_for`, or put them in maintenance.
 
 Found by a review of what the manual admits.
 
@@ -14,6 +16,6 @@ Found by a review of what the manual admits.
 
 **Failed attempt.** Using the relay's value of an earlier session passed the marked test. But it ended the page of a server that the relay's partner had since heard at fault (`aRelaysOldValueEndsNoPageOfAServerThatItsPartnerHeardLater`), and failed `PageOverflowTest.aGroupWithoutRoomIsAwaitedAfterARestart`.
 
-**Test.** `PagesEndOnEvidenceTest.anInnocentDeathHoldsNoPageOpenThroughARestartOfItsRelay` and `PagesEndOnEvidenceTest.aDeadServerCountsAsItWasLastHeardThroughARestartOfItsRelay`. `PagesEndOnEvidenceTest.anInnocentDeathHoldsNoPageOpenThroughARestartOfItsCoordinator` is expected to fail.
+**Test.** `PagesEndOnEvidenceTest.anInnocentDeathHoldsNoPageOpenThroughARestartOfItsRelay` and `PagesEndOnEvidenceTest.aDeadServerCountsAsItWasLastHeardThroughARestartOfItsRelay`. `PagesEndOnEvidenceTest.anInnocentDeathHoldsNoPageOpenThroughARestartOfItsCoordinator` now passes.
 
 **Cost.** Each coordinator recalls at most one more server a beat for each tolerant alert that pages.

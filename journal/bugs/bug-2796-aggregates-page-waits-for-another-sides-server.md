@@ -1,6 +1,8 @@
 # Bug 2796: an aggregate's page did not end while the only server at fault on another side was missing
 
-**Open.** Under a rule such as `max(lag) > 5 or disk > 90`, the page of the aggregate does not end while the only server at fault for `disk` is dead or its exporter is down. Write a rule for each side.
+**Fixed.** A page ends when its own group fails with [the missing as last reported](../last-reports.md), whichever series those hold. The rest of this entry is of the time before.
+
+Under a rule such as `max(lag) > 5 or disk > 90`, the page of the aggregate does not end while the only server at fault for `disk` is dead or its exporter is down. Write a rule for each side.
 
 Found on real processes by an independent test of the fix of [bug 2775](bug-2775-page-stays-beside-a-failed-exporter.md). Commit `0414671e9` does the same.
 
@@ -10,4 +12,4 @@ Found on real processes by an independent test of the fix of [bug 2775](bug-2775
 
 **Not tried.** A fix must show that the missing server's side cannot give the aggregate's group.
 
-**Test.** `PagesEndOnEvidenceTest.anAggregatesPageEndsThoughTheOnlyServerAtFaultOnAnotherSideIsDead` is expected to fail.
+**Test.** `PagesEndOnEvidenceTest.anAggregatesPageEndsThoughTheOnlyServerAtFaultOnAnotherSideIsDead` now passes.

@@ -100,6 +100,7 @@ final class InstantDigests {
     boolean scales = isBeat && !hasScaled && 2 * present.cardinality() >= sources;
     hasScaled |= scales;
     BitSet lost = isBeat ? dropouts.at(reports.instantUs(), present) : new BitSet();
+    checker.catchUpOn(givenUp(unsettled), reports.instantUs());
     TrueTallies truth = checker.tally(reports, listings);
     return checker.digest(
         truth,
@@ -112,6 +113,13 @@ final class InstantDigests {
             lost,
             isBeat ? forecasts.at(reports.instantUs()) : null),
         nowUs);
+  }
+
+  private BitSet givenUp(BitSet unsettled) {
+    BitSet absent = (BitSet) reports.expected().clone();
+    absent.andNot(present);
+    absent.andNot(unsettled);
+    return absent;
   }
 
   private void makeRoom() {

@@ -14,9 +14,11 @@ import io.leeway.link.RunRecords;
 import io.leeway.link.SoughtSources;
 import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.InMaintenance;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.Refill;
 import io.leeway.link.evidence.ReplaysAsked;
 import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.StreakAsked;
@@ -68,7 +70,6 @@ import io.leeway.relay.membership.RunReporter;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +106,9 @@ public final class Relay implements StateMachine, Link.Listener {
   private @Nullable Session session;
 
   /** Hands the last values of the latest session on to the next. */
-  private Consumer<DigestChecker> bequest = first -> {};
+  private DigestChecker.@Nullable Bequest bequest;
+
+  private final Tenure tenure = new Tenure();
 
   private @Nullable ExpressionOrderer expressions;
   private @Nullable TrackedZone moves;
@@ -166,7 +169,7 @@ public final class Relay implements StateMachine, Link.Listener {
       standbyCheck.onHello(clock.monotonicUs(), assignment.timetable());
     }
     if (sender != null && datagram instanceof Report report) {
-      sender.onArrival(report.instantUs());
+      onArrival(sender, report);
     }
     TimeFix now = provable.at(arrivedAtUs);
     // A relay that has lost its owner may have been replaced by one that will not find the agent.
@@ -226,6 +229,9 @@ public final class Relay implements StateMachine, Link.Listener {
   public void onFrame(Link link, Frame frame) {
     collectors.onCoordinatorHeard(clock.monotonicUs());
     uplink.onFrame(link, frame, clock.monotonicUs());
+    if (uplink.isAssignedBy(link)) {
+      tenure.onOwnerHeard(isActive(), clock.monotonicUs());
+    }
   }
 
   @Override
@@ -485,6 +491,13 @@ public final class Relay implements StateMachine, Link.Listener {
     }
   }
 
+  private void onArrival(SourceState source, Report report) {
+    if (assignment != null && source.position() >= 0) {
+      tenure.onReport(source, report.instantUs(), assignment.timetable(), clock.monotonicUs());
+    }
+    source.onArrival(report.instantUs());
+  }
+
   private void onFragment(
       InetSocketAddress from, Fragment fragment, long salt, Assignment assigned, TimeFix now) {
     SourceState source = sourceTable.admit(fragment.source(), now.monotonicUs());
@@ -495,7 +508,7 @@ public final class Relay implements StateMachine, Link.Listener {
     memory.onFragment(fragment, now.monotonicUs());
     Report report = source.reassembler().add(fragment, salt);
     if (report != null) {
-      source.onArrival(report.instantUs());
+      onArrival(source, report);
       onReport(from, report, salt, assigned, now);
     }
   }
@@ -619,8 +632,10 @@ public final class Relay implements StateMachine, Link.Listener {
     if (continued != null) {
       return continued.checker().reassigned(next);
     }
-    DigestChecker checker = new DigestChecker(next, budget);
-    bequest.accept(checker);
+    DigestChecker checker =
+        bequest == null
+            ? new DigestChecker(next, budget)
+            : bequest.heir(next, budget, tenure.isUnbroken(next.timetable(), clock.monotonicUs()));
     bequest = checker.bequest();
     return checker;
   }
@@ -647,6 +662,10 @@ public final class Relay implements StateMachine, Link.Listener {
       if (probe.requests().isEmpty() || !admitted.isEmpty()) {
         collectors.onProbe(new Probe(probe.instantUs(), admitted), this::sendDigest);
       }
+    } else if (frame instanceof Refill refill) {
+      current.checker().refill(refill);
+    } else if (frame instanceof InMaintenance resting) {
+      current.checker().setInMaintenance(resting.servers());
     } else if (frame instanceof Recall asked) {
       Recalled recorded = current.checker().recall(asked);
       uplink.send(

@@ -153,6 +153,10 @@ final class Uplink {
     }
   }
 
+  boolean isAssignedBy(Link link) {
+    return assignedBy != null && assignedBy == links.find(link);
+  }
+
   void onClosed(Link closed, long nowUs) {
     CoordinatorLink link = links.find(closed);
     if (link != null) {

@@ -173,7 +173,9 @@ class InstantDigestsTest {
     follow(Combination.SUM, TEN, 0, 1);
     beat();
 
-    assertThat(next(openWithoutFirst(), true).reports()).isOne();
+    Digest lacking = next(openWithoutFirst(), true);
+    assertThat(lacking.changes().groups()).isOne();
+    assertThat(lacking.lastReports().told()).hasSize(1);
     assertThat(beat().reports()).isZero();
 
     InstantDigests digests = openWithoutFirst();

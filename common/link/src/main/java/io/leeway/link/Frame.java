@@ -1,9 +1,11 @@
 package io.leeway.link;
 
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.InMaintenance;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.Refill;
 import io.leeway.link.evidence.ReplaysAsked;
 import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.StreakAsked;
@@ -48,6 +50,8 @@ public interface Frame extends MessageCodec.Message {
         .with(126, StreakTold.class, StreakTold::read)
         .with(127, ReplaysAsked.class, ReplaysAsked::read)
         .with(128, ReplaysTold.class, ReplaysTold::read)
+        .with(129, Refill.class, Refill::read)
+        .with(130, InMaintenance.class, InMaintenance::read)
         .with(117, Stamp.class, Stamp::read)
         .with(115, NewCertificate.class, NewCertificate::read)
         .with(20, PeerHello.class, PeerHello::read);

@@ -28,6 +28,7 @@ import io.leeway.coordinator.estimate.EstimateContext;
 import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evaluation.Retries;
 import io.leeway.coordinator.evidence.Claims;
+import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.PastValues;
 import io.leeway.coordinator.evidence.RecordedOutliers;
@@ -111,6 +112,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final RecordedOutliers recordedOutliers;
   private final OutlierRegistry outliers;
   private final ZoneLists zoneLists = new ZoneLists();
+  private final LastReportStore lastReports;
   private final Retries retries;
   private final LeaseChangeTimer leaseChangeTimer;
   private final MaintenanceTimer maintenanceTimer;
@@ -160,6 +162,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.recordedOutliers = new RecordedOutliers(config.id(), replica, clock.monotonicUs());
     this.outliers = new OutlierRegistry(recordedOutliers);
     this.peers = new Peers(config.id(), dialer);
+    this.lastReports = new LastReportStore(config.id(), peers::broadcast);
     this.health = new Health(clock, replica, peers, wallClock);
     this.decisions = new Decisions(config.id(), replica);
     this.failover = new Failover(announcement, replica, peers, health, decisions);
@@ -225,7 +228,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
             statisticsRequests,
             surveyor,
             pages,
-            outliers);
+            outliers,
+            lastReports);
     this.catalogChanges =
         new CatalogChangeRouter(
             replica,
@@ -349,8 +353,12 @@ public final class Coordinator implements StateMachine, Link.Listener {
     List<Frame> published = sharing.greeting(peer, rounds.ownPartials(term -> true));
     Frame recorded =
         new RecordedZones(outliers.recordedZones(replica.catalog().rosters().latest()));
-    return Stream.concat(
-            Stream.of(recorded), Stream.concat(rounds.listsInForce(), published.stream()))
+    return Stream.of(
+            Stream.of(recorded),
+            rounds.listsInForce(),
+            lastReports.greeting().stream(),
+            published.stream())
+        .<Frame>flatMap(frames -> frames)
         .toList();
   }
 
@@ -376,6 +384,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
     planner.onBeatClosed(beatUs);
+    lastReports.onBeatClosed(beatUs, replica.catalog().placement());
     sharing.onBeatClosed(beatUs, replica.catalog(), now);
     profiles.onBeatClosed(beatUs, relayManager::isPresent, now.monotonicUs());
     silenceRetirer.observe(rounds.silentSources(), now.monotonicUs());
@@ -443,6 +452,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public void onDigest(Claims claims) {
+      lastReports.onDigest(claims.session());
       rounds.onDigest(claims, wallClock.read());
     }
 
@@ -538,6 +548,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public long latestTimeUs() {
       return wallClock.read().time().latestUs();
+    }
+
+    @Override
+    public LastReportStore lastReports() {
+      return lastReports;
     }
 
     @Override

@@ -5,8 +5,11 @@ import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.estimate.Estimator;
+import io.leeway.coordinator.evidence.LastReportStore;
+import io.leeway.coordinator.evidence.LastTallies;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.evidence.ReportChanges;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.coordinator.frame.Confirmation;
@@ -49,7 +52,8 @@ record PeerFrameRouter(
     StatisticsRequests statisticsRequests,
     Surveyor surveyor,
     PageKeeper pages,
-    OutlierRegistry outliers) {
+    OutlierRegistry outliers,
+    LastReportStore lastReports) {
   void onFrame(String peer, Frame frame, TimeFix now) {
     if (frame instanceof PeerHeartbeat heartbeat) {
       // After a step our time interval is so wide that it overlaps every peer's, and agreement
@@ -61,6 +65,12 @@ record PeerFrameRouter(
       // In another history the same roster version is another roster.
       boolean comparable = replica.sharesHistory(peers.historyOf(peer));
       rounds.onPartial(peer, comparable ? partial : partial.withdrawn(), now);
+    } else if (frame instanceof ReportChanges changes) {
+      lastReports.onChanges(peer, changes);
+    } else if (frame instanceof LastTallies tallies) {
+      if (replica.sharesHistory(peers.historyOf(peer))) {
+        lastReports.onTallies(peer, tallies);
+      }
     } else if (frame instanceof UnservedZones unserved) {
       rounds.onUnservedZones(unserved, now);
     } else if (frame instanceof ListOfRuns list) {

@@ -10,6 +10,7 @@ import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.Refill;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Updates;
 import io.leeway.model.formula.CellWriter;
@@ -19,10 +20,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,15 +52,15 @@ public final class DigestChecker {
   }
 
   public DigestChecker(Assignment assignment, ZoneBudget budget) {
-    this(
-        assignment,
-        new Layout(assignment.sources().size(), assignment.occupied().cardinality()),
-        budget,
-        null);
+    this(assignment, emptyLayout(assignment), budget, null, new LastValues(assignment, budget));
   }
 
   private DigestChecker(
-      Assignment assignment, Layout layout, ZoneBudget budget, @Nullable DigestChecker earlier) {
+      Assignment assignment,
+      Layout layout,
+      ZoneBudget budget,
+      @Nullable DigestChecker earlier,
+      LastValues lastValues) {
     this.budget = budget;
     this.assignment = assignment;
     this.moved = new MovedOutliers(assignment);
@@ -71,11 +69,14 @@ public final class DigestChecker {
     this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources(), breaches);
     this.columns =
         new Columns(layout, assignment, budget, earlier == null ? null : earlier.columns);
-    this.lastValues = earlier == null ? new LastValues(assignment, budget) : earlier.lastValues;
+    this.lastValues = lastValues;
     List<Key> servers = assignment.sources().stream().map(source -> Key.of(source.id())).toList();
     this.kept =
         new Folder.Kept(
-            lastValues, servers, earlier == null ? new CellWriter() : earlier.kept.cellWriter());
+            lastValues,
+            servers,
+            earlier == null ? new CellWriter() : earlier.kept.cellWriter(),
+            true);
     outliers.watch(columns.all());
   }
 
@@ -84,17 +85,45 @@ public final class DigestChecker {
     layout.reassign(next.sources().size(), next.occupied().cardinality());
     lastValues.reassign(next);
     breaches.onReassigned(assignment.sources(), next.sources());
-    return new DigestChecker(next, layout, budget, this);
+    return new DigestChecker(next, layout, budget, this, lastValues);
   }
 
-  /** Returns what lets the checker of a later session know which series silent sources had. */
-  public Consumer<DigestChecker> bequest() {
-    LastValues own = lastValues;
-    SeriesBreaches found = breaches;
-    return heir -> {
-      heir.lastValues.inheritFrom(own);
-      heir.breaches.inheritFrom(found);
-    };
+  /** What a session leaves to the next: its last values, and what its series have breached. */
+  public static final class Bequest {
+    private final LastValues lastValues;
+    private final SeriesBreaches breaches;
+
+    private Bequest(LastValues lastValues, SeriesBreaches breaches) {
+      this.lastValues = lastValues;
+      this.breaches = breaches;
+    }
+
+    /**
+     * Returns the checker of a new session.
+     *
+     * @param isUnbroken whether no other relay has been active since, so that the values still
+     *     count
+     */
+    public DigestChecker heir(Assignment next, ZoneBudget budget, boolean isUnbroken) {
+      DigestChecker heir;
+      if (isUnbroken) {
+        lastValues.carryInto(next);
+        heir = new DigestChecker(next, emptyLayout(next), budget, null, lastValues);
+      } else {
+        heir = new DigestChecker(next, budget);
+        heir.lastValues.inheritFrom(lastValues);
+      }
+      heir.breaches.inheritFrom(breaches);
+      return heir;
+    }
+  }
+
+  public Bequest bequest() {
+    return new Bequest(lastValues, breaches);
+  }
+
+  private static Layout emptyLayout(Assignment assignment) {
+    return new Layout(assignment.sources().size(), assignment.occupied().cardinality());
   }
 
   /** Returns what the coordinator has, once it has received every digest made so far. */
@@ -125,52 +154,67 @@ public final class DigestChecker {
 
   /** Works out the tallies of the subjects that have a listing, which is null for the others. */
   public TrueTallies tally(InstantReports reports, @Nullable Listing[] listings) {
+    TrueTallies truth = fold(reports, listings, /* isWhole= */ true);
+    lastValues.onTallied(reports, assignment.timetable().isBeat(reports.instantUs()), layout);
+    return truth;
+  }
+
+  /** Unless the reports are whole, the sources that they lack are not missing. */
+  private TrueTallies fold(InstantReports reports, @Nullable Listing[] listings, boolean isWhole) {
     ZoneBudget left = budget.besides(columns.memberBytes());
     if (layout.renewKeys(left.keyBytes() / 2)) {
       layout.forgetNames();
     }
     ZoneReadings.Inputs inputs =
         new ZoneReadings.Inputs(reports, columns, outliers, layout.keys(), left);
-    TrueTallies truth = new TrueTallies(inputs, layout, kept, listings);
-    lastValues.onTallied(reports, assignment.timetable().isBeat(reports.instantUs()));
+    TrueTallies truth = new TrueTallies(inputs, layout, kept.notingAbsences(isWhole), listings);
     if (columns.orderShards(null)) {
       outliers.watch(columns.all());
     }
     return truth;
   }
 
-  /** Has the questions of a recall read the reports that only other questions had wanted. */
-  private void catchUp(Recall asked) {
+  /**
+   * Has every question read the last reports of some sources that have gone missing, if those were
+   * given between beats, when only a few questions wanted them.
+   */
+  public void catchUpOn(BitSet lost, long instantUs) {
     Map<Long, InstantReports> byInstant = new TreeMap<>();
     lastValues
-        .unreadFor(asked)
+        .takeUnread(lost, instantUs)
         .forEach(
             (source, said) ->
                 byInstant
                     .computeIfAbsent(
                         said.report().instantUs(),
-                        instantUs ->
-                            new InstantReports(
-                                instantUs, assignment.sources(), assignment.metrics()))
+                        atUs ->
+                            new InstantReports(atUs, assignment.sources(), assignment.metrics()))
                     .add(source, said));
-    Set<Long> questions =
-        asked.items().stream().map(Recall.Item::question).collect(Collectors.toSet());
     for (InstantReports reports : byInstant.values()) {
       @Nullable Listing[] listings = new Listing[layout.size()];
       BitSet present = reports.present();
       for (int number : layout.numbers()) {
-        if (questions.contains(layout.question(number).key())
-            && layout.members(number).anyIn(present)) {
+        if (layout.members(number).anyIn(present)) {
           listings[number] = layout.listing(number);
         }
       }
-      tally(reports, listings);
+      fold(reports, listings, /* isWhole= */ false);
     }
+  }
+
+  public void refill(Refill refill) {
+    if (refill.followsAnother()) {
+      lastValues.clear();
+    }
+    lastValues.refill(refill.held());
+  }
+
+  public void setInMaintenance(List<String> servers) {
+    lastValues.setInMaintenance(servers);
   }
 
   /** Returns the values with which some sources were last heard in this session. */
   public Recalled recall(Recall asked) {
-    catchUp(asked);
     return new Recalled(
         assignment.session(),
         asked.asker(),
@@ -206,14 +250,15 @@ public final class DigestChecker {
     boolean first = !reports.isDigested();
     reports.markDigested();
     return new Digest(
-        assignment.session(),
-        nowUs,
-        reports.instantUs(),
-        first,
-        presence,
-        checkRanges(reports, isBeat && presence.complete()),
-        changes,
-        covered);
+            assignment.session(),
+            nowUs,
+            reports.instantUs(),
+            first,
+            presence,
+            checkRanges(reports, isBeat && presence.complete()),
+            changes,
+            covered)
+        .withLastReports(lastValues.takeChanges(nowUs));
   }
 
   private static boolean changesColumns(Plan plan) {

@@ -37,8 +37,14 @@ final class Folder {
    * What a session keeps from one digest to the next.
    *
    * @param servers by position, the key that is a source's id
+   * @param notesAbsences whether a member without a report is missing
    */
-  record Kept(LastValues lastValues, List<Key> servers, CellWriter cellWriter) {}
+  record Kept(
+      LastValues lastValues, List<Key> servers, CellWriter cellWriter, boolean notesAbsences) {
+    Kept notingAbsences(boolean notes) {
+      return new Kept(lastValues, servers, cellWriter, notes);
+    }
+  }
 
   private final Workspace space;
   private final ZoneReadings readings;
@@ -154,8 +160,8 @@ final class Folder {
         } else if (keys.footprint() > mostKeyBytes) {
           return false;
         }
-      } else {
-        last.keepNothing(source, reports.instantUs(), /* hasNoSeries= */ false);
+      } else if (session.notesAbsences()) {
+        last.keepAbsence(source, reports.instantUs());
       }
     }
     return true;

@@ -1,6 +1,9 @@
 package io.leeway.relay.evidence;
 
 import io.leeway.link.Assignment;
+import io.leeway.link.evidence.LastReport;
+import io.leeway.link.evidence.LastReports;
+import io.leeway.link.evidence.LastValue;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
@@ -17,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -40,6 +44,9 @@ final class LastValues {
   private static final int SOURCES_PER_PAGE = 32;
   private static final long NEVER = Long.MIN_VALUE;
   private static final int BEATS_WITH_EARLIER = 3;
+
+  /** A coordinator that has just started may take so long to ask all its questions again. */
+  private static final int BEATS_TO_PLAN = 30;
 
   /** A loss is recorded of so many keys of one source, or so many sources of an ended question. */
   private static final int FEW = 16;
@@ -121,6 +128,7 @@ final class LastValues {
 
     void keepGauge(int position, long instantUs, double lo, double hi) {
       if (get(position, INSTANT) < instantUs) {
+        onValue(position);
         forget(position);
         set(position, instantUs, Double.doubleToRawLongBits(lo), Double.doubleToRawLongBits(hi));
       }
@@ -136,6 +144,7 @@ final class LastValues {
       long instantUs = reports.instantUs();
       if (get(position, INSTANT) < instantUs) {
         countKeys(position, keys);
+        onValue(position);
         forget(position);
         // Making way for this report must not decode the entry that it replaces.
         set(position, NEVER, NEVER, NEVER);
@@ -151,6 +160,7 @@ final class LastValues {
     /** Notes that a source has given values which are not kept. */
     void keepUnknown(int position, long instantUs) {
       if (get(position, INSTANT) < instantUs) {
+        onValue(position);
         forget(position);
         set(position, instantUs, DECODED, 0);
       }
@@ -168,6 +178,33 @@ final class LastValues {
           && get(position, INSTANT) == NEVER) {
         set(position, NOTHING_YET, NEVER, NEVER);
       }
+      long lastUs = get(position, INSTANT);
+      if (!hasNoSeries && lastUs != NEVER && lastUs < instantUs) {
+        LastValue last = lastUs == NOTHING_YET ? LastValue.NOTHING : ReportTeller.UNREAD;
+        teller.onLack(position, source.id, key, last);
+      }
+    }
+
+    /** Notes that a source was asked, and sent no report. */
+    void keepAbsence(int position, long instantUs) {
+      keepNothing(position, instantUs, /* hasNoSeries= */ false);
+      teller.onAbsent(position, sources[position].id);
+    }
+
+    /**
+     * A source is still asked for an instant or two after its relay has heard of its maintenance.
+     */
+    private void onValue(int position) {
+      teller.onValue(position, key);
+      if (resting.get(position)) {
+        teller.onLack(position, sources[position].id, key, ReportTeller.UNREAD);
+      }
+    }
+
+    private @Nullable LastValue read(int position) {
+      return recall(new Recall.Item("", key), position)
+          .map(last -> new LastValue(last.instantUs(), last.count(), last.values()))
+          .orElse(null);
     }
 
     /** A query reads one key of a question that is picked from, so there any loss matters. */
@@ -224,6 +261,12 @@ final class LastValues {
 
     /** A question ends when its last members enter maintenance, and their series go with it. */
     private void end() {
+      for (int position : resting.stream().filter(this::hasValue).toArray()) {
+        LastValue last = read(position);
+        if (last != null) {
+          teller.keep(position, sources[position].id, key, last);
+        }
+      }
       IntStream.range(0, keyCounts.length)
           .filter(position -> keyCounts[position] > 0)
           .limit(FEW)
@@ -341,6 +384,13 @@ final class LastValues {
 
   private final Long2ObjectMap<OfQuestion> byQuestion = new Long2ObjectOpenHashMap<>();
   private final ZoneBudget budget;
+  private final ReportTeller teller = new ReportTeller(this::read);
+  private final BitSet resting = new BitSet();
+
+  /** For so many more beats, a question that the layout lacks may be in a plan that is to come. */
+  private int beatsOfGrace = BEATS_TO_PLAN;
+
+  private long talliedBeatUs = NEVER;
   private Map<String, Integer> positions = Map.of();
 
   /** By position. A vacant slot has a source too, which gives no value. */
@@ -374,6 +424,8 @@ final class LastValues {
         for (OfQuestion question : byQuestion.values()) {
           question.clear(position);
         }
+        teller.onLeft(position);
+        resting.clear(position);
         if (position < sources.length) {
           keepBetweenBeats(sources[position], null);
         }
@@ -401,13 +453,95 @@ final class LastValues {
 
   /** Forgets the questions that a layout no longer has. */
   void follow(Layout layout) {
-    LongSet ended = new LongOpenHashSet(byQuestion.keySet());
+    if (beatsOfGrace > 0) {
+      return;
+    }
+    LongSet asked = new LongOpenHashSet();
     for (int number : layout.numbers()) {
-      ended.remove(layout.question(number).key());
+      asked.add(layout.question(number).key());
     }
-    for (long key : ended.toLongArray()) {
-      byQuestion.remove(key).end();
+    for (long key : byQuestion.keySet().toLongArray()) {
+      if (!asked.contains(key)) {
+        byQuestion.remove(key).end();
+      }
     }
+    teller.retain(asked::contains, resting);
+  }
+
+  /** Carries the values over into a new session. No other relay may have been active since. */
+  void carryInto(Assignment next) {
+    teller.onNewSession();
+    reassign(next);
+    resting.clear();
+    beatsOfGrace = BEATS_TO_PLAN;
+  }
+
+  /** Forgets every value, since another relay may have heard later ones. */
+  void clear() {
+    for (int position = 0; position < sources.length; position++) {
+      for (OfQuestion question : byQuestion.values()) {
+        question.clear(position);
+      }
+      teller.onLeft(position);
+      keepBetweenBeats(sources[position], null);
+      sources[position].isNew = false;
+    }
+  }
+
+  /** Takes over the owner's reports, wherever this relay has no value of its own. */
+  void refill(List<LastReport> reports) {
+    for (LastReport report : reports) {
+      int position = positions.getOrDefault(report.server(), -1);
+      teller.onRefilled(position, report);
+      if (position >= 0) {
+        report.values().entrySet().stream()
+            .filter(last -> !hasValue(report.server(), last.getKey()))
+            .forEach(
+                last -> teller.keep(position, report.server(), last.getKey(), last.getValue()));
+      }
+    }
+  }
+
+  /** A server that enters maintenance leaves all its questions, so the owner is told its values. */
+  void setInMaintenance(List<String> servers) {
+    BitSet entering = new BitSet();
+    servers.stream().filter(positions::containsKey).mapToInt(positions::get).forEach(entering::set);
+    BitSet before = (BitSet) resting.clone();
+    resting.clear();
+    resting.or(entering);
+    entering.andNot(before);
+    for (int position : entering.stream().toArray()) {
+      for (OfQuestion question : byQuestion.values()) {
+        if (question.hasValue(position)) {
+          teller.onLack(position, sources[position].id, question.key, ReportTeller.UNREAD);
+        }
+      }
+    }
+  }
+
+  /** Returns what the next digest must say of the last reports. */
+  LastReports.Changes takeChanges(long nowUs) {
+    return teller.takeChanges(sources.length, nowUs);
+  }
+
+  /**
+   * Returns, and forgets, the reports between beats of some sources that have since gone missing.
+   */
+  Map<Integer, SourceReport> takeUnread(BitSet lost, long instantUs) {
+    Map<Integer, SourceReport> unread = new TreeMap<>();
+    for (int position : lost.stream().filter(at -> at < sources.length).toArray()) {
+      SourceReport held = sources[position].betweenBeats;
+      if (held != null && held.report().instantUs() < instantUs) {
+        unread.put(position, held);
+        keepBetweenBeats(sources[position], null);
+      }
+    }
+    return unread;
+  }
+
+  private @Nullable LastValue read(int position, long key) {
+    OfQuestion question = byQuestion.get(key);
+    return question == null || !question.hasValue(position) ? null : question.read(position);
   }
 
   /**
@@ -510,7 +644,12 @@ final class LastValues {
    * Holds each report from between beats until its source's next, for the questions that did not
    * read it.
    */
-  void onTallied(InstantReports reports, boolean isBeat) {
+  void onTallied(InstantReports reports, boolean isBeat, Layout layout) {
+    if (isBeat && beatsOfGrace > 0 && reports.instantUs() != talliedBeatUs) {
+      talliedBeatUs = reports.instantUs();
+      beatsOfGrace--;
+      follow(layout);
+    }
     if (earlier != null && isBeat && reports.instantUs() > lastBeatUs && !byQuestion.isEmpty()) {
       lastBeatUs = reports.instantUs();
       if (++beats == BEATS_WITH_EARLIER) {
@@ -520,30 +659,14 @@ final class LastValues {
     }
     for (int position = 0; position < Math.min(sources.length, reports.slots()); position++) {
       SourceReport held = sources[position].betweenBeats;
+      if (reports.isPresent(position)) {
+        teller.onPresent(position);
+      }
       if (reports.isPresent(position)
           && (held == null || held.report().instantUs() < reports.instantUs())) {
         keepBetweenBeats(sources[position], isBeat ? null : reports.report(position));
       }
     }
-  }
-
-  /**
-   * Returns, by position, the reports from between beats that are newer than the entries asked for.
-   */
-  Map<Integer, SourceReport> unreadFor(Recall asked) {
-    Map<Integer, SourceReport> unread = new TreeMap<>();
-    for (Recall.Item item : asked.items()) {
-      int position = positions.getOrDefault(item.server(), -1);
-      OfQuestion question = byQuestion.get(item.question());
-      SourceReport held = position < 0 ? null : sources[position].betweenBeats;
-      if (held != null
-          && question != null
-          && question.get(position, INSTANT) < held.report().instantUs()
-          && held.report().instantUs() <= asked.instantUs()) {
-        unread.put(position, held);
-      }
-    }
-    return unread;
   }
 
   private void keepBetweenBeats(OfSource source, @Nullable SourceReport report) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     digest counts once that is proved to be before the instant
  * @param undescribed the runs that the relay had heard by the instant, and its roster does not
  *     describe
+ * @param lastReports what has changed among those of the missing, whatever the instant
  */
 public record Digest(
     long session,
@@ -35,7 +36,8 @@ public record Digest(
     Changes changes,
     BitSet covered,
     @Nullable Begun begun,
-    UndescribedRuns undescribed)
+    UndescribedRuns undescribed,
+    LastReports.Changes lastReports)
     implements Frame {
   /** Of reports whose time is not in doubt. */
   public Digest(
@@ -57,7 +59,8 @@ public record Digest(
         changes,
         covered,
         null,
-        UndescribedRuns.NONE);
+        UndescribedRuns.NONE,
+        LastReports.Changes.NONE);
   }
 
   /**
@@ -122,17 +125,43 @@ public record Digest(
         changes,
         covered,
         readings,
-        undescribed);
+        undescribed,
+        lastReports);
   }
 
   public Digest withUndescribed(UndescribedRuns heard) {
     return new Digest(
-        session, sentAtUs, instantUs, first, presence, ranges, changes, covered, begun, heard);
+        session,
+        sentAtUs,
+        instantUs,
+        first,
+        presence,
+        ranges,
+        changes,
+        covered,
+        begun,
+        heard,
+        lastReports);
+  }
+
+  public Digest withLastReports(LastReports.Changes told) {
+    return new Digest(
+        session,
+        sentAtUs,
+        instantUs,
+        first,
+        presence,
+        ranges,
+        changes,
+        covered,
+        begun,
+        undescribed,
+        told);
   }
 
   @Override
   public int reports() {
-    return changes.groups();
+    return changes.groups() + lastReports.told().size();
   }
 
   @Override
@@ -142,6 +171,7 @@ public record Digest(
     Runs.write(covered, out);
     out.optional(begun, (given, o) -> o.signed(given.atUs).signed(given.provableFromUs));
     undescribed.write(out);
+    lastReports.write(out);
   }
 
   public static Digest read(WireReader in) {
@@ -155,6 +185,7 @@ public record Digest(
         Changes.read(in),
         Runs.read(in, Layout.MAX_SUBJECTS),
         in.optional(i -> new Begun(i.signed(), i.signed())),
-        UndescribedRuns.read(in));
+        UndescribedRuns.read(in),
+        LastReports.Changes.read(in));
   }
 }

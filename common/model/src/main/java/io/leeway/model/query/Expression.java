@@ -224,7 +224,7 @@ public final class Expression {
     return relabellings().map(call -> Functions.textsOf(call).get(0)).toList();
   }
 
-  Stream<Syntax.Apply> relabellings() {
+  private Stream<Syntax.Apply> relabellings() {
     return partsOfKind(Syntax.Apply.class).filter(Shapes::relabels);
   }
 

@@ -28,6 +28,9 @@ public record AnswerTimes(
   /** A silent server's last values are taken to be lost if they have not come after this long. */
   public static final long RECALL_US = 5_000_000;
 
+  /** A zone that has been silent for this long has no last tallies, unless they have come. */
+  public static final long LAST_TALLY_US = 9_000_000;
+
   /** All of a beat's evidence is due by then if every link is short: the last lease has ended. */
   public static final long LOCAL_DUE_US = ReportTimes.WIDEST_SPREAD_US + GRACE_US;
 

@@ -5,10 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers;
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
+import io.leeway.coordinator.answer.Silence;
+import io.leeway.link.evidence.LastValue;
 import io.leeway.model.keyed.Question;
-import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
@@ -22,22 +21,14 @@ import org.jspecify.annotations.Nullable;
  * Says what the missing members of one alert count for, when it is asked whether a page may end.
  */
 final class Absentees {
-  private final Recalls recalls;
   private final LostServers lost = new LostServers();
-  private final LastValueCopies copies;
   private boolean isFollowing;
 
   /** The roster of the last answer that was followed. */
   private Roster before = Roster.EMPTY;
 
-  Absentees(Recalls recalls) {
-    this.recalls = recalls;
-    this.copies = new LastValueCopies(recalls);
-  }
-
   /** Takes each answer while the alert has pages. */
-  void follow(Expression expression, Answer answer, Catalog catalog) {
-    copies.follow(expression, answer, catalog);
+  void follow(Answer answer, Catalog catalog) {
     if (answer.members() == 0) {
       return;
     }
@@ -61,7 +52,6 @@ final class Absentees {
     if (isFollowing) {
       isFollowing = false;
       lost.clear();
-      copies.clear();
       before = Roster.EMPTY;
     }
   }
@@ -70,16 +60,17 @@ final class Absentees {
    * Returns a missing server's last values: none if it has no record or has given none yet, and
    * null if they are not known. A server that is new to its zone may have been heard in another.
    */
-  Recalled.@Nullable LastValue valueOf(
-      String server, Function<Zone, Question> question, Answer answer, Catalog catalog) {
+  @Nullable LastValue valueOf(
+      String server, Silence.Origin origin, Answer answer, Catalog catalog) {
     Roster roster = catalog.rosters().at(answer.timestampUs());
     if (roster == null) {
       return null;
     }
     Zone home = zoneOf(server, roster, catalog);
     if (home == null || home.isOfUnenrolled()) {
-      return !isFollowing || lost.find(server, null) != null ? null : nothingOf(server);
+      return !isFollowing || lost.find(server, null) != null ? null : LastValue.NOTHING;
     }
+    Function<Zone, Question> question = origin.question();
     long key = question.apply(home).key();
     LostServers.Loss known = lost.find(server, home);
     Zone then = known == null ? null : known.before();
@@ -88,13 +79,8 @@ final class Absentees {
       // The relay's question follows the labels of the zone's members, and its values went with it.
       return null;
     }
-    Recall.Item item = new Recall.Item(server, key);
-    Recalled.LastValue last =
-        recalls.findInTurn(answer.query(), answer.timestampUs(), home.number(), item);
-    if (last == null && recalls.hasReplied(answer.timestampUs(), home.number(), item)) {
-      return copies.find(item);
-    }
-    return last == null || (last.count() == 0 && mayHaveMoved) ? null : last;
+    LastValue last = origin.lastValues().valueOf(home, server);
+    return last == null || (last.isNothing() && mayHaveMoved) ? null : last;
   }
 
   /**
@@ -107,9 +93,5 @@ final class Absentees {
         .filter(zone -> zone.positionOf(server) >= 0)
         .findFirst()
         .orElse(null);
-  }
-
-  private static Recalled.LastValue nothingOf(String server) {
-    return Recalled.LastValue.nothingOf(new Recall.Item(server, 0));
   }
 }

@@ -96,18 +96,26 @@ final class AlertDecider {
   /** Returns the finding that goes with the latest decision. */
   Finding findingOn(Value value, @Nullable Silence silence) {
     Condition condition = requireNonNullElse(value.condition(), Condition.UNKNOWN);
-    boolean overlooks =
-        condition.overTolerated() == Truth.FALSE && condition.overAll() != Truth.FALSE;
     return new Finding(
         condition.overTolerated(),
         condition.overAll(),
         overTolerated.waited(),
         overTolerated.restartedUs(),
         value.labels(),
-        overlooks ? silence : null,
+        silence != null && overlooks(value, condition, silence) ? silence : null,
         overTolerated.gap(),
         overTolerated.replays(),
         condition.failsButLacksData());
+  }
+
+  /** Returns whether only the missing keep a condition from failing, and their reports may tell. */
+  private static boolean overlooks(Value value, Condition condition, Silence silence) {
+    if (condition.overAll() != Truth.UNKNOWN || condition.overTolerated() != Truth.UNKNOWN) {
+      return condition.overAll() != Truth.FALSE && condition.overTolerated() == Truth.FALSE;
+    }
+    return !value.result().coverage().tolerated()
+        && (condition.overReported() == Truth.FALSE || silence.isAnyTermBlank())
+        && silence.mayEndPageOf(value.labels());
   }
 
   private AlertHistory.Verdict verdictOn(

@@ -19,7 +19,6 @@ import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Query;
-import io.leeway.model.query.ReplacedInstances;
 import io.leeway.model.query.Schema;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.GroupOwners;
@@ -274,16 +273,14 @@ public final class AlertDeciders {
   private static Predicate<String> instancesThatMayHold(
       Expression expression, Value rest, @Nullable Silence silence) {
     MissingMembers missing = rest.result().coverage().missing();
-    boolean areReplaced = expression.replacedLabels().contains(Schema.INSTANCE);
-    if (rest.condition() == null
+    if (expression.replacedLabels().contains(Schema.INSTANCE)
+        || rest.condition() == null
         || rest.condition().overReported() != Truth.FALSE
         || !(leavesOf(expression.formula()).size() == 1
             || (silence != null && listsAllThatReported(expression.formula(), silence)))) {
       return any -> true;
     }
-    return areReplaced && missing.areAllListed()
-        ? ReplacedInstances.mayBeOf(missing.sources(), expression)
-        : missing::mayInclude;
+    return missing::mayInclude;
   }
 
   /**

@@ -33,7 +33,7 @@ final class AlertPages {
 
   private record Unwritten(SortedMap<String, String> group, Sighting firing) {}
 
-  private final Absentees absentees;
+  private final Absentees absentees = new Absentees();
   private final SilentTargets silentTargets;
   private final Recalls recalls;
 
@@ -53,7 +53,6 @@ final class AlertPages {
 
   AlertPages(Recalls recalls) {
     this.recalls = recalls;
-    this.absentees = new Absentees(recalls);
     this.silentTargets = new SilentTargets(recalls);
   }
 
@@ -103,7 +102,7 @@ final class AlertPages {
       roomlessSinceUs = Map.of();
       return new Review(Verdicts.checked(query, answer), List.of());
     } else if (!query.query().tolerance().isNone()) {
-      absentees.follow(query.query().expression(), answer, catalog);
+      absentees.follow(answer, catalog);
     }
     return new Pass(query, answer, catalog, sightings).over(groups, silent);
   }
@@ -140,7 +139,7 @@ final class AlertPages {
               group -> decisions.getOrDefault(Labels.of(group.labels()), AlertDecision.UNKNOWN),
               unlisted ->
                   areAllSeen
-                      ? tell(sightings.of(unlisted), underOverflow(sightings.of(unlisted)))
+                      ? tell(sightings.of(unlisted), underOverflow(sightings.ofUnlisted(unlisted)))
                       : AlertDecision.UNKNOWN);
       long instantUs = answer.timestampUs();
       for (Page row : pages.of(query.id()).values()) {
@@ -192,7 +191,9 @@ final class AlertPages {
               && switch (found.holds()) {
                 case TRUE -> false;
                 case UNKNOWN ->
-                    ownServers.showsEndOf(row) || sightings.hasLostItsSubject(row, seen);
+                    ownServers.showsEndOf(row)
+                        || sightings.hasLostItsSubject(row, seen)
+                        || sightings.failsAsLastReported(row, seen);
                 case FALSE -> found.holdsOverAll() != Truth.FALSE && ownServers.showsEndOf(row);
               };
       advance(row, isOver ? Sighting.clear(seen.instantUs()) : seen);

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param waited how far the wait of {@code for} has come
  * @param restartedUs the latest beat at which that wait was seen to start again
  * @param series the labels that the group has besides those of its members
- * @param silence null unless the condition fails only because members are overlooked
+ * @param silence null unless the condition fails over the members that reported, the others leave
+ *     it in doubt, and their last reports may end its page
  * @param gap the beats of the wait about which the series' agent is to be asked, if there are any
  * @param replays those that the wait awaits, if no one agent judges the condition
  * @param failsButLacksData as the {@link Condition} has it

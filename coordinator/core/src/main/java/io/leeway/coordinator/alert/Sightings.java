@@ -13,7 +13,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
@@ -23,7 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /** Reads what one answer shows of each group. */
@@ -38,7 +38,7 @@ final class Sightings {
 
   /* Groups of series share their members, so what follows from those is worked out once. */
   private final Map<MissingMembers, Set<String>> silent = new HashMap<>();
-  private final Map<Assumed, Predicate<Labels>> failures = new HashMap<>();
+  private final Map<Assumed, Silence.Outcome> outcomes = new HashMap<>();
 
   Sightings(Query query, Answer answer, Catalog catalog, Absentees absentees) {
     this.expression = query.expression();
@@ -60,6 +60,17 @@ final class Sightings {
   }
 
   Sighting of(Result result) {
+    return of(result, this::failsAsLastHeard);
+  }
+
+  /**
+   * Returns the sighting of all the groups that are not listed, which only the missing may have.
+   */
+  Sighting ofUnlisted(Result result) {
+    return of(result, (found, excused) -> asLastReported(found, excused).failsThroughout());
+  }
+
+  private Sighting of(Result result, BiPredicate<Finding, Excused> fails) {
     AlertDecision decision = requireNonNull(result.alertDecision());
     MissingMembers missing = result.coverage().missing();
     return new Sighting(
@@ -70,7 +81,7 @@ final class Sightings {
                 ? silent.computeIfAbsent(missing, first -> missing.excusable(expression))
                 : Set.of(),
         decision.state() == AlertState.FIRING || result.members() > 0 ? answer.members() : 0,
-        excused -> missing.areAllAmong(excused) || failsAsLastHeard(Finding.of(decision), excused));
+        excused -> missing.areAllAmong(excused) || fails.test(Finding.of(decision), excused));
   }
 
   /** Returns a sighting that says only who is silent. */
@@ -95,19 +106,31 @@ final class Sightings {
     return row.isActive() && seen.finding().failsButLacksData() && wasEndedByOperator(row);
   }
 
+  /**
+   * Returns whether a page's own group fails with the missing as they last reported, although the
+   * alert is unknown because of which series they hold.
+   */
+  boolean failsAsLastReported(Page row, Sighting seen) {
+    // An edit excuses everybody only for a condition that is found to fail.
+    Excused excused = row.excused().equals(Excused.EVERYBODY) ? Excused.NOBODY : row.excused();
+    return row.isActive() && failsAsLastHeard(seen.finding(), excused);
+  }
+
   boolean hidesGroups() {
     return answer.status() == Status.UNAVAILABLE || answer.reason() == Reason.CATALOG_UNCONFIRMED;
   }
 
   private boolean failsAsLastHeard(Finding found, Excused excused) {
+    return asLastReported(found, excused).of(found.series()) == Truth.FALSE;
+  }
+
+  private Silence.Outcome asLastReported(Finding found, Excused excused) {
     Silence silence = found.silence();
-    Silence.Memory memory =
-        (server, question) -> absentees.valueOf(server, question, answer, catalog);
-    return silence != null
-        && failures
-            .computeIfAbsent(
-                new Assumed(silence, excused), first -> silence.failuresWith(excused, memory))
-            .test(found.series());
+    Silence.Memory memory = (server, origin) -> absentees.valueOf(server, origin, answer, catalog);
+    return silence == null
+        ? Silence.Outcome.UNKNOWN
+        : outcomes.computeIfAbsent(
+            new Assumed(silence, excused), first -> silence.asLastReported(excused, memory));
   }
 
   private boolean hasNoData() {

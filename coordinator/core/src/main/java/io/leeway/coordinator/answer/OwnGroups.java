@@ -14,12 +14,10 @@ import io.leeway.model.formula.Truth;
 import io.leeway.model.formula.Vector;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
-import io.leeway.model.query.ReplacedInstances;
 import io.leeway.model.query.Schema;
 import io.leeway.protocol.expression.Matching.Cardinality;
 import io.leeway.protocol.expression.Operator;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +31,6 @@ public final class OwnGroups {
   private final Query query;
   private final List<TermResult> terms;
   private final MissingMembers missing;
-  private @Nullable Predicate<String> mayBeMissing;
   private @Nullable List<Vector> branches;
 
   public OwnGroups(Query query, List<TermResult> terms, MissingMembers missing) {
@@ -61,13 +58,8 @@ public final class OwnGroups {
   }
 
   private boolean mayBeOfMissing(String instance) {
-    if (mayBeMissing == null) {
-      mayBeMissing =
-          query.expression().replacedLabels().contains(Schema.INSTANCE)
-              ? ReplacedInstances.mayBeOf(missing.sources(), query.expression())
-              : missing::mayInclude;
-    }
-    return mayBeMissing.test(instance);
+    return query.expression().replacedLabels().contains(Schema.INSTANCE)
+        || missing.mayInclude(instance);
   }
 
   /** The right side of {@code and} or {@code unless} adds no groups. */

@@ -1,7 +1,7 @@
 package io.leeway.coordinator.answer;
 
 import io.leeway.catalog.state.Excused;
-import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.LastValue;
 import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
@@ -13,6 +13,7 @@ import io.leeway.model.keyed.Question;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Pick;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Quantile;
@@ -32,7 +33,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -45,7 +45,20 @@ public final class Silence {
   /** Gives the values with which servers were last heard. */
   public interface Memory {
     /** Returns no values for a server that is to be left out, and null if they are not known. */
-    Recalled.@Nullable LastValue valueOf(String server, Function<Zone, Question> question);
+    @Nullable LastValue valueOf(String server, Origin origin);
+  }
+
+  /** Whether a condition holds of each group of series, and of those that are not listed. */
+  public record Outcome(Map<Labels, Truth> byGroup, Truth ofOthers) {
+    public static final Outcome UNKNOWN = new Outcome(Map.of(), Truth.UNKNOWN);
+
+    public Truth of(Labels series) {
+      return byGroup.getOrDefault(series, ofOthers);
+    }
+
+    public boolean failsThroughout() {
+      return ofOthers == Truth.FALSE && byGroup.values().stream().allMatch(Truth.FALSE::equals);
+    }
   }
 
   /** What some servers' values are to a term of the group. */
@@ -59,7 +72,7 @@ public final class Silence {
   }
 
   /**
-   * Some missing servers, and the term for which their relays are asked about them.
+   * Some missing servers, and the term whose values they last reported.
    *
    * @param share takes that term's values to those that the group answers for
    */
@@ -68,6 +81,7 @@ public final class Silence {
       MissingMembers missing,
       Term term,
       Function<Zone, Question> question,
+      LastReported.ByServer lastValues,
       UnaryOperator<KeyedSummary> share) {}
 
   private final Query query;
@@ -113,6 +127,7 @@ public final class Silence {
                 terms.get(index).missingMembers(),
                 query.expression().terms().get(index),
                 questions.get(index),
+                terms.get(index).lastReported().byServer(),
                 UnaryOperator.identity());
     return new Silence(
         query,
@@ -134,11 +149,10 @@ public final class Silence {
   }
 
   /**
-   * Returns a test of whether the condition then certainly fails, by the labels of a group's
-   * series. The memory is asked for every value that is needed, even after one is found to be
-   * unknown.
+   * Returns what the condition comes to with the missing as they last reported, and without those
+   * that are excused. It is unknown throughout if any of the others has no last report.
    */
-  public Predicate<Labels> failuresWith(Excused excused, Memory memory) {
+  public Outcome asLastReported(Excused excused, Memory memory) {
     List<TermResult> completed = new ArrayList<>();
     List<List<Origin>> byTerm = origins.get();
     for (int index = 0; index < terms.size(); index++) {
@@ -150,11 +164,18 @@ public final class Silence {
               memory)
           .ifPresent(completed::add);
     }
-    if (completed.size() < terms.size()) {
-      return series -> false;
-    }
-    Function<Labels, Truth> holds = conditionOf(query, completed);
-    return series -> holds.apply(series) == Truth.FALSE;
+    return completed.size() < terms.size() ? Outcome.UNKNOWN : outcomeOf(query, completed);
+  }
+
+  /**
+   * Returns whether last reports may end the page of a group that no tolerance decides. They may if
+   * the query tolerates so many missing members, whichever series those hold, or if only the
+   * reports can show which server a replaced {@code instance} belongs to.
+   */
+  public boolean mayEndPageOf(Labels group) {
+    return terms.stream().allMatch(term -> query.tolerance().allows(term.missing(), term.members()))
+        || (!group.get(Schema.INSTANCE).isEmpty()
+            && query.expression().replacedLabels().contains(Schema.INSTANCE));
   }
 
   /** Returns whether a term has so few reported series that no list leaves one out. */
@@ -198,13 +219,17 @@ public final class Silence {
 
   /** Returns whether a condition holds, by the labels of a group's series. */
   public static Function<Labels, Truth> conditionOf(Query query, List<TermResult> completed) {
+    return outcomeOf(query, completed)::of;
+  }
+
+  private static Outcome outcomeOf(Query query, List<TermResult> completed) {
     int members = completed.stream().mapToInt(TermResult::members).sum();
     Evaluation again = Evaluation.supposing(query, completed, members, true);
     Map<Labels, Truth> holds = new TreeMap<>();
     again.values().forEach(value -> holds.put(value.labels(), truthOf(value)));
     Truth ofRest = truthOf(again.rest());
     holds.values().removeIf(ofRest::equals);
-    return series -> holds.getOrDefault(series, ofRest);
+    return new Outcome(holds, ofRest);
   }
 
   /** Returns where the missing members of one term come from. */
@@ -238,7 +263,8 @@ public final class Silence {
     Combination combination = term.reduction().combination();
     Combiner all = new Combiner(combination);
     all.add(heard.summary().values());
-    boolean areKnown = heard.missingMembers().areAllListed() && !heard.isBlank();
+    boolean areKnown = heard.missingMembers().areAllListed();
+    int members = heard.summary().reporting();
     double count = heard.counts().overReported().lo();
     for (Origin origin : ofMissing) {
       Combiner silent = new Combiner(combination);
@@ -247,8 +273,9 @@ public final class Silence {
         if (excused.contains(server)) {
           continue;
         }
-        Recalled.LastValue last = memory.valueOf(server, origin.question());
+        LastValue last = memory.valueOf(server, origin);
         areKnown &= last != null;
+        members += last == null || last.isNothing() ? 0 : 1;
         List<KeyedValue> values = last == null ? List.of() : valuesOf(term, last.values());
         if (last != null && !values.isEmpty()) {
           silent.addServer(server, values);
@@ -263,11 +290,13 @@ public final class Silence {
         all.add(share);
       }
     }
-    if (!areKnown) {
+    if (!areKnown || members == 0) {
       return Optional.empty();
     }
-    return Optional.of(
-        withNobodyMissing(term, heard.instantUs(), heard.summary(), all.uncut(), count));
+    KeyedSummary values = all.uncut();
+    TermSummary summary =
+        new TermSummary(members, combination, values, Double.NaN, true, List.of());
+    return Optional.of(withNobodyMissing(term, heard.instantUs(), summary, values, count));
   }
 
   public static TermResult withNobodyMissing(

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param overAll its values with each missing member anywhere in its assumed range
  * @param overReported its values without the missing members
  * @param counts how many values a term of a gauge is over
+ * @param lastReported what the missing members last gave
  */
 public record TermResult(
     long instantUs,
@@ -33,7 +34,8 @@ public record TermResult(
     boolean isSettled,
     KeyedSummary overAll,
     KeyedSummary overReported,
-    Counts counts) {
+    Counts counts,
+    LastReported lastReported) {
 
   /** How many values there are: one for each gauge, and for each series that stands in for one. */
   public record Counts(Range overAll, Range overReported) {}
@@ -56,6 +58,30 @@ public record TermResult(
         overAll,
         overReported,
         new Counts(Range.exactly(members), Range.exactly(summary.reporting())));
+  }
+
+  /** Makes a result whose missing members have no last reports. */
+  public TermResult(
+      long instantUs,
+      int members,
+      TermSummary summary,
+      MissingMembers missingMembers,
+      boolean isSettled,
+      KeyedSummary overAll,
+      KeyedSummary overReported,
+      Counts counts) {
+    this(
+        instantUs,
+        members,
+        summary,
+        missingMembers,
+        isSettled,
+        overAll,
+        overReported,
+        counts,
+        missingMembers.count() == 0
+            ? LastReported.NONE
+            : LastReported.of(KeyedSummary.EMPTY, 0, missingMembers.count()));
   }
 
   public TermResult {
@@ -122,7 +148,15 @@ public record TermResult(
   /** Returns a copy in which the members that reported are supposed to have other values. */
   public TermResult withReported(KeyedSummary supposed) {
     return new TermResult(
-        instantUs, members, summary, missingMembers, isSettled, overAll, supposed, counts);
+        instantUs,
+        members,
+        summary,
+        missingMembers,
+        isSettled,
+        overAll,
+        supposed,
+        counts,
+        lastReported);
   }
 
   /** Returns the result of a term without keys whose value is that of one of this term's keys. */
@@ -137,7 +171,8 @@ public record TermResult(
         isSettled,
         missing() == 0 ? reported : alone(overAll.get(key)),
         reported,
-        counts);
+        counts,
+        lastReported.map(values -> alone(values.get(key))));
   }
 
   /** Returns the same result of a term without series, which may yet have any. */
@@ -145,7 +180,15 @@ public record TermResult(
     KeyedValue any = KeyedValue.perhaps(Key.NONE, Range.ALL.lo(), Range.ALL.hi());
     KeyedSummary values = hasKeys ? new KeyedSummary(List.of(), any) : KeyedSummary.of(any);
     return new TermResult(
-        instantUs, members, summary, missingMembers, isSettled, values, values, counts);
+        instantUs,
+        members,
+        summary,
+        missingMembers,
+        isSettled,
+        values,
+        values,
+        counts,
+        lastReported);
   }
 
   private static KeyedSummary alone(@Nullable KeyedValue value) {

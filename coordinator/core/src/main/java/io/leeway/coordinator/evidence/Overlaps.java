@@ -2,6 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.coordinator.answer.LastReported;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Silence.Origin;
 import io.leeway.coordinator.answer.Silence.Role;
@@ -59,7 +60,8 @@ final class Overlaps {
   private record Labelled(SortedMap<String, String> labels, KeyedValue value) {}
 
   /** What one group's term has of the values that another answers for, under that one's keys. */
-  private record Share(TermResult of, KeyedSummary overAll, KeyedSummary overReported) {}
+  private record Share(
+      TermResult of, KeyedSummary overAll, KeyedSummary overReported, LastReported lastReported) {}
 
   Overlaps(
       Expression expression,
@@ -103,7 +105,7 @@ final class Overlaps {
           Share count = ofCounts.get(lender);
           if (count.of.missing() > sum.of.missing()) {
             // The mean misses the members that only its count lacks too.
-            loans.set(lender, new Share(count.of, sum.overAll, sum.overReported));
+            loans.set(lender, new Share(count.of, sum.overAll, sum.overReported, sum.lastReported));
           }
           counts =
               new TermResult.Counts(
@@ -151,6 +153,7 @@ final class Overlaps {
                 missing,
                 term.term(),
                 term.questions(),
+                results.apply(term).lastReported().byServer(),
                 shareOf(owners, term.term(), holder.labels(), owner.labels(), keys)));
       }
     }
@@ -226,7 +229,18 @@ final class Overlaps {
         all.stream().allMatch(share -> share.of.isSettled()),
         combine(combination, all.stream().map(Share::overAll)),
         overReported,
-        counts);
+        counts,
+        combine(combination, all.stream().map(Share::lastReported).toList()));
+  }
+
+  private static LastReported combine(Combination combination, List<LastReported> parts) {
+    return new LastReported(
+        () ->
+            new LastReported.Total(
+                combine(combination, parts.stream().map(LastReported::values)),
+                parts.stream().mapToInt(LastReported::pending).sum(),
+                parts.stream().mapToInt(LastReported::withoutReport).sum()),
+        LastReported.ByServer.NONE);
   }
 
   /** Servers that have reported none of a gauge are not its members, as those of series are. */
@@ -247,7 +261,13 @@ final class Overlaps {
                   summary.unlisted(),
                   keys);
       found.add(
-          new Share(result, owned.apply(result.overAll()), owned.apply(result.overReported())));
+          new Share(
+              result,
+              owned.apply(result.overAll()),
+              owned.apply(result.overReported()),
+              result
+                  .lastReported()
+                  .map(shareOf(owners, term.term(), holder.labels(), owner.labels(), keys))));
     }
     return found;
   }

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartialMerger {
   private final SummariesByTerm byTerm = new SummariesByTerm();
   private final Summariser summariser;
+  private final LastReportStore lastReports;
 
   /** Holds each merge until it has been copied out. */
   private final Summaries scratch;
@@ -53,7 +54,13 @@ public final class PartialMerger {
    */
   private boolean isLastFirst;
 
+  /** Makes one that knows no last reports. */
   public PartialMerger(Summariser summariser) {
+    this(summariser, new LastReportStore("", frame -> {}));
+  }
+
+  public PartialMerger(Summariser summariser, LastReportStore lastReports) {
+    this.lastReports = lastReports;
     this.summariser = summariser;
     this.scratch = new Summaries(summariser.keys(), 1, 1);
   }
@@ -73,7 +80,9 @@ public final class PartialMerger {
       peerPartial.zones.set(covered.zone());
       peerPartial.lateZones.set(covered.zone(), !covered.late().isEmpty());
       peerPartial.covered.put(covered.zone(), covered);
+      lastReports.onCovered(covered.zone(), partial.instantUs());
     }
+    peerPartial.lastReports = lastReports.of(sender);
     if (peerPartial.covered.size() == partial.zonesInAll()) {
       byTerm.addAll(peerPartial, partial.summaries());
     } else {
@@ -307,6 +316,17 @@ public final class PartialMerger {
       }
     }
     return demand;
+  }
+
+  /** Returns the last reports that go with the partials that count. */
+  KnownReports lastReportsAt(long instantUs) {
+    return new KnownReports(
+        instantUs,
+        Arrays.stream(countedPartials)
+            .filter(one -> !one.lastReports.isEmpty())
+            .map(one -> new KnownReports.Told((BitSet) one.zones.clone(), one.lastReports))
+            .toList(),
+        lastReports);
   }
 
   /** Returns what the partials that count say of their zones. */

@@ -3,6 +3,7 @@ package io.leeway.coordinator.evidence;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.LastReports;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.Plan;
@@ -70,6 +71,7 @@ public final class RelaySession {
   private Zone digestedZone;
 
   private Predicate<String> overheard = source -> false;
+  private LastReports lastReports = LastReports.NONE;
 
   /** Creates a session with a relay whose heap is no limit. */
   public RelaySession(long session, Zone zone, List<Metric> metrics) {
@@ -93,6 +95,16 @@ public final class RelaySession {
     this.terms = new ZoneTerms(zone);
     this.comparedSeries = new ComparedSeries(terms, metrics);
     this.layout = new Layout(zone.slots(), zone.size());
+  }
+
+  /** Begins with the reports of the session before, which its relay must be sent. */
+  public void inherit(LastReports reports) {
+    lastReports = reports;
+  }
+
+  /** Returns the missing servers' reports, as of the latest digest. */
+  public LastReports lastReports() {
+    return lastReports;
   }
 
   /** Returns the earliest instant of which it has had a digest. */
@@ -236,6 +248,7 @@ public final class RelaySession {
     }
     require(layout.plans() == digest.changes().plans(), "a digest is of an unknown plan");
     check(digest);
+    lastReports = lastReports.with(digest.lastReports(), LastReports.roomFor(digestedZone.slots()));
     instantUs = digest.instantUs();
     firstInstantUs = Math.min(firstInstantUs, instantUs);
     layout.scale(digest.changes().factors());

@@ -10,6 +10,7 @@ import io.leeway.link.evidence.UnknownSources;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.ExpressionRange;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.profile.SoughtSeries;
@@ -33,6 +34,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import java.util.BitSet;
@@ -334,6 +336,21 @@ public class ResolvedTerm {
     }
     return keys.accepts(
         values, number, question, zone, requireNonNull(tallies.subject(number)).sources());
+  }
+
+  /** Returns whether a member could have given these values. */
+  final boolean accepts(List<KeyedValue> values, Member member) {
+    boolean isGauge = member.givesGaugeTo(term);
+    return values.stream()
+        .allMatch(
+            value -> (isGauge && value.key().size() == 0) || keys.accepts(value.key(), member));
+  }
+
+  /** Returns whether some members of a zone could have made a tally's keys. */
+  final boolean accepts(KeyedSummary tally, Zone zone, Positions sources) {
+    Rows rows = new Rows(new KeyTable());
+    tally.copyTo(rows, 0);
+    return keys.accepts(rows, 0, question, zone, sources);
   }
 
   private boolean speaksOfSeriesForGauge(Tallies tallies, int number) {

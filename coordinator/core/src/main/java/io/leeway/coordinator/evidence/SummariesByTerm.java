@@ -1,6 +1,7 @@
 package io.leeway.coordinator.evidence;
 
 import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.link.evidence.LastReports;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,10 @@ final class SummariesByTerm {
     final String name;
     final long rosterVersion;
     final BitSet zones = new BitSet();
+
+    /** By zone, the last reports that its sender had told when its latest part came. */
+    Map<Integer, LastReports> lastReports = Map.of();
+
     final Int2ObjectMap<Partial.Covered> covered = new Int2ObjectOpenHashMap<>();
     final BitSet lateZones = new BitSet();
     boolean isCounted;

@@ -48,6 +48,7 @@ final class TermResults {
   private final AbsentZones absentZones;
   private final Map<ResolvedTerm, TermResult> results = new HashMap<>();
   private final Map<Kind, AssumedRanges> assumedByKind = new HashMap<>();
+  private @Nullable KnownReports lastReports;
 
   TermResults(
       long instantUs,
@@ -216,7 +217,20 @@ final class TermResults {
         givenUp == missing,
         values.with(summary.values()),
         overReported,
-        values.countsWith(summary));
+        values.countsWith(summary),
+        lastReports().of(term, all));
+  }
+
+  /** Returns the last reports of the servers that would be a term's members but for maintenance. */
+  KeyedSummary inMaintenance(ResolvedTerm term) {
+    return lastReports().inMaintenance(term, roster);
+  }
+
+  private KnownReports lastReports() {
+    if (lastReports == null) {
+      lastReports = merger.lastReportsAt(instantUs);
+    }
+    return lastReports;
   }
 
   /** An alert's listing has only the series at fault, so an empty one shows nothing. */

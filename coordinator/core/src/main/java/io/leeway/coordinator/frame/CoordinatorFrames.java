@@ -1,6 +1,8 @@
 package io.leeway.coordinator.frame;
 
+import io.leeway.coordinator.evidence.LastTallies;
 import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.evidence.ReportChanges;
 import io.leeway.link.Frame;
 import io.leeway.protocol.wire.MessageCodec;
 
@@ -23,6 +25,8 @@ public final class CoordinatorFrames {
           .with(69, Confirmation.class, Confirmation::read)
           .with(70, SurveyRequest.class, SurveyRequest::read)
           .with(71, SurveyReply.class, SurveyReply::read)
+          .with(131, ReportChanges.class, ReportChanges::read)
+          .with(132, LastTallies.class, LastTallies::read)
           .with(72, RecordedZones.class, RecordedZones::read);
 
   private CoordinatorFrames() {}

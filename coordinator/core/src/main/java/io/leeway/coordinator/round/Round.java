@@ -84,7 +84,7 @@ final class Round {
     this.queries = new RoundQueries(instantUs, timetable().isBeat(instantUs), registry);
     this.deadline = new AnswerDeadline(instantUs);
     this.times = context.answerTimes();
-    this.merger = new PartialMerger(summariser);
+    this.merger = new PartialMerger(summariser, context.lastReports());
     LocalEvidence evidence =
         new LocalEvidence(instantUs, roster, isBeat() ? registry.index() : null, summariser);
     this.own = new LocalAggregator(evidence, context.outliers(), context, context.progress());
@@ -184,6 +184,10 @@ final class Round {
     boolean isOfRoster = isBeat() ? claims.matches(roster()) : relaySession.canSpeakOf(roster());
     if (isOfRoster && (own.evidence(zone) != null || !merger.covers(zone))) {
       own.add(claims, nowUs);
+      ZoneEvidence evidence = own.evidence(zone);
+      if (isBeat() && evidence != null) {
+        context.lastReports().onEvidence(evidence);
+      }
     } else if (!isOfRoster && claims.digest().first()) {
       Zone inRoster = roster().versionOf(claims.zone());
       shareList(

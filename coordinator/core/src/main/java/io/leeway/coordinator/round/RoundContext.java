@@ -1,6 +1,7 @@
 package io.leeway.coordinator.round;
 
 import io.leeway.coordinator.evaluation.EvaluationContext;
+import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.link.Frame;
 import io.leeway.model.roster.RosterScanner;
@@ -20,6 +21,8 @@ public interface RoundContext extends EvaluationContext {
   Map<Integer, RelaySession> relaySessions();
 
   RosterScanner scanner();
+
+  LastReportStore lastReports();
 
   void sendToPeers(Frame frame);
 

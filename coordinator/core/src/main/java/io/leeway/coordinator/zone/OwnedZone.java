@@ -92,6 +92,7 @@ public final class OwnedZone {
   private Twins twins = Twins.NONE;
   private @Nullable RelayConnection active;
   private @Nullable RelaySession relaySession;
+  private final ReportHandover reports = new ReportHandover();
   private TimeProofs proofs = new TimeProofs();
   private Timetable timetable = Timetable.DEFAULT;
 
@@ -309,6 +310,7 @@ public final class OwnedZone {
     require(digestBudget.tryTake(nowUs), "the zone's digests take too much work");
     long stepsBefore = session.steps();
     Claims claims = session.apply(digest);
+    reports.onDigest(session);
     seekSilent(claims, nowUs);
     session.noteOverheard(source -> mayStandbyHear(source, nowUs));
     digestBudget.take(session.steps() - stepsBefore, nowUs);
@@ -444,7 +446,12 @@ public final class OwnedZone {
         relay.link().send(frame);
       }
     }
-
+    if (begins) {
+      reports.onNewSession(requireNonNull(relaySession), active);
+    }
+    if (isNews) {
+      reports.onRoster(zone, active);
+    }
     return isNews;
   }
 

@@ -209,7 +209,6 @@ class PagesEndOnEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1623: only a zone's owner has copies of last values, and only in memory")
   void anInnocentDeathHoldsNoPageOpenThroughARestartOfItsCoordinator() {
     recoverAfterADeath(50, fleet.world::coordinators);
 
@@ -370,7 +369,6 @@ class PagesEndOnEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2350: a missing server's series may have any value of another label")
   void retiringAServerEndsItsPageThoughItsInstanceIsMadeFromAnotherLabel() {
     retireOneOfTwoDeadCulprits(
         "label_replace(label_replace(temp, 'host', '$1.ams', 'instance', '(.*)'),"
@@ -500,6 +498,8 @@ class PagesEndOnEvidenceTest {
     dies.kill();
     fleet.runBeats(4);
     fleet.world.coordinators().forEach(Host::kill);
+    fleet.world.relays().forEach(Host::kill);
+    fleet.world.relays().forEach(Host::start);
     fleet.world.coordinators().forEach(Host::start);
     fleet.runBeats(10);
     assertThat(pagedServers()).containsExactly("dies", "recovers");
@@ -602,7 +602,6 @@ class PagesEndOnEvidenceTest {
 
   /** The other server is silent for a while, and is heard once more before it dies. */
   @Test
-  @ExpectedToFail("Bug 2796: the dead server may have any group of its side")
   void anAggregatesPageEndsThoughTheOnlyServerAtFaultOnAnotherSideIsDead() {
     SourceHost culprit = serverAt("culprit", "ams", 95);
     serverAt("well", "ams", 50);

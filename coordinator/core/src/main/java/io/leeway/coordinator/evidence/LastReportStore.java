@@ -1,0 +1,156 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.catalog.state.Placement;
+import io.leeway.link.Frame;
+import io.leeway.link.evidence.LastReports;
+import io.leeway.protocol.time.AnswerTimes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the last reports of every zone, as each coordinator has told them, and tells the others
+ * those of this coordinator's zones. Only changes are sent, so a server that stays dead costs no
+ * traffic. The maps that it returns never change.
+ */
+public final class LastReportStore {
+  /** A zone's last tallies, and the reports of the servers that those already lacked. */
+  record SilentZone(LastTallies tallies, LastReports reports) {}
+
+  /** Once so many cells of silent zones have been sent at a beat, other zones wait for the next. */
+  private static final int CELLS_PER_BEAT = 100_000;
+
+  /** The evidence of one of this coordinator's zones at its latest beats, the oldest first. */
+  private static final class Heard {
+    final List<ZoneEvidence> beats = new ArrayList<>();
+    @Nullable ZoneEvidence current;
+  }
+
+  private final String self;
+  private final Consumer<Frame> toPeers;
+  private final Map<String, Map<Integer, LastReports>> bySender = new HashMap<>();
+  private final Map<Integer, Heard> ownZones = new TreeMap<>();
+  private final Map<Integer, Long> coveredAtUs = new HashMap<>();
+  private Map<Integer, SilentZone> silent = Map.of();
+  private long firstInstantUs = Long.MAX_VALUE;
+
+  public LastReportStore(String self, Consumer<Frame> toPeers) {
+    this.self = self;
+    this.toPeers = toPeers;
+  }
+
+  /** Must take a session after each digest, before any partial is made of that. */
+  public void onDigest(RelaySession session) {
+    publish(session.zone().number(), session.lastReports());
+  }
+
+  /** Takes the evidence of one of this coordinator's zones at a beat. */
+  public void onEvidence(ZoneEvidence evidence) {
+    ownZones.computeIfAbsent(evidence.zone().number(), first -> new Heard()).current = evidence;
+  }
+
+  public void onChanges(String sender, ReportChanges news) {
+    if (news.first()) {
+      bySender.remove(sender);
+    }
+    put(sender, news.zone(), of(sender, news.zone()).with(news.changes(), Long.MAX_VALUE));
+  }
+
+  public void onTallies(String sender, LastTallies tallies) {
+    silent = with(silent, tallies.zone(), new SilentZone(tallies, of(sender, tallies.zone())));
+  }
+
+  /** Returns what a peer on a new link needs before any partial. */
+  public List<Frame> greeting() {
+    List<Frame> frames = new ArrayList<>();
+    frames.add(new ReportChanges(/* first= */ true, 0, LastReports.Changes.NONE));
+    of(self)
+        .forEach(
+            (zone, reports) ->
+                frames.add(
+                    new ReportChanges(
+                        /* first= */ false, zone, reports.changesSince(LastReports.NONE))));
+    silent.values().stream()
+        .map(SilentZone::tallies)
+        .filter(tallies -> ownZones.containsKey(tallies.zone()))
+        .forEach(frames::add);
+    return frames;
+  }
+
+  /** Sends the last tallies of the zones that have fallen silent, and forgets former owners. */
+  public void onBeatClosed(long beatUs, Placement placement) {
+    bySender.keySet().removeIf(id -> !id.equals(self) && placement.coordinator(id) == null);
+    of(self).keySet().stream()
+        .filter(zone -> !placement.owns(self, zone))
+        .forEach(zone -> publish(zone, LastReports.NONE));
+    ownZones.keySet().removeIf(zone -> !placement.owns(self, zone));
+    int cells = 0;
+    for (Map.Entry<Integer, Heard> zone : ownZones.entrySet()) {
+      Heard heard = zone.getValue();
+      if (heard.current != null && heard.current.tallies().size() > 0) {
+        heard.beats.add(heard.current);
+        heard.beats.subList(0, Math.max(0, heard.beats.size() - 2)).clear();
+      } else if (!heard.beats.isEmpty() && cells < CELLS_PER_BEAT) {
+        LastTallies tallies = LastTallies.of(zone.getKey(), beatUs, heard.beats);
+        heard.beats.clear();
+        cells += tallies.cells();
+        toPeers.accept(tallies);
+        onTallies(self, tallies);
+      }
+      heard.current = null;
+    }
+  }
+
+  /** Notes that a partial speaks for a zone, so that its last tallies will soon be outdated. */
+  void onCovered(int zone, long instantUs) {
+    Long beforeUs = coveredAtUs.put(zone, instantUs);
+    SilentZone last = silent.get(zone);
+    // A new session's first digest may cover no subject, so the tallies serve for one more instant.
+    if (last != null
+        && beforeUs != null
+        && last.tallies().silentAtUs() < beforeUs
+        && beforeUs < instantUs) {
+      silent = with(silent, zone, null);
+    }
+  }
+
+  Map<Integer, LastReports> of(String sender) {
+    return bySender.getOrDefault(sender, Map.of());
+  }
+
+  Map<Integer, SilentZone> silentZones() {
+    return silent;
+  }
+
+  /** Returns whether a zone has been silent so briefly that its last tallies may yet come. */
+  boolean awaitsTallies(int zone, long instantUs) {
+    firstInstantUs = Math.min(firstInstantUs, instantUs);
+    return instantUs - coveredAtUs.getOrDefault(zone, firstInstantUs) < AnswerTimes.LAST_TALLY_US;
+  }
+
+  private LastReports of(String sender, int zone) {
+    return of(sender).getOrDefault(zone, LastReports.NONE);
+  }
+
+  private void publish(int zone, LastReports reports) {
+    LastReports.Changes changes = reports.changesSince(of(self, zone));
+    if (!changes.isEmpty()) {
+      toPeers.accept(new ReportChanges(/* first= */ false, zone, changes));
+      put(self, zone, reports);
+    }
+  }
+
+  private void put(String sender, int zone, LastReports reports) {
+    bySender.put(sender, with(of(sender), zone, reports.all().isEmpty() ? null : reports));
+  }
+
+  private static <T> Map<Integer, T> with(Map<Integer, T> byZone, int zone, @Nullable T value) {
+    Map<Integer, T> next = new HashMap<>(byZone);
+    next.compute(zone, (same, old) -> value);
+    return next;
+  }
+}

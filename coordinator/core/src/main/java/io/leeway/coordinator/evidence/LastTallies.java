@@ -1,0 +1,73 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.link.Frame;
+import io.leeway.link.evidence.CompactPositions;
+import io.leeway.link.evidence.LastValue;
+import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Tallies;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The last tallies of a zone that has fallen silent, which its owner sends once.
+ *
+ * @param silentAtUs the beat at which the owner found it silent
+ */
+public record LastTallies(int zone, long silentAtUs, Map<Asked, KeyedSummary> values)
+    implements Frame {
+
+  /** Names a subject, by the hash of its question and the positions of its sources. */
+  record Asked(long question, Positions sources) {
+    static Asked of(Subject subject) {
+      // The cells of a histogram depend on its quantile, which the question's key leaves out.
+      Double quantile = subject.question().histogramQuantile();
+      long key = subject.question().key() + (quantile == null ? 0 : quantile.hashCode());
+      return new Asked(key, subject.sources());
+    }
+  }
+
+  /** Takes the evidence of some beats in order, since the last may cover only a few subjects. */
+  static LastTallies of(int zone, long silentAtUs, List<ZoneEvidence> beats) {
+    Map<Asked, KeyedSummary> values = new LinkedHashMap<>();
+    for (ZoneEvidence beat : beats) {
+      Tallies tallies = beat.tallies();
+      for (int number = 0; number < tallies.size(); number++) {
+        Subject subject = tallies.subject(number);
+        if (subject != null) {
+          values.put(Asked.of(subject), KeyedSummary.of(tallies.values(), number));
+        }
+      }
+    }
+    return new LastTallies(zone, silentAtUs, values);
+  }
+
+  int cells() {
+    return values.values().stream().mapToInt(tally -> 1 + tally.size()).sum();
+  }
+
+  @Override
+  public void write(WireWriter out) {
+    out.unsigned(zone).signed(silentAtUs).unsigned(values.size());
+    values.forEach(
+        (asked, tally) ->
+            out.fixed64(asked.question)
+                .shared(asked.sources, CompactPositions::write)
+                .list(tally.listed(), LastValue::write)
+                .optional(tally.unlisted(), LastValue::write));
+  }
+
+  public static LastTallies read(WireReader in) {
+    LastTallies read = new LastTallies(in.index(), in.signed(), new LinkedHashMap<>());
+    for (int left = in.length(); left > 0; left--) {
+      read.values.put(
+          new Asked(in.fixed64(), in.shared(Positions.class, CompactPositions::read)),
+          new KeyedSummary(in.list(LastValue::readValue), in.optional(LastValue::readValue)));
+    }
+    return read;
+  }
+}
