@@ -131,7 +131,6 @@ record CatalogChangeRouter(
     StandingQuery query = replica.catalog().queryOrQuestion(id);
     LiveQuery known = registry.query(id);
     alerts.onQueryChanged(id);
-    pages.onQueryChanged(id);
     if (known != null) {
       pages
           .absences()

@@ -177,6 +177,15 @@ public record Page(
         serverLabels);
   }
 
+  /** Returns the same row, whose wait counts for nothing, since it may have become longer. */
+  Page waitingAnew(long fromUs, long beatUs) {
+    return switch (phase) {
+      case WAITING -> waiting(fromUs, fromUs, Waited.NOTHING);
+      case OPEN -> isPresumed() ? this : keptOpen(atUs, new Waited(0, 0, beatUs));
+      case CLOSING, GONE -> this;
+    };
+  }
+
   /** Returns whether the row shows that the wait of {@code for} has run in full. */
   public boolean hasFinishedItsWait() {
     return phase == Phase.OPEN && waited.equals(Waited.NOTHING);

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import io.leeway.protocol.wire.Versions;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -126,10 +127,13 @@ public final class Pages {
 
   /**
    * Follows a put or a deletion. A page ends under labels that its query no longer has, and goes on
-   * under the new ones. If the query asks something else, its pages end once that is clear.
+   * under the new ones. If the query asks something else, its pages end once that is clear. If
+   * only its waits have changed, its rows stay, and each wait starts again.
+   *
+   * @param version that of the command, since a log must be replayed by its writer's rule
    */
   void onQueryChanged(
-      String id, @Nullable StandingQuery old, @Nullable StandingQuery next, long stampUs) {
+      String id, @Nullable StandingQuery old, @Nullable StandingQuery next, int version, long stampUs, long beatUs) {
     if (plannedAbsences.containsKey(id)
         && (old == null || next == null || !old.query().meansTheSameAs(next.query()))) {
       plannedAbsences.remove(id);
@@ -151,6 +155,9 @@ public final class Pages {
       }
       if (old.query().meansTheSameAs(next.query())) {
         add(id, owner, row.stored(++lastVersion, row.excused(), number));
+      } else if (version >= Versions.OLDEST_THAT_KEEPS_PAGES_THROUGH_WAITS
+          && old.query().differsOnlyInWaitsFrom(next.query())) {
+        add(id, owner, row.waitingAnew(stampUs, beatUs).stored(++lastVersion, row.excused(), number));
       } else if (row.isActive()) {
         add(
             id,

@@ -91,6 +91,26 @@ class PagesTest {
   }
 
   @Test
+  void newWaitsKeepAPageOpenAndStartItsWaitAgain() {
+    open("ams");
+    put("hot", TEXT.replace("tolerate", "for 1m tolerate"), Map.of());
+
+    assertThat(row("ams").phase()).isEqualTo(Page.Phase.OPEN);
+    assertThat(row("ams").excused()).isEqualTo(DEAD);
+    assertThat(row("ams").hasFinishedItsWait()).isFalse();
+  }
+
+  @Test
+  void newWaitsInTheLogOfVersionElevenCloseAPageAsTheyDidThen() {
+    version = 11;
+    open("ams");
+    put("hot", TEXT.replace("tolerate", "for 1m tolerate"), Map.of());
+
+    assertThat(row("ams").phase()).isEqualTo(Page.Phase.CLOSING);
+    assertThat(row("ams").excused()).isEqualTo(Excused.EVERYBODY);
+  }
+
+  @Test
   void aPageEndsUnderItsOldLabelsAndGoesOnUnderTheNew() {
     open("ams");
     put("hot", TEXT, Map.of("team", "web"));

@@ -17,6 +17,9 @@ public final class Versions {
   /** An earlier version charged for a list in brackets as for any regular expression. */
   public static final int OLDEST_WITH_BRACKETED_LISTS = 11;
 
+  /** An earlier version closed an alert's pages at any edit of its waits. */
+  public static final int OLDEST_THAT_KEEPS_PAGES_THROUGH_WAITS = 12;
+
   /** An agent of an earlier version gave server expressions another meaning. */
   public static final int OLDEST_AGENT_WITH_SERIES = 7;
 

@@ -67,7 +67,6 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   private final LongSupplier latestTimeUs;
   private final FailureListener failures;
   private final Map<String, Followed> byQuery = new HashMap<>();
-  private final OpenRows open = new OpenRows();
 
   /** The queries whose rows or missing values have changed since they were reviewed. */
   private final Set<String> stale = new LinkedHashSet<>();
@@ -113,11 +112,6 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       return undecided(answer);
     }
     followed.latest = answer;
-    List<Page> restored = open.toRestore(query.id(), replica.catalog());
-    if (!restored.isEmpty()) {
-      queue(query, restored);
-      return undecided(answer);
-    }
     try {
       AlertPages.Review review =
           followed.pages.review(
@@ -143,17 +137,12 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   public void onWritten(PageChange.Write write) {
     long nowUs = latestTimeUs.getAsLong();
     for (PageChange.Row written : write.rows()) {
-      open.onWritten(written.query(), rowReplacedBy(written), replica.catalog());
       Followed followed = byQuery.get(written.query());
       if (followed != null) {
         followed.pages.onRow(rowReplacedBy(written), nowUs);
         stale.add(written.query());
       }
     }
-  }
-
-  public void onQueryChanged(String id) {
-    open.onQueryChanged(id, replica.catalog());
   }
 
   /**
@@ -181,7 +170,6 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   public void onReplaced() {
     byQuery.clear();
     due.clear();
-    open.onReplaced(replica.catalog());
     absences.onReplaced();
   }
 

@@ -316,7 +316,7 @@ final class ScriptedCluster {
       if (command instanceof PageChange.Write write) {
         keeper.onWritten(write);
       } else if (command instanceof Command.PutQuery put) {
-        keeper.onQueryChanged(put.id());
+        alerts.onQueryChanged(put.id());
       }
     }
 

@@ -293,7 +293,6 @@ class PagesEndOnEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2730: a snapshot lacks the rows from before the edit")
   void newWaitsEndNoPageOfADeadServerThoughTheCoordinatorsRestartFromASnapshot() {
     assertPageOutlastsEditAndRestart(
         () ->
@@ -622,7 +621,6 @@ class PagesEndOnEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2797: an edit drops the names, and only living servers are named again")
   void aPageStillNamesADeadServerAfterNewWaits() {
     SourceHost culprit = serverAt("culprit", "ams", 95);
     serverAt("well", "ams", 50);
