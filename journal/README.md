@@ -176,6 +176,7 @@ These explain today's design.
 | [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which was the only memory of what is firing until [episodes](bugs/bug-402-silence-resolves-a-page.md). *Replaced by [pages](pages.md).* |
 | [ending-alerts](ending-alerts.md) | A tolerance never overlooks a server that reported when the condition last held, and a page told a restarted coordinator who those were, until [episodes](bugs/bug-402-silence-resolves-a-page.md). *Replaced by [pages](pages.md).* |
 | [pages](pages.md) | A page is one row of the catalog, missing members count as last heard, and the sender only mirrors rows. |
+| [wide-incidents](wide-incidents.md) | Each zone's owner reads in turns the series that an answer cannot list, so that all of them page. |
 | [gaps-in-a-wait](gaps-in-a-wait.md) | After a gap in a `for`, the agent tells since when the condition has held of a series. |
 | [rule-files](rule-files.md) | A rule is an ordinary query, a silent server pages with its last targets, and what is undecided pages once for each cause. |
 | [explain](explain.md) | A query's cost is predicted from its members' values and noise. |

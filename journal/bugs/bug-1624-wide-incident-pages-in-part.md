@@ -1,7 +1,5 @@
 # Bug 1624: in a wide incident only some series have pages
 
-**Open.** An alert on each series pages for at most a few hundred of them, so a route that goes by the labels of the others hears nothing. Add an alert on a `count by` those labels.
-
 Found by a review of what the manual admits.
 
 **How it showed.** By reading.
@@ -12,4 +10,6 @@ Found by a review of what the manual admits.
 
 **A second attempt.** Opening rows from servers' recalled reports gave all 130 series pages, for an alert with no `for`. It was not kept. It recalled every member at every beat of an incident, which relays are spared so that they can report. And it did nothing for an alert with a `for`, where 200 of 300 series had pages, since each row needs its own wait. Recalling in turns was not tried. A query has room for about 6,000 rows in any case.
 
-**Test.** `PagesEndOnEvidenceTest.everySeriesOfAWideIncidentHasAPage`, which is expected to fail.
+**Fix.** Each zone's owner reads the rest in turns. See [wide incidents](../wide-incidents.md).
+
+**Tests.** `WideIncidentsTest`, and `PagesEndOnEvidenceTest.everySeriesOfAWideIncidentHasAPage`, which failed before.

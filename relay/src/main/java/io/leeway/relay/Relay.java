@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.link.evidence.SeriesAsked;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -671,6 +672,8 @@ public final class Relay implements StateMachine, Link.Listener {
       uplink.send(
           NamedMetrics.complete(
               recorded, asked, current.checker().layout(), sourceTable, profiles));
+    } else if (frame instanceof SeriesAsked asked) {
+      collectors.onSeriesAsked(asked, uplink::send);
     } else if (frame instanceof StreakAsked asked) {
       askAgent(asked.request());
     } else if (frame instanceof ReplaysAsked asked) {

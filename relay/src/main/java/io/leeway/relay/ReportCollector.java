@@ -277,6 +277,11 @@ final class ReportCollector {
     }
   }
 
+  /** Returns the reports that have come, or null if their positions are of an ended session. */
+  @Nullable InstantReports filed() {
+    return state == State.DETACHED ? null : filed;
+  }
+
   /** A plan may come after the first digest, as it does in a new session. */
   void onPlan(Plan plan, long nowUs) {
     if (state != State.DETACHED && (awaitsPlan || digests().lacks(plan))) {

@@ -1,5 +1,9 @@
 package io.leeway.relay;
 
+import io.leeway.relay.evidence.InstantReports;
+import java.util.Optional;
+import io.leeway.link.evidence.SeriesTold;
+import io.leeway.link.evidence.SeriesAsked;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
@@ -186,6 +190,14 @@ final class ReportCollectors implements ReportCollector.Requester {
     ReportCollector collector = byInstant.get(probe.instantUs());
     if (collector != null) {
       collector.onProbe(probe, clock.monotonicUs(), uplink);
+    }
+  }
+
+  void onSeriesAsked(SeriesAsked asked, Consumer<SeriesTold> uplink) {
+    ReportCollector collector = byInstant.get(asked.instantUs());
+    InstantReports reports = collector == null ? null : collector.filed();
+    if (reports != null && session != null) {
+      Optional.ofNullable(SeriesTeller.tell(asked, reports, session)).ifPresent(uplink);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.leeway.link;
 
+import io.leeway.link.evidence.SeriesTold;
+import io.leeway.link.evidence.SeriesAsked;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.InMaintenance;
 import io.leeway.link.evidence.Plan;
@@ -52,6 +54,8 @@ public interface Frame extends MessageCodec.Message {
         .with(128, ReplaysTold.class, ReplaysTold::read)
         .with(129, Refill.class, Refill::read)
         .with(130, InMaintenance.class, InMaintenance::read)
+        .with(150, SeriesAsked.class, SeriesAsked::read)
+        .with(151, SeriesTold.class, SeriesTold::read)
         .with(117, Stamp.class, Stamp::read)
         .with(115, NewCertificate.class, NewCertificate::read)
         .with(20, PeerHello.class, PeerHello::read);

@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.link.evidence.SeriesTold;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -490,6 +491,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public void onRecalled(Recalled reply) {
       pages.onRecalled(reply);
+    }
+
+    @Override
+    public void onSeriesTold(int zone, SeriesTold reply) {
+      pages.onSeriesTold(zone, reply);
     }
 
     @Override

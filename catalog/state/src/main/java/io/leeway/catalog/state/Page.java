@@ -1,5 +1,7 @@
 package io.leeway.catalog.state;
 
+import org.jspecify.annotations.Nullable;
+import io.leeway.protocol.number.Range;
 import static java.util.Collections.emptySortedMap;
 
 import io.leeway.model.formula.Labels;
@@ -28,6 +30,7 @@ import java.util.TreeMap;
  * @param servers those that the page names as at fault, the worst first
  * @param number zero, unless a late end of an earlier page could otherwise close this one
  * @param serverLabels the labels of the group's server that the page has besides the group's own
+ * @param value that of its series as it fired, which is kept only if no answer listed the series
  */
 public record Page(
     SortedMap<String, String> group,
@@ -40,7 +43,8 @@ public record Page(
     Waited waited,
     List<String> servers,
     int number,
-    SortedMap<String, String> serverLabels) {
+    SortedMap<String, String> serverLabels,
+    @Nullable Range value) {
 
   /** The group of the row that stands for all of a query's groups that fired and found no room. */
   public static final SortedMap<String, String> OVERFLOW =
@@ -51,6 +55,9 @@ public record Page(
 
   /** This bit of a stored row's phase says that its server's labels follow the other fields. */
   private static final int HAS_SERVER_LABELS = 0x80;
+
+  /** This one says that its value follows those. */
+  private static final int HAS_VALUE = 0x40;
 
   /** The stages of a row, in their usual order. */
   public enum Phase {
@@ -85,7 +92,7 @@ public record Page(
         Waited.NOTHING,
         List.of(),
         0,
-        emptySortedMap());
+        emptySortedMap(), null);
   }
 
   /**
@@ -135,7 +142,7 @@ public record Page(
         soFar,
         List.of(),
         0,
-        emptySortedMap());
+        emptySortedMap(), null);
   }
 
   public Page opened(long instantUs, Excused list, int memberCount) {
@@ -151,7 +158,7 @@ public record Page(
         Waited.NOTHING,
         isActive() ? servers : List.of(),
         number,
-        serverLabels);
+        serverLabels, isActive() ? value : null);
   }
 
   /** Returns the same active row, with a shorter list. */
@@ -174,7 +181,7 @@ public record Page(
         soFar,
         servers,
         number,
-        serverLabels);
+        serverLabels, value);
   }
 
   /** Returns the same row, whose wait counts for nothing, since it may have become longer. */
@@ -203,7 +210,7 @@ public record Page(
         waited,
         servers,
         number,
-        serverLabels);
+        serverLabels, value);
   }
 
   public Page naming(List<String> named) {
@@ -218,12 +225,17 @@ public record Page(
         waited,
         named,
         number,
-        serverLabels);
+        serverLabels, value);
   }
 
   public Page labelled(SortedMap<String, String> ofServer) {
     return new Page(
-        group, version, phase, sinceUs, atUs, excused, members, waited, servers, number, ofServer);
+        group, version, phase, sinceUs, atUs, excused, members, waited, servers, number, ofServer, value);
+  }
+
+  public Page valued(@Nullable Range asItFired) {
+    return new Page(
+        group, version, phase, sinceUs, atUs, excused, members, waited, servers, number, serverLabels, asItFired);
   }
 
   /** Returns the same row with a count of members, if it lacks one, as a converted page does. */
@@ -241,7 +253,7 @@ public record Page(
             waited,
             servers,
             number,
-            serverLabels);
+            serverLabels, value);
   }
 
   /** Returns the same row with the fields that the catalog decides. */
@@ -257,7 +269,7 @@ public record Page(
         waited,
         servers,
         newNumber,
-        serverLabels);
+        serverLabels, value);
   }
 
   /** Returns the room that the row takes, without its list of the excused. */
@@ -273,7 +285,7 @@ public record Page(
 
   void write(WireWriter out) {
     out.list(group.entrySet(), (label, o) -> o.text(label.getKey()).text(label.getValue()));
-    int marked = PHASES.indexOf(phase) | (serverLabels.isEmpty() ? 0 : HAS_SERVER_LABELS);
+    int marked = PHASES.indexOf(phase) | (serverLabels.isEmpty() ? 0 : HAS_SERVER_LABELS) | (value == null ? 0 : HAS_VALUE);
     out.unsigned(version).octet(marked).signed(sinceUs).signed(atUs);
     out.shared(excused, Excused::write).unsigned(members);
     out.unsigned(waited.heldUs)
@@ -284,6 +296,9 @@ public record Page(
     if (!serverLabels.isEmpty()) {
       out.labels(serverLabels);
     }
+    if (value != null) {
+      out.range(value);
+    }
   }
 
   static Page read(WireReader in) {
@@ -292,7 +307,7 @@ public record Page(
         .forEach(label -> group.put(label.getKey(), label.getValue()));
     long version = in.unsigned();
     int marked = in.octet();
-    int phase = marked & ~HAS_SERVER_LABELS;
+    int phase = marked & ~(HAS_SERVER_LABELS | HAS_VALUE);
     WireReader.require(phase < PHASES.size(), "an unknown phase");
     return new Page(
         group,
@@ -305,6 +320,7 @@ public record Page(
         new Waited(in.unsigned(), in.unsigned(), in.unsigned()),
         in.texts(),
         in.index(),
-        marked == phase ? emptySortedMap() : in.labels());
+        (marked & HAS_SERVER_LABELS) == 0 ? emptySortedMap() : in.labels(),
+ (marked & HAS_VALUE) == 0 ? null : in.range());
   }
 }

@@ -93,6 +93,14 @@ public final class Liveness {
     return term.gaugeLabels() == null && term.expression().metrics().contains(SOURCE_UP);
   }
 
+  /** Returns whether a term lists the silent servers, and no others. */
+  public static boolean listsTheSilent(Term term) {
+    return isOfLeases(term)
+        && term.reduction() instanceof TopK top
+        && top.k() == TopK.MAX_K
+        && valueOf(term.expression(), /* isHeard= */ true).isEmpty();
+  }
+
   /** Refuses an expression that makes more of the leases than coordinators can work out. */
   static void check(Expression expression) {
     for (Term term : expression.terms()) {

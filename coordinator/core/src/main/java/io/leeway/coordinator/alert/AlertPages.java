@@ -1,5 +1,11 @@
 package io.leeway.coordinator.alert;
 
+import java.util.HashSet;
+import io.leeway.coordinator.alert.UnlistedSeries.Offender;
+import io.leeway.link.evidence.SeriesTold;
+import io.leeway.model.query.Query;
+import io.leeway.protocol.number.Range;
+import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
@@ -31,11 +37,12 @@ final class AlertPages {
   /** The answer that clients may be given, and the rows that should replace the catalog's. */
   record Review(Answer told, List<Page> writes) {}
 
-  private record Unwritten(SortedMap<String, String> group, Sighting firing) {}
+  private record Unwritten(SortedMap<String, String> group, Sighting firing, @Nullable Range value) {}
 
   private final Absentees absentees = new Absentees();
   private final SilentTargets silentTargets;
-  private final Recalls recalls;
+  private final @Nullable UnlistedSeries unlistedSeries;
+  private final UnlistedWaits unlistedWaits;
 
   /** Since when each silent target has found no room for a row. */
   private Map<Labels, Long> roomlessSinceUs = Map.of();
@@ -51,8 +58,9 @@ final class AlertPages {
 
   private long lackedAGroupAtUs;
 
-  AlertPages(Recalls recalls) {
-    this.recalls = recalls;
+  AlertPages(Query query, Recalls recalls, SeriesTurns turns, GapInquiries agents) {
+    this.unlistedSeries = UnlistedSeries.of(query, turns);
+    this.unlistedWaits = new UnlistedWaits(agents);
     this.silentTargets = new SilentTargets(recalls);
   }
 
@@ -73,6 +81,12 @@ final class AlertPages {
     return lackedAGroupAtUs;
   }
 
+  void onSeriesTold(int zone, SeriesTold reply) {
+    if (unlistedSeries != null) {
+      unlistedSeries.onTold(zone, reply);
+    }
+  }
+
   boolean hasUnwritten() {
     return !unwritten.isEmpty();
   }
@@ -86,6 +100,7 @@ final class AlertPages {
       closingSinceUs.keySet().retainAll(rows.stream().map(Page::version).collect(toSet()));
     }
     ofAnyGroup = unwritten.isEmpty() ? null : ofAnyGroup;
+    rememberUnlisted(query, answer, catalog, sightings);
     SilentTargets.Found silent =
         requireNonNull(query.query().alert()).countsSilence()
             ? silentTargets.find(query.query(), answer, catalog.pages().of(query.id()))
@@ -107,6 +122,30 @@ final class AlertPages {
     return new Pass(query, answer, catalog, sightings).over(groups, silent);
   }
 
+  /** Takes note of the firings of the series that answers do not list. */
+  private void rememberUnlisted(
+      StandingQuery query, Answer answer, Catalog catalog, Sightings sightings) {
+    if (unlistedSeries == null || sightings.hidesGroups()) {
+      return;
+    }
+    List<Offender> found = unlistedSeries.follow(answer, catalog);
+    Sighting whole = sightings.undecided();
+    for (Offender one : unlistedWaits.due(found, query, unlistedSeries.term(), answer, catalog)) {
+      if (catalog.pages().rowOf(query.id(), one.group()).phase() != Page.Phase.OPEN) {
+        Set<String> silent = whole.silent().get();
+        // The server may have gone missing since, and is not to be excused from its own page.
+        boolean isSilent = silent.contains(one.server());
+        if (isSilent) {
+          silent = new HashSet<>(silent);
+          silent.remove(one.server());
+        }
+        Sighting firing = Sighting.firing(one.instantUs(), silent, answer.members());
+        unwritten.putIfAbsent(Labels.of(one.group()), new Unwritten(one.group(), firing, one.value()));
+        ofAnyGroup = ofAnyGroup == null ? firing : isSilent ? ofAnyGroup.and(firing) : ofAnyGroup;
+      }
+    }
+  }
+
   /** One review. A group that has no row of its own is judged under the query's overflow too. */
   private final class Pass {
     private final StandingQuery query;
@@ -125,7 +164,7 @@ final class AlertPages {
       this.catalog = catalog;
       this.pages = catalog.pages();
       this.sightings = sightings;
-      this.ownServers = new OwnServers(query.query(), answer, catalog, recalls);
+      this.ownServers = new OwnServers(query.query(), answer, catalog, unlistedSeries);
       this.overflow = pages.rowOf(query.id(), Page.OVERFLOW);
     }
 
@@ -185,18 +224,8 @@ final class AlertPages {
     private AlertDecision decide(Answer.Group group) {
       Page row = pages.rowOf(query.id(), group.labels());
       Sighting seen = sightings.of(group.result());
-      Finding found = seen.finding();
-      boolean isOver =
-          !seen.fires()
-              && switch (found.holds()) {
-                case TRUE -> false;
-                case UNKNOWN ->
-                    ownServers.showsEndOf(row)
-                        || sightings.hasLostItsSubject(row, seen)
-                        || sightings.failsAsLastReported(row, seen);
-                case FALSE -> found.holdsOverAll() != Truth.FALSE && ownServers.showsEndOf(row);
-              };
-      advance(row, isOver ? Sighting.clear(seen.instantUs()) : seen);
+      OptionalLong endUs = endOf(row, seen);
+      advance(row, endUs.isPresent() ? Sighting.clear(endUs.getAsLong()) : seen);
       if (row.isActive()) {
         return tell(seen, under(row, seen));
       }
@@ -205,6 +234,18 @@ final class AlertPages {
         return tell(seen, lacksRoom(row) ? shared : AlertState.UNKNOWN);
       }
       return tell(seen, shared == AlertState.CLEAR ? under(row, seen) : AlertState.UNKNOWN);
+    }
+
+    /** Returns an instant at which a group's trouble is over, where its verdict does not show it. */
+    private OptionalLong endOf(Page row, Sighting seen) {
+      Finding found = seen.finding();
+      if (seen.fires() || found.holds() == Truth.TRUE || found.holdsOverAll() == Truth.FALSE) {
+        return OptionalLong.empty();
+      }
+      return found.holds() == Truth.UNKNOWN
+              && (sightings.hasLostItsSubject(row, seen) || sightings.failsAsLastReported(row, seen))
+          ? OptionalLong.of(seen.instantUs())
+          : ownServers.endOf(row);
     }
 
     private AlertState underOverflow(Sighting seen) {
@@ -249,8 +290,8 @@ final class AlertPages {
     private void remember(SortedMap<String, String> group, Sighting firing) {
       unwritten.merge(
           Labels.of(group),
-          new Unwritten(group, firing),
-          (earlier, later) -> new Unwritten(group, earlier.firing().and(firing)));
+          new Unwritten(group, firing, null),
+          (earlier, later) -> new Unwritten(group, earlier.firing().and(firing), earlier.value()));
     }
 
     private void writeFirings() {
@@ -265,6 +306,7 @@ final class AlertPages {
       for (Unwritten one : List.copyOf(unwritten.values())) {
         Page row = pages.rowOf(query.id(), one.group());
         Page next = labelled(afterFiring(row, one.firing()));
+        next = row.isActive() || !next.isActive() ? next : next.valued(one.value());
         if (next.equals(row)) {
           unwritten.remove(row.labels());
         } else {

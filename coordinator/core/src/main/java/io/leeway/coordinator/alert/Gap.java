@@ -36,7 +36,7 @@ public final class Gap {
         && isCondition(expression.terms().get(0));
   }
 
-  private static boolean isCondition(Term term) {
+  static boolean isCondition(Term term) {
     return Streak.isKeptOf(term.reduction().contributionOf(term.expression()));
   }
 
@@ -60,6 +60,11 @@ public final class Gap {
   /** Returns whether the condition held at every beat from this one until the gap's end. */
   boolean hasHeldFrom(long beatUs) {
     return told != null && told.heldFromUs() <= beatUs;
+  }
+
+  /** Returns the beat from which it held at every one, or the greatest long. */
+  long heldFromUs() {
+    return told == null ? Long.MAX_VALUE : told.heldFromUs();
   }
 
   /** Returns whether the agent saw it fail at or after this beat, or has yet to say. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.alert;
 
+import io.leeway.model.formula.Labels;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -27,6 +28,9 @@ import java.util.Set;
  * wait for its turn, leaves its group unknown, and is made at the next beat.
  */
 final class GapInquiries {
+  /** A series, and the gap that its agent's reply fills. */
+  record Inquiry(Labels series, Gap gap) {}
+
   private static final int MAX_AWAITED = 2_000;
 
   /** A reply is awaited for this many beats. */
@@ -43,26 +47,30 @@ final class GapInquiries {
   }
 
   void askAbout(Query query, Answer answer, Catalog catalog) {
-    List<Finding> untold =
+    List<Inquiry> untold =
         answer.groups().stream()
             .map(group -> Finding.of(requireNonNull(group.result().alertDecision())))
             .filter(found -> found.gap() != null && !found.gap().isTold())
+            .map(found -> new Inquiry(found.series(), requireNonNull(found.gap())))
             .toList();
-    Roster roster = untold.isEmpty() ? null : catalog.rosters().at(answer.timestampUs());
+    ask(query.expression().terms().get(0), untold, answer.timestampUs(), catalog);
+  }
+
+  void ask(Term term, List<Inquiry> untold, long instantUs, Catalog catalog) {
+    Roster roster = untold.isEmpty() ? null : catalog.rosters().at(instantUs);
     if (roster == null) {
       return;
     }
     Timetable timetable = catalog.settings().timetable();
-    long beatUs = timetable.beatAtOrBefore(answer.timestampUs());
+    long beatUs = timetable.beatAtOrBefore(instantUs);
     if (beatUs != sweptAtUs) {
       sweptAtUs = beatUs;
       awaited
           .keySet()
           .removeIf(old -> Math.abs(beatUs - old.beatUs()) > PATIENCE_BEATS * timetable.beatUs());
     }
-    Term term = query.expression().terms().get(0);
     Subjects subjects = new Subjects(term);
-    for (Finding found : untold) {
+    for (Inquiry found : untold) {
       String server = found.series().get(Schema.INSTANCE);
       Zone zone = Absentees.zoneOf(server, roster, catalog);
       if (zone == null || awaited.size() >= MAX_AWAITED) {
@@ -75,7 +83,7 @@ final class GapInquiries {
         ask(
             owner.id(),
             new StreakRequest(server, self, zone.number(), judged.id(), series, beatUs),
-            requireNonNull(found.gap()));
+            found.gap());
       }
     }
   }

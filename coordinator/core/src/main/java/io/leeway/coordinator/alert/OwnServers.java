@@ -1,5 +1,6 @@
 package io.leeway.coordinator.alert;
 
+import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -31,50 +32,43 @@ import org.jspecify.annotations.Nullable;
  * recovered.
  */
 final class OwnServers {
-  /** If an alert has more rows than this, their servers take turns to be asked about. */
-  private static final int ROWS_PER_TURN = 500;
-
-  /** A turn is long enough for a page to close and to end. */
-  private static final int BEATS_PER_TURN = 4;
-
   private final Expression expression;
   private final boolean listsMissingServers;
   private final Answer answer;
   private final Catalog catalog;
-  private final Recalls recalls;
+  private final @Nullable UnlistedSeries series;
   private @Nullable Set<Labels> unlisted;
-  private @Nullable Subjects subjects;
 
-  OwnServers(Query query, Answer answer, Catalog catalog, Recalls recalls) {
+  OwnServers(Query query, Answer answer, Catalog catalog, @Nullable UnlistedSeries series) {
     this.expression = query.expression();
     this.listsMissingServers = requireNonNull(query.alert()).countsSilence();
     this.answer = answer;
     this.catalog = catalog;
-    this.recalls = recalls;
+    this.series = series;
   }
 
-  /**
-   * Returns whether an active row's own server shows that its group does not exist at this instant.
-   */
-  boolean showsEndOf(Page row) {
+  /** Returns an instant at which an active row's own server showed that its group did not exist. */
+  OptionalLong endOf(Page row) {
+    OptionalLong now = OptionalLong.of(answer.timestampUs());
     String server = row.group().getOrDefault(Schema.INSTANCE, "");
     if (!row.isActive()
         || server.isEmpty()
         || expression.replacedLabels().contains(Schema.INSTANCE)) {
-      return false;
+      return OptionalLong.empty();
     }
     Roster roster = catalog.rosters().at(answer.timestampUs());
     if (roster == null) {
-      return false;
+      return OptionalLong.empty();
     } else if (answer.result().coverage().missing().sources().contains(server)) {
-      return (listsMissingServers || isUnlisted(row)) && isOnlyExpected(server, roster);
+      return (listsMissingServers || isUnlisted(row)) && isOnlyExpected(server, roster) ? now : OptionalLong.empty();
     } else if (!isUnlisted(row)) {
-      return false;
+      return OptionalLong.empty();
     }
     Zone zone = Absentees.zoneOf(server, roster, catalog);
-    return zone == null
-        || zone.maintenance().containsKey(server)
-        || hasRecovered(server, zone, row);
+    if (zone == null || zone.maintenance().containsKey(server)) {
+      return now;
+    }
+    return series == null ? OptionalLong.empty() : series.recoveryOf(row, zone, answer, catalog);
   }
 
   /** A server that has had a page, and is now known only from the inventory, has been retired. */
@@ -93,43 +87,5 @@ final class OwnServers {
               .collect(Collectors.toCollection(TreeSet::new));
     }
     return unlisted.contains(row.labels());
-  }
-
-  private boolean hasRecovered(String server, Zone zone, Page row) {
-    if (!(expression.formula() instanceof Formula.Leaf leaf)) {
-      return false;
-    }
-    Term term = expression.terms().get(leaf.term());
-    if (!(term.reduction() instanceof TopK) || expression.isGrouped() || !hasItsTurn(server)) {
-      return false;
-    }
-    subjects = subjects == null ? new Subjects(term) : subjects;
-    Recall.Item item = new Recall.Item(server, subjects.questionIn(zone).key());
-    Recalled.LastValue given =
-        recalls.find(answer.query(), answer.timestampUs(), zone.number(), item);
-    if (given == null || given.instantUs() != answer.timestampUs()) {
-      return false;
-    } else if (Liveness.isOfLeases(term)) {
-      return Liveness.valueOf(term.expression(), /* isHeard= */ true).isEmpty();
-    }
-    return given.values().size() < TopK.MAX_K
-        && given.values().stream()
-            .map(value -> term.labelsOf(Key.of(server).followedBy(value.key()).values()).toMap())
-            .noneMatch(series -> mayBeOf(row, series));
-  }
-
-  private static boolean mayBeOf(Page row, Map<String, String> series) {
-    return series.entrySet().stream()
-        .allMatch(
-            label ->
-                row.group()
-                    .getOrDefault(label.getKey(), label.getValue())
-                    .equals(label.getValue()));
-  }
-
-  private boolean hasItsTurn(String server) {
-    int turns = 1 + catalog.pages().of(answer.query()).size() / ROWS_PER_TURN;
-    long turn = answer.timestampUs() / (BEATS_PER_TURN * catalog.settings().timetable().beatUs());
-    return Math.floorMod(server.hashCode() + turn, turns) == 0;
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.alert;
 
+import io.leeway.link.evidence.SeriesTold;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.CatalogReplica;
@@ -63,6 +64,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   private final Recalls recalls;
   private final AbsenceRecords absences;
   private final GapInquiries gaps;
+  private final SeriesTurns turns;
   private final ReplayInquiries replays;
   private final LongSupplier latestTimeUs;
   private final FailureListener failures;
@@ -88,6 +90,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     this.recalls = new Recalls(self, links);
     this.absences = new AbsenceRecords(replica);
     this.gaps = new GapInquiries(self, links);
+    this.turns = new SeriesTurns(self, links);
     this.replays = new ReplayInquiries(self, links, failures);
     this.latestTimeUs = latestTimeUs;
     this.failures = failures;
@@ -106,7 +109,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     }
     Followed followed = byQuery.get(query.id());
     if (followed == null || followed.sinceUs != query.sinceUs()) {
-      followed = new Followed(query.sinceUs(), new AlertPages(recalls), answer);
+      followed = new Followed(query.sinceUs(), new AlertPages(query.query(), recalls, turns, gaps), answer);
       byQuery.put(query.id(), followed);
     } else if (answer.timestampUs() < followed.latest.timestampUs()) {
       return undecided(answer);
@@ -147,7 +150,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
 
   /**
    * A firing is followed until it is written. A wait of "for" is followed by every coordinator, so
-   * that a client finds its state at whichever it turns to.
+   * that a client finds its state at whichever it turns to. So is an alert on each series that has rows, since only a zone's owner reads the series that no answer lists.
    */
   @Override
   public boolean mustFollow(StandingQuery query) {
@@ -157,7 +160,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     }
     Followed followed = byQuery.get(query.id());
     return (followed != null && followed.pages.hasUnwritten())
-        || (alert.forUs() > 0 && !replica.catalog().pages().of(query.id()).isEmpty());
+        || (!replica.catalog().pages().of(query.id()).isEmpty() && (alert.forUs() > 0 || UnlistedSeries.termOf(query.query()) != null));
   }
 
   @Override
@@ -187,6 +190,14 @@ public final class PageKeeper implements AnsweredQueries.Pages {
 
   public void onRecalled(Recalled reply) {
     stale.addAll(recalls.onReply(reply));
+  }
+
+  /** Takes a relay's reply, which counts from the alert's next review. */
+  public void onSeriesTold(int zone, SeriesTold reply) {
+    Followed followed = byQuery.get(reply.query());
+    if (followed != null && reply.instantUs() >= followed.sinceUs) {
+      followed.pages.onSeriesTold(zone, reply);
+    }
   }
 
   public void onStreakAsked(StreakAsked asked) {

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.answer;
 
+import java.util.Comparator;
+import io.leeway.model.formula.Labels;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -157,12 +159,23 @@ public final class AnswerAssembler {
         others.add(new UnlistedAlerts.Others(part.labels(), rest.result()));
       }
     }
-    if (groups.size() > Grouping.MAX_GROUPS) {
+    boolean isCut = groups.size() > Grouping.MAX_GROUPS;
+    if (isCut && standing.query().alert() == null) {
       return Answer.unavailable(standing, instantUs, expiresUs, Reason.TOO_MANY_GROUPS);
+    } else if (isCut) {
+      // An alert must still page for all its groups, so it lists the gravest and keeps the others.
+      groups.sort(Comparator.comparing((Answer.Group group) -> requireNonNull(group.result().alert())).reversed());
+      List<Answer.Group> beyond = groups.subList(Grouping.MAX_GROUPS, groups.size());
+      gone.addAll(beyond);
+      beyond.clear();
     }
     List<Result> listed = groups.stream().map(Answer.Group::result).toList();
     List<Result> rests = others.stream().map(UnlistedAlerts.Others::result).toList();
     Result whole = rests.isEmpty() ? Result.ofGroups(listed) : sumUp(parts, listed, rests);
+    if (isCut && whole.status() != Status.UNAVAILABLE) {
+      Result unlisted = Result.ofUnlisted(Truth.TRUE, Truth.TRUE, whole.coverage());
+      whole = Result.ofGroups(List.of(whole, unlisted), whole.coverage());
+    }
     if (standing.query().alert() == null) {
       others.removeIf(some -> some.result().actOn() != null);
       return answer(whole, groups, new UnlistedAlerts(List.of(), others));
@@ -219,12 +232,18 @@ public final class AnswerAssembler {
     if (expression.labelsOfSeries().isEmpty() && hasAllLabels(part)) {
       return part.labels();
     }
-    SortedMap<String, String> labels = value.labels().toMap();
+    SortedMap<String, String> labels = groupOf(value.labels(), expression);
+    labels.putAll(part.labels());
+    return Collections.unmodifiableSortedMap(labels);
+  }
+
+  /** Returns the labels of a series' group in an answer, besides those that its members share. */
+  public static SortedMap<String, String> groupOf(Labels series, Expression expression) {
+    SortedMap<String, String> labels = series.toMap();
     expression.labelsOfSeries().forEach(name -> labels.putIfAbsent(name, ""));
     expression.by().forEach(name -> labels.putIfAbsent(name, ""));
     labels.remove(PackedLabels.NAME);
-    labels.putAll(part.labels());
-    return Collections.unmodifiableSortedMap(labels);
+    return labels;
   }
 
   private Answer answer(Result whole, List<Answer.Group> groups, UnlistedAlerts unlisted) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.query.Liveness;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -110,7 +111,24 @@ final class FormulaResult {
     List<Labels> listed = listedGroups();
     List<Value> values = new ArrayList<>(listed.size());
     listed.forEach(labels -> values.add(valueOf(labels)));
-    return new Evaluation(values, restBesides(Set.copyOf(listed)), withData);
+    Set<Labels> judged = new HashSet<>(listed);
+    List<Value> unlisted = new ArrayList<>(0);
+    if (judgesEveryGroup()) {
+      for (int place = 0; place < overReported.size(); place++) {
+        if (judged.add(overReported.labels(place))) {
+          unlisted.add(valueOf(overReported.labels(place)));
+        }
+      }
+    }
+    Value rest = restBesides(judged);
+    return new Evaluation(values, rest, withData).decided(values, unlisted, rest);
+  }
+
+  /** Coordinators know every silent server, so an alert pages for those beyond its list too. */
+  private boolean judgesEveryGroup() {
+    return query.alert() != null
+        && !expression.isRanking()
+        && Liveness.listsTheSilent(expression.terms().get(0));
   }
 
   /** A side of "and" whose members are all missing is unknown, and the other side may decide. */

@@ -36,6 +36,9 @@ final class LeaseSeries {
   /** A ranking names no more of the silent, and of the others. The rest are tied with those. */
   private static final int MAX_NAMED = 2 * TopK.MAX_K;
 
+  /** A list of only the silent names as many as an alert has room to page for. */
+  private static final int MAX_NAMED_AS_SILENT = 6_000;
+
   /**
    * These may be given for a member that was not heard, as when its zone has no room for the term.
    * Any other reason but silence is one that a member's own agent has given.
@@ -124,7 +127,7 @@ final class LeaseSeries {
             .flatMap(slice -> slice.positions().stream().mapToObj(slice.zone()::member))
             .filter(server -> server.isSelectedBy(ofSeries));
     if (term.reduction() instanceof TopK) {
-      name(value, servers.limit(MAX_NAMED).toList());
+      name(value, servers.limit(mostNamed()).toList());
     } else if (term.hasKeys() || !ofSeries.matchers().isEmpty()) {
       servers
           .collect(groupingBy(this::keyOf, summingInt(server -> 1)))
@@ -145,9 +148,13 @@ final class LeaseSeries {
     for (Member server : servers) {
       combiner.addServer(server.id(), List.of(KeyedValue.of(keyOf(server), value, value)));
     }
-    if (servers.size() == MAX_NAMED) {
+    if (servers.size() == mostNamed()) {
       unnamed = unnamed == null ? Range.exactly(value) : unnamed.hull(Range.exactly(value));
     }
+  }
+
+  private int mostNamed() {
+    return Liveness.listsTheSilent(term) ? MAX_NAMED_AS_SILENT : MAX_NAMED;
   }
 
   private Key keyOf(Member server) {

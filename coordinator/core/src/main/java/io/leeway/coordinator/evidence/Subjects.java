@@ -84,7 +84,7 @@ public final class Subjects {
     return askedWithout(member.lacking(openLabels));
   }
 
-  Subject of(Zone zone, Positions sources) {
+  public Subject of(Zone zone, Positions sources) {
     Question common = commonQuestion(zone);
     if (common != null) {
       return new Subject(common, sources);

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.link.evidence.SeriesTold;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -85,6 +86,8 @@ public final class RelayManager {
     void onProfiles(Zone zone, HeardProfiles news);
 
     void onRecalled(Recalled reply);
+
+    void onSeriesTold(int zone, SeriesTold reply);
 
     void onStreakTold(StreakTold reply);
 
@@ -478,6 +481,11 @@ public final class RelayManager {
       RelaySession relaySession = ownedZone.sessionOf(connection, reply.session());
       if (relaySession != null && relaySession.zone().number() == reply.zone()) {
         listener.onRecalled(reply);
+      }
+    } else if (frame instanceof SeriesTold reply) {
+      RelaySession relaySession = ownedZone.sessionOf(connection, reply.session());
+      if (relaySession != null) {
+        listener.onSeriesTold(relaySession.zone().number(), reply);
       }
     } else if (frame instanceof StreakTold reply) {
       RelaySession relaySession = ownedZone.sessionOf(connection, reply.session());

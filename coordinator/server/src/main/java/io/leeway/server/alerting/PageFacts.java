@@ -57,7 +57,8 @@ final class PageFacts {
   /** Takes the facts that the page last had, whose value stays while it is not firing. */
   Facts of(Page page, Facts before) {
     Result result = resultOf(page);
-    Facts firing = result.alert() == AlertState.FIRING ? ofFiring(result) : before;
+    boolean isFiring = result.alert() == AlertState.FIRING && (page.value() == null || results.containsKey(page.labels()));
+    Facts firing = isFiring ? ofFiring(result) : lastKnown(page, before);
     Map<String, String> facts = new HashMap<>(firing.annotations());
     facts.put(EXPRESSION, expression);
     facts.put(SERVERS, list(serversOf(page), serversInAll(page)));
@@ -77,6 +78,13 @@ final class PageFacts {
     return serversOf(page).isEmpty()
         ? Facts.NONE
         : new Facts(Map.of(SERVERS, String.join(", ", serversOf(page))), Double.NaN);
+  }
+
+  private static Facts lastKnown(Page page, Facts before) {
+    Range value = page.value();
+    return value == null || before.annotations().containsKey(VALUE)
+        ? before
+        : new Facts(Map.of(VALUE, spell(value)), numberIn(value));
   }
 
   private static Facts ofFiring(Result result) {

@@ -590,7 +590,6 @@ class PagesEndOnEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1624: only the series that an answer lists get pages")
   void everySeriesOfAWideIncidentHasAPage() {
     IntStream.range(0, 130).forEach(n -> serverAt("h" + n, "ams", 100 + 10 * n));
     fleet.put("q", "temp > 80");

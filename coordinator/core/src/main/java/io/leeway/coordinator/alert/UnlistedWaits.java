@@ -1,0 +1,96 @@
+package io.leeway.coordinator.alert;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.alert.UnlistedSeries.Offender;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.Timetable;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the "for" of the series that are read only in turns. No coordinator sees each beat of such a
+ * wait, so the series' agent is asked since when the condition has held.
+ */
+final class UnlistedWaits {
+  /** This is more than an alert has room for, so the rest would overflow in any case. */
+  private static final int MAX_WAITS = 10_000;
+
+  private static final class Wait {
+    Offender offender;
+
+    /** No earlier beat counts. */
+    long sinceUs;
+
+    /** The question that its agent has been asked. */
+    @Nullable Gap asked;
+
+    Wait(Offender offender, long sinceUs) {
+      this.offender = offender;
+      this.sinceUs = sinceUs;
+    }
+  }
+
+  private final GapInquiries agents;
+  private final Map<Labels, Wait> byGroup = new TreeMap<>();
+
+  UnlistedWaits(GapInquiries agents) {
+    this.agents = agents;
+  }
+
+  /** Takes the series that have just been read, and returns those whose waits have run. */
+  List<Offender> due(
+      List<Offender> found, StandingQuery query, Term term, Answer answer, Catalog catalog) {
+    long forUs = requireNonNull(query.query().alert()).forUs();
+    if (forUs == 0) {
+      return found;
+    }
+    for (Offender offender : found) {
+      Labels group = Labels.of(offender.group());
+      if (byGroup.size() < MAX_WAITS && Gap.isCondition(term)) {
+        byGroup.computeIfAbsent(group, first -> new Wait(offender, query.sinceUs())).offender =
+            offender;
+      }
+    }
+    Timetable timetable = catalog.settings().timetable();
+    long beatUs = timetable.beatAtOrBefore(answer.timestampUs());
+    List<Offender> due = new ArrayList<>(0);
+    List<GapInquiries.Inquiry> inquiries = new ArrayList<>(0);
+    for (Iterator<Wait> waits = byGroup.values().iterator(); waits.hasNext(); ) {
+      Wait wait = waits.next();
+      Offender offender = wait.offender;
+      Zone zone = catalog.rosters().zoneOf(offender.server());
+      Gap asked = wait.asked;
+      if (zone == null
+          || zone.maintenance().containsKey(offender.server())
+          || catalog.pages().rowOf(query.id(), offender.group()).phase() == Page.Phase.OPEN
+          || (asked != null && asked.isTold() && !asked.hasHeldFrom(beatUs))) {
+        waits.remove();
+      } else if (asked != null && asked.isTold()) {
+        long heldAtUs = asked.lastBeatUs() + timetable.beatUs();
+        wait.asked = null;
+        wait.sinceUs = Math.max(wait.sinceUs, asked.heldFromUs());
+        if (wait.sinceUs <= timetable.beatAtOrBefore(heldAtUs - forUs)) {
+          due.add(new Offender(offender.group(), offender.series(), offender.value(), heldAtUs));
+          waits.remove();
+        }
+      } else if (wait.sinceUs <= timetable.beatAtOrBefore(beatUs - forUs)
+          && !answer.result().coverage().missing().sources().contains(offender.server())) {
+        wait.asked = asked == null ? new Gap(beatUs - timetable.beatUs(), null) : asked;
+        inquiries.add(new GapInquiries.Inquiry(offender.series(), wait.asked));
+      }
+    }
+    agents.ask(term, inquiries, answer.timestampUs(), catalog);
+    return due;
+  }
+}

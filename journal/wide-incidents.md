@@ -1,0 +1,43 @@
+# Every series of a wide incident pages
+
+**The problem.** Only the series that an answer listed got rows ([bug 1624](bugs/bug-1624-wide-incident-pages-in-part.md)). With five full disks on each of 60 servers, three teams of five heard nothing.
+
+## Series that agents judge
+
+| option | result |
+| --- | --- |
+| Longer lists. | Not built. Every wait and end would work unchanged, but each relay would send every series at fault at every beat, for every alert, just when the fleet is in trouble. |
+| Recall every member at every beat. | Tried earlier. It did nothing for a `for`, and its work had no limit. |
+| Recall in turns. | The first plan. It was dropped because last values no longer travel by recalls. |
+| **The zone's owner asks its relay for the next few servers' series.** | The relay folds one subject again, as for a probe, and replies with about 500 series. An owner takes 16 such turns at a beat, however many alerts and zones want one. |
+
+The same replies end the rows, so `OwnServers` lost its recalls. Every coordinator used to recall 500 rows' servers at each beat, and now only the owner reads. So every coordinator follows such an alert while it has rows.
+
+A reply is used at the alert's next review, and keeps its own instant. Reviewing at once would save a beat, but 16 replies would each have had 6,000 rows gone through again.
+
+**The wait** comes from the agent's `Streak`, which is asked when a series is first read and again when its wait should have run. Sampling it at each turn would have let a series that dips between turns fire. Counting from the first turn would have lost the wait at each failover.
+The agent's record ends at its restart, so such a wait starts again then. It knows nothing of maintenance, so beats of a window that has just ended can count.
+
+**The value** is kept in the row. Only the owner reads it, but every coordinator posts the page, and they would have taken turns at erasing it.
+
+## A wrong guess, and a worse bug behind it
+
+The first version also followed a listing through `or`, for rules such as `used > 90 or absent(used)`. Its test had no pages at all. Such a rule has no listing: its series are keys of a sum, which is exact up to 1,000 groups, and the answer was then unavailable.
+So the 1,001st series stopped every page of the rule from starting or ending. An alert's answer now lists the gravest 1,000 and keeps the others' verdicts unlisted. What is left is [bug 3060](bugs/bug-3060-wide-incident-of-a-mixed-condition.md).
+
+A firing that is read a beat late must not excuse its own server, which may have died since. The first version excused nobody then, and `PageOverflowTest` showed an overflow that waited for a server which had been dead all along.
+
+## Silent servers
+
+`leeway_source_up == 0` named 200 servers. Coordinators know them all without asking, so they now judge up to 6,000, which is an alert's room.
+
+## What each change gains
+
+`WideIncidentsTest` has 1,500 series on 60 servers in two zones, and 320 silent servers of 700.
+
+| change | pages without it | with it |
+| --- | --- | --- |
+| turns | BEFORE1 | 1,500 |
+| turns and streaks, with a `for` | BEFORE2 | 1,500 |
+| verdicts beyond 1,000 groups | 0 | 1,500 |
+| naming all the silent | BEFORE3 | 320 |

@@ -1,0 +1,152 @@
+package io.leeway.simulation.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Page;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.model.metric.Metric;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Every series at fault has a page, though an answer lists only a few hundred. */
+class WideIncidentsTest {
+  private static final int SERVERS = 60;
+  private static final int DISKS = 25;
+
+  /** No answer lists this server's last disk, since it is the mildest and the last by name. */
+  private static final String LAST = "s" + (100 + SERVERS - 1);
+
+  private static final String LAST_DISK = "d" + (100 + DISKS - 1);
+
+  private final ExporterFleet fleet = new ExporterFleet(3);
+  private final List<SourceHost> servers = new ArrayList<>();
+  private String suffix = "";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "used > 90",
+        "used > 90 tolerate 5% missing",
+        "used > 90 for 20s tolerate 5% missing",
+        "used > 90 or absent(used)",
+        "sum(used) < 0 or used > 90 for 5s",
+        "used > 90 and on() sum(used) > 5",
+        "100 - used < 10"
+      })
+  void everySeriesGetsOnePageAndLosesItWhenItRecovers(String rule) {
+    beginIncident(rule);
+    fleet.runBeats(24);
+    assertThat(pages()).hasSize(SERVERS * DISKS);
+
+    IntStream.range(SERVERS / 2, SERVERS).forEach(server -> fill(server, false));
+    fleet.runBeats(12);
+    assertThat(pages()).hasSize(SERVERS * DISKS / 2);
+
+    IntStream.range(0, SERVERS).forEach(server -> fill(server, false));
+    fleet.runBeats(6);
+    assertThat(pages()).isEmpty();
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
+  }
+
+  @Test
+  void anUnlistedSeriesWaitsForItsWholeForAfterADip() {
+    beginIncident("used > 90 for 36s");
+    fleet.runBeats(12);
+    fill(SERVERS - 1, false);
+    fleet.runBeats(2);
+    fill(SERVERS - 1, true);
+
+    for (int beat = 0; beat < 19; beat++) {
+      fleet.runBeats(1);
+      assertThat(pagesOfLast()).isEmpty();
+    }
+    assertThat(pages()).hasSize((SERVERS - 1) * DISKS);
+    fleet.runBeats(7);
+    assertThat(pagesOfLast()).hasSize(DISKS);
+  }
+
+  @Test
+  void anUnlistedSeriesPageHasItsValueAndOutlastsItsServerAndEveryCoordinator() {
+    beginIncident("used > 90 tolerate 5% missing");
+    fleet.runBeats(10);
+    servers.get(SERVERS - 1).kill();
+    fleet.world.coordinators().forEach(Host::kill);
+    fleet.world.coordinators().forEach(Host::start);
+    fleet.runBeats(20);
+
+    assertThat(pagesOfLast())
+        .hasSize(DISKS)
+        .filteredOn(page -> LAST_DISK.equals(page.group().get("disk")))
+        .singleElement()
+        .satisfies(page -> assertThat(requireNonNull(page.value()).middle()).isBetween(90.0, 92.0));
+  }
+
+  @Test
+  void everyServerWhoseGaugeIsAtFaultHasAPage() {
+    fleet.declare(new Metric("load", "", 0, 1_000, 0.5));
+    IntStream.range(0, 320)
+        .forEach(n -> fleet.addServerWithOnly("load", "h" + n, "ams").set(0, 100 + n));
+    fleet.put("q", "load > 80 for 4s");
+    fleet.runBeats(14);
+
+    assertThat(pages()).hasSize(320);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leeway_source_up == 0", "leeway_source_up == 0 for 10s"})
+  void everySilentServerHasAPage(String rule) {
+    IntStream.range(0, 700).forEach(n -> servers.add(fleet.addServer("h" + n, "ams")));
+    fleet.put("q", rule);
+    fleet.runBeats(5);
+    servers.subList(0, 320).forEach(Host::kill);
+    fleet.runBeats(14);
+
+    assertThat(pages()).hasSize(320);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3060: such a condition's series must all fit in one summary")
+  void everyLongSeriesPagesUnderAConditionThatAlsoNeedsAnAggregate() {
+    suffix = "x".repeat(200);
+    beginIncident("used > 90 and on() sum(used) > 5");
+    fleet.runBeats(24);
+
+    assertThat(pages().size()).isEqualTo(SERVERS * DISKS);
+  }
+
+  private void beginIncident(String rule) {
+    for (int server = 0; server < SERVERS; server++) {
+      servers.add(fleet.addServer("s" + (100 + server), server % 3 == 0 ? "ams" : "fra"));
+      fill(server, false);
+    }
+    fleet.put("q", rule);
+    fleet.runBeats(5);
+    IntStream.range(0, SERVERS).forEach(server -> fill(server, true));
+  }
+
+  private void fill(int server, boolean isFull) {
+    Map<String, Double> disks = new HashMap<>();
+    for (int disk = 0; disk < DISKS; disk++) {
+      disks.put("d" + (100 + disk) + suffix, isFull ? 99.0 - disk / 4.0 - server / 50.0 : 10);
+    }
+    fleet.show(servers.get(server), "used", "disk", disks);
+  }
+
+  private List<Page> pages() {
+    return fleet.activePages("q");
+  }
+
+  private List<Page> pagesOfLast() {
+    return pages().stream().filter(page -> LAST.equals(page.group().get("instance"))).toList();
+  }
+}
