@@ -30,14 +30,3 @@ A firing that is read a beat late must not excuse its own server, which may have
 ## Silent servers
 
 `leeway_source_up == 0` named 200 servers. Coordinators know them all without asking, so they now judge up to 6,000, which is an alert's room.
-
-## What each change gains
-
-`WideIncidentsTest` has 1,500 series on 60 servers in two zones, and 320 silent servers of 700.
-
-| change | pages without it | with it |
-| --- | --- | --- |
-| turns | BEFORE1 | 1,500 |
-| turns and streaks, with a `for` | BEFORE2 | 1,500 |
-| verdicts beyond 1,000 groups | 0 | 1,500 |
-| naming all the silent | BEFORE3 | 320 |

@@ -1,6 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.link.evidence.SeriesAsked;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -22,6 +21,7 @@ import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.Refill;
 import io.leeway.link.evidence.ReplaysAsked;
 import io.leeway.link.evidence.ReplaysTold;
+import io.leeway.link.evidence.SeriesAsked;
 import io.leeway.link.evidence.StreakAsked;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.membership.RunId;

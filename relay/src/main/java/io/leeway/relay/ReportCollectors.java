@@ -1,14 +1,12 @@
 package io.leeway.relay;
 
-import io.leeway.relay.evidence.InstantReports;
-import java.util.Optional;
-import io.leeway.link.evidence.SeriesTold;
-import io.leeway.link.evidence.SeriesAsked;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.Begun;
 import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.SeriesAsked;
+import io.leeway.link.evidence.SeriesTold;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
@@ -21,9 +19,11 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.WireReader;
+import io.leeway.relay.evidence.InstantReports;
 import io.leeway.relay.evidence.SourceReport;
 import java.net.InetSocketAddress;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;

@@ -1,11 +1,11 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.expression.Unknown;
 import io.leeway.link.evidence.SeriesAsked;
 import io.leeway.link.evidence.SeriesTold;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
+import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.relay.evidence.InstantReports;
 import java.util.ArrayList;

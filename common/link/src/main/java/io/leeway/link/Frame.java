@@ -1,7 +1,5 @@
 package io.leeway.link;
 
-import io.leeway.link.evidence.SeriesTold;
-import io.leeway.link.evidence.SeriesAsked;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.InMaintenance;
 import io.leeway.link.evidence.Plan;
@@ -10,6 +8,8 @@ import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.Refill;
 import io.leeway.link.evidence.ReplaysAsked;
 import io.leeway.link.evidence.ReplaysTold;
+import io.leeway.link.evidence.SeriesAsked;
+import io.leeway.link.evidence.SeriesTold;
 import io.leeway.link.evidence.StreakAsked;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.link.transport.TransportFrame;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.link.evidence.SeriesTold;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -60,6 +59,7 @@ import io.leeway.link.Moves;
 import io.leeway.link.PeerHello;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.ReplaysTold;
+import io.leeway.link.evidence.SeriesTold;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.profile.ProfileView;
 import io.leeway.model.roster.Progress;

@@ -369,7 +369,13 @@ public final class Catalog {
     } else if (command instanceof Refuse) {
       return Outcome.failed(Kind.INVALID, "the query was not admitted");
     } else if (command instanceof DeleteQuery delete) {
-      pages.onQueryChanged(delete.id(), queries.byId().get(delete.id()), null, Versions.STORED, stampUs, settings.timetable().beatUs());
+      pages.onQueryChanged(
+          delete.id(),
+          queries.byId().get(delete.id()),
+          null,
+          Versions.STORED,
+          stampUs,
+          settings.timetable().beatUs());
       queries.remove(delete.id());
       return Outcome.done(revision);
     } else if (command instanceof PageChange change) {
@@ -454,7 +460,13 @@ public final class Catalog {
     String owner = old != null && queries.problemWithCount(put) != null ? old.owner() : put.owner();
     queries.put(
         new StandingQuery(put.id(), query, revision, sinceUs, owner, put.metadata(), token));
-    pages.onQueryChanged(put.id(), old, queries.byId().get(put.id()), version, stampUs, settings.timetable().beatUs());
+    pages.onQueryChanged(
+        put.id(),
+        old,
+        queries.byId().get(put.id()),
+        version,
+        stampUs,
+        settings.timetable().beatUs());
     return Outcome.done(revision);
   }
 

@@ -1,12 +1,11 @@
 package io.leeway.catalog.state;
 
-import org.jspecify.annotations.Nullable;
-import io.leeway.protocol.number.Range;
 import static java.util.Collections.emptySortedMap;
 
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Expression;
 import io.leeway.protocol.expression.PackedLabels;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog's row for one group of one alert.
@@ -92,7 +92,8 @@ public record Page(
         Waited.NOTHING,
         List.of(),
         0,
-        emptySortedMap(), null);
+        emptySortedMap(),
+        null);
   }
 
   /**
@@ -142,7 +143,8 @@ public record Page(
         soFar,
         List.of(),
         0,
-        emptySortedMap(), null);
+        emptySortedMap(),
+        null);
   }
 
   public Page opened(long instantUs, Excused list, int memberCount) {
@@ -158,7 +160,8 @@ public record Page(
         Waited.NOTHING,
         isActive() ? servers : List.of(),
         number,
-        serverLabels, isActive() ? value : null);
+        serverLabels,
+        isActive() ? value : null);
   }
 
   /** Returns the same active row, with a shorter list. */
@@ -181,7 +184,8 @@ public record Page(
         soFar,
         servers,
         number,
-        serverLabels, value);
+        serverLabels,
+        value);
   }
 
   /** Returns the same row, whose wait counts for nothing, since it may have become longer. */
@@ -210,7 +214,8 @@ public record Page(
         waited,
         servers,
         number,
-        serverLabels, value);
+        serverLabels,
+        value);
   }
 
   public Page naming(List<String> named) {
@@ -225,17 +230,30 @@ public record Page(
         waited,
         named,
         number,
-        serverLabels, value);
+        serverLabels,
+        value);
   }
 
   public Page labelled(SortedMap<String, String> ofServer) {
     return new Page(
-        group, version, phase, sinceUs, atUs, excused, members, waited, servers, number, ofServer, value);
+        group, version, phase, sinceUs, atUs, excused, members, waited, servers, number, ofServer,
+        value);
   }
 
   public Page valued(@Nullable Range asItFired) {
     return new Page(
-        group, version, phase, sinceUs, atUs, excused, members, waited, servers, number, serverLabels, asItFired);
+        group,
+        version,
+        phase,
+        sinceUs,
+        atUs,
+        excused,
+        members,
+        waited,
+        servers,
+        number,
+        serverLabels,
+        asItFired);
   }
 
   /** Returns the same row with a count of members, if it lacks one, as a converted page does. */
@@ -253,7 +271,8 @@ public record Page(
             waited,
             servers,
             number,
-            serverLabels, value);
+            serverLabels,
+            value);
   }
 
   /** Returns the same row with the fields that the catalog decides. */
@@ -269,7 +288,8 @@ public record Page(
         waited,
         servers,
         newNumber,
-        serverLabels, value);
+        serverLabels,
+        value);
   }
 
   /** Returns the room that the row takes, without its list of the excused. */
@@ -285,7 +305,10 @@ public record Page(
 
   void write(WireWriter out) {
     out.list(group.entrySet(), (label, o) -> o.text(label.getKey()).text(label.getValue()));
-    int marked = PHASES.indexOf(phase) | (serverLabels.isEmpty() ? 0 : HAS_SERVER_LABELS) | (value == null ? 0 : HAS_VALUE);
+    int marked =
+        PHASES.indexOf(phase)
+            | (serverLabels.isEmpty() ? 0 : HAS_SERVER_LABELS)
+            | (value == null ? 0 : HAS_VALUE);
     out.unsigned(version).octet(marked).signed(sinceUs).signed(atUs);
     out.shared(excused, Excused::write).unsigned(members);
     out.unsigned(waited.heldUs)
@@ -321,6 +344,6 @@ public record Page(
         in.texts(),
         in.index(),
         (marked & HAS_SERVER_LABELS) == 0 ? emptySortedMap() : in.labels(),
- (marked & HAS_VALUE) == 0 ? null : in.range());
+        (marked & HAS_VALUE) == 0 ? null : in.range());
   }
 }

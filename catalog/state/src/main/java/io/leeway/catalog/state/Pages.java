@@ -1,10 +1,10 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.wire.Versions;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.model.formula.Labels;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
@@ -127,13 +127,18 @@ public final class Pages {
 
   /**
    * Follows a put or a deletion. A page ends under labels that its query no longer has, and goes on
-   * under the new ones. If the query asks something else, its pages end once that is clear. If
-   * only its waits have changed, its rows stay, and each wait starts again.
+   * under the new ones. If the query asks something else, its pages end once that is clear. If only
+   * its waits have changed, its rows stay, and each wait starts again.
    *
    * @param version that of the command, since a log must be replayed by its writer's rule
    */
   void onQueryChanged(
-      String id, @Nullable StandingQuery old, @Nullable StandingQuery next, int version, long stampUs, long beatUs) {
+      String id,
+      @Nullable StandingQuery old,
+      @Nullable StandingQuery next,
+      int version,
+      long stampUs,
+      long beatUs) {
     if (plannedAbsences.containsKey(id)
         && (old == null || next == null || !old.query().meansTheSameAs(next.query()))) {
       plannedAbsences.remove(id);
@@ -157,7 +162,10 @@ public final class Pages {
         add(id, owner, row.stored(++lastVersion, row.excused(), number));
       } else if (version >= Versions.OLDEST_THAT_KEEPS_PAGES_THROUGH_WAITS
           && old.query().differsOnlyInWaitsFrom(next.query())) {
-        add(id, owner, row.waitingAnew(stampUs, beatUs).stored(++lastVersion, row.excused(), number));
+        add(
+            id,
+            owner,
+            row.waitingAnew(stampUs, beatUs).stored(++lastVersion, row.excused(), number));
       } else if (row.isActive()) {
         add(
             id,

@@ -80,6 +80,9 @@ public record AnswerTimes(
   /** Relays and servers that have not answered a term so long after it was put are late. */
   public static final long NEW_TERM_US = 4_000_000;
 
+  /** A new alert's first firing waits at most so long for the servers that are warming up. */
+  public static final long FIRST_FIRING_US = 30_000_000;
+
   /** A tolerance passes over a failed exporter for this long, which is enough for a deploy. */
   public static final long LASTING_FAILURE_US = 60_000_000;
 

@@ -1,11 +1,5 @@
 package io.leeway.coordinator.alert;
 
-import java.util.HashSet;
-import io.leeway.coordinator.alert.UnlistedSeries.Offender;
-import io.leeway.link.evidence.SeriesTold;
-import io.leeway.model.query.Query;
-import io.leeway.protocol.number.Range;
-import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
@@ -14,19 +8,25 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Pages;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.alert.UnlistedSeries.Offender;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.link.evidence.SeriesTold;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Query;
 import io.leeway.model.query.ResultForm;
 import io.leeway.model.query.Schema;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.number.Range;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -37,7 +37,8 @@ final class AlertPages {
   /** The answer that clients may be given, and the rows that should replace the catalog's. */
   record Review(Answer told, List<Page> writes) {}
 
-  private record Unwritten(SortedMap<String, String> group, Sighting firing, @Nullable Range value) {}
+  private record Unwritten(
+      SortedMap<String, String> group, Sighting firing, @Nullable Range value) {}
 
   private final Absentees absentees = new Absentees();
   private final SilentTargets silentTargets;
@@ -58,6 +59,9 @@ final class AlertPages {
 
   private long lackedAGroupAtUs;
 
+  /** The row that was last seen to end. */
+  private @Nullable Page lastEnded;
+
   AlertPages(Query query, Recalls recalls, SeriesTurns turns, GapInquiries agents) {
     this.unlistedSeries = UnlistedSeries.of(query, turns);
     this.unlistedWaits = new UnlistedWaits(agents);
@@ -71,7 +75,11 @@ final class AlertPages {
           row.labels(),
           (same, one) -> PageRules.next(row, one.firing(), nowUs, 0).equals(row) ? null : one);
     }
-    if (row.phase() == Page.Phase.CLOSING) {
+    if (row.phase() == Page.Phase.GONE) {
+      boolean isOlder =
+          lastEnded != null && row.atUs() < lastEnded.atUs() && lastEnded.atUs() <= nowUs;
+      lastEnded = isOlder ? lastEnded : row;
+    } else if (row.phase() == Page.Phase.CLOSING) {
       closingSinceUs.merge(row.version(), nowUs, Math::min);
     }
   }
@@ -108,6 +116,7 @@ final class AlertPages {
     if (catalog.pages().of(query.id()).isEmpty()
         && silent.equals(SilentTargets.Found.NOTHING)
         && unwritten.isEmpty()
+        && (lastEnded == null || !PageRules.wasActiveAt(lastEnded, answer.timestampUs()))
         && groups.stream()
             .allMatch(
                 group ->
@@ -140,7 +149,8 @@ final class AlertPages {
           silent.remove(one.server());
         }
         Sighting firing = Sighting.firing(one.instantUs(), silent, answer.members());
-        unwritten.putIfAbsent(Labels.of(one.group()), new Unwritten(one.group(), firing, one.value()));
+        unwritten.putIfAbsent(
+            Labels.of(one.group()), new Unwritten(one.group(), firing, one.value()));
         ofAnyGroup = ofAnyGroup == null ? firing : isSilent ? ofAnyGroup.and(firing) : ofAnyGroup;
       }
     }
@@ -236,14 +246,17 @@ final class AlertPages {
       return tell(seen, shared == AlertState.CLEAR ? under(row, seen) : AlertState.UNKNOWN);
     }
 
-    /** Returns an instant at which a group's trouble is over, where its verdict does not show it. */
+    /**
+     * Returns an instant at which a group's trouble is over, where its verdict does not show it.
+     */
     private OptionalLong endOf(Page row, Sighting seen) {
       Finding found = seen.finding();
       if (seen.fires() || found.holds() == Truth.TRUE || found.holdsOverAll() == Truth.FALSE) {
         return OptionalLong.empty();
       }
       return found.holds() == Truth.UNKNOWN
-              && (sightings.hasLostItsSubject(row, seen) || sightings.failsAsLastReported(row, seen))
+              && (sightings.hasLostItsSubject(row, seen)
+                  || sightings.failsAsLastReported(row, seen))
           ? OptionalLong.of(seen.instantUs())
           : ownServers.endOf(row);
     }

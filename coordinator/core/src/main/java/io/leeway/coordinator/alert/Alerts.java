@@ -7,6 +7,8 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerAssembler;
 import io.leeway.coordinator.answer.Assessment;
 import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -41,6 +43,12 @@ public final class Alerts {
   /** Delivers an answer, as far as an alert's pages allow it to be told. */
   public void offer(Answer answer) {
     delivery.offer(answer.result().alert() == null ? answer : pages.review(answer));
+  }
+
+  /** Returns whether an answer's list is cut, and the series beyond it get pages all the same. */
+  public static boolean readsTheRestInTurns(Query query, Answer answer) {
+    Term term = UnlistedSeries.isCut(answer) ? UnlistedSeries.termOf(query) : null;
+    return term != null && (!query.waitsOnEachSeries() || Gap.isCondition(term));
   }
 
   /** Forgets the past of an alert that has been deleted, or now asks something else. */

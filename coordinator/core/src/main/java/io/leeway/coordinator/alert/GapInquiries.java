@@ -1,6 +1,5 @@
 package io.leeway.coordinator.alert;
 
-import io.leeway.model.formula.Labels;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -9,6 +8,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.evidence.Subjects;
 import io.leeway.link.evidence.StreakAsked;
 import io.leeway.link.evidence.StreakTold;
+import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.Term;

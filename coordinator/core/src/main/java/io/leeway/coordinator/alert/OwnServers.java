@@ -1,26 +1,17 @@
 package io.leeway.coordinator.alert;
 
-import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.evidence.Subjects;
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
-import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Expression;
-import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
-import io.leeway.model.query.Term;
-import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.keyed.Key;
-import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -60,7 +51,9 @@ final class OwnServers {
     if (roster == null) {
       return OptionalLong.empty();
     } else if (answer.result().coverage().missing().sources().contains(server)) {
-      return (listsMissingServers || isUnlisted(row)) && isOnlyExpected(server, roster) ? now : OptionalLong.empty();
+      return (listsMissingServers || isUnlisted(row)) && isOnlyExpected(server, roster)
+          ? now
+          : OptionalLong.empty();
     } else if (!isUnlisted(row)) {
       return OptionalLong.empty();
     }

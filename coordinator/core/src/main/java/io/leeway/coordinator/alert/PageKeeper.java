@@ -1,6 +1,5 @@
 package io.leeway.coordinator.alert;
 
-import io.leeway.link.evidence.SeriesTold;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.CatalogReplica;
@@ -9,9 +8,7 @@ import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
-import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evidence.PastValues;
 import io.leeway.coordinator.failure.FailureListener;
@@ -20,10 +17,10 @@ import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.ReplaysAsked;
 import io.leeway.link.evidence.ReplaysTold;
+import io.leeway.link.evidence.SeriesTold;
 import io.leeway.link.evidence.StreakAsked;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.query.Alert;
-import io.leeway.protocol.time.AnswerTimes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,6 +46,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   private static final class Followed {
     final long sinceUs;
     final AlertPages pages;
+    final FirstFirings firstFirings = new FirstFirings();
 
     /** As the evidence alone has it. */
     Answer latest;
@@ -109,7 +107,9 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     }
     Followed followed = byQuery.get(query.id());
     if (followed == null || followed.sinceUs != query.sinceUs()) {
-      followed = new Followed(query.sinceUs(), new AlertPages(query.query(), recalls, turns, gaps), answer);
+      followed =
+          new Followed(
+              query.sinceUs(), new AlertPages(query.query(), recalls, turns, gaps), answer);
       byQuery.put(query.id(), followed);
     } else if (answer.timestampUs() < followed.latest.timestampUs()) {
       return undecided(answer);
@@ -119,7 +119,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       AlertPages.Review review =
           followed.pages.review(
               query,
-              withoutHastyFirings(query, answer),
+              followed.firstFirings.withoutHasty(query, answer),
               replica.catalog(),
               latestTimeUs.getAsLong());
       queue(query, review.writes());
@@ -150,7 +150,8 @@ public final class PageKeeper implements AnsweredQueries.Pages {
 
   /**
    * A firing is followed until it is written. A wait of "for" is followed by every coordinator, so
-   * that a client finds its state at whichever it turns to. So is an alert on each series that has rows, since only a zone's owner reads the series that no answer lists.
+   * that a client finds its state at whichever it turns to. So is an alert on each series that has
+   * rows, since only a zone's owner reads the series that no answer lists.
    */
   @Override
   public boolean mustFollow(StandingQuery query) {
@@ -160,7 +161,8 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     }
     Followed followed = byQuery.get(query.id());
     return (followed != null && followed.pages.hasUnwritten())
-        || (!replica.catalog().pages().of(query.id()).isEmpty() && (alert.forUs() > 0 || UnlistedSeries.termOf(query.query()) != null));
+        || (!replica.catalog().pages().of(query.id()).isEmpty()
+            && (alert.forUs() > 0 || UnlistedSeries.termOf(query.query()) != null));
   }
 
   @Override
@@ -302,15 +304,6 @@ public final class PageKeeper implements AnsweredQueries.Pages {
             .map(row -> PageChange.Row.of(query, row))
             .toList();
     due.compute(query.id(), (id, earlier) -> rows.isEmpty() ? null : rows.iterator());
-  }
-
-  /** Servers are told of a new alert one by one, so the first to answer are not all that report. */
-  private static Answer withoutHastyFirings(StandingQuery query, Answer answer) {
-    return answer.timestampUs() < query.sinceUs() + AnswerTimes.NEW_TERM_US
-            && answer.result().alert() == AlertState.FIRING
-            && answer.missing() > 0
-        ? answer.withAlerts(group -> group.result().alertOnceWarm(), Result::alertOnceWarm)
-        : answer;
   }
 
   private static Answer undecided(Answer answer) {

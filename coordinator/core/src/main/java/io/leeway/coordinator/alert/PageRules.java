@@ -146,10 +146,21 @@ final class PageRules {
         switch (decision.state()) {
           case FIRING ->
               row.phase() == Page.Phase.OPEN && row.excused().isWithin(seen.silent().get());
-          case CLEAR -> !row.isActive() || decision.basis() == Basis.ALL || hasRecovered(row, seen);
+          case CLEAR ->
+              !wasActiveAt(row, seen.instantUs())
+                  || decision.basis() == Basis.ALL
+                  || hasRecovered(row, seen);
           case UNKNOWN -> false;
         };
     return stands ? decision.state() : AlertState.UNKNOWN;
+  }
+
+  /** A late answer is of an instant at which a page that has ended since was still open. */
+  static boolean wasActiveAt(Page row, long instantUs) {
+    return row.isActive()
+        || (row.phase() == Page.Phase.GONE
+            && row.sinceUs() <= instantUs
+            && isAfter(row.atUs(), instantUs));
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.alert;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -13,7 +12,6 @@ import io.leeway.link.evidence.SeriesAsked;
 import io.leeway.link.evidence.SeriesTold;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
-import io.leeway.model.formula.SetOperation;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Query;
@@ -23,14 +21,13 @@ import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.expression.LabelChoice;
-import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
@@ -83,7 +80,10 @@ final class UnlistedSeries {
   /** Returns the term whose series are the alert's groups, if one term's are. */
   static @Nullable Term termOf(Query query) {
     Expression expression = query.expression();
-    Term term = expression.formula() instanceof Formula.Leaf leaf ? expression.terms().get(leaf.term()) : null;
+    Term term =
+        expression.formula() instanceof Formula.Leaf leaf
+            ? expression.terms().get(leaf.term())
+            : null;
     return term != null
             && term.reduction() instanceof TopK
             && requireNonNull(query.alert()).threshold() == null
@@ -128,7 +128,7 @@ final class UnlistedSeries {
         : OptionalLong.empty();
   }
 
-  private static boolean isCut(Answer answer) {
+  static boolean isCut(Answer answer) {
     return answer.groups().size() >= TopK.MAX_K || answer.reason() == Reason.TOO_MANY_GROUPS;
   }
 

@@ -1,10 +1,9 @@
 package io.leeway.coordinator.answer;
 
-import java.util.Comparator;
-import io.leeway.model.formula.Labels;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
@@ -15,6 +14,7 @@ import io.leeway.protocol.expression.PackedLabels;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -164,7 +164,9 @@ public final class AnswerAssembler {
       return Answer.unavailable(standing, instantUs, expiresUs, Reason.TOO_MANY_GROUPS);
     } else if (isCut) {
       // An alert must still page for all its groups, so it lists the gravest and keeps the others.
-      groups.sort(Comparator.comparing((Answer.Group group) -> requireNonNull(group.result().alert())).reversed());
+      groups.sort(
+          Comparator.comparing((Answer.Group group) -> requireNonNull(group.result().alert()))
+              .reversed());
       List<Answer.Group> beyond = groups.subList(Grouping.MAX_GROUPS, groups.size());
       gone.addAll(beyond);
       beyond.clear();

@@ -307,6 +307,10 @@ public final class Evaluation {
     List<Value> changed = new ArrayList<>(values.size());
     values.forEach(value -> changed.add(change.apply(value)));
     return new Evaluation(
-        changed, gone.isEmpty() ? gone : gone.stream().map(change).toList(), rest == null ? null : change.apply(rest), termsWithData, silence);
+        changed,
+        gone.isEmpty() ? gone : gone.stream().map(change).toList(),
+        rest == null ? null : change.apply(rest),
+        termsWithData,
+        silence);
   }
 }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.query.Liveness;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -17,6 +16,7 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;

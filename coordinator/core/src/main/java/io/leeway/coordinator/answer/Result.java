@@ -182,16 +182,6 @@ public record Result(
     return alertDecision == null ? null : alertDecision.state();
   }
 
-  /** Returns the alert, which is unknown if it fires only without members that are warming up. */
-  public AlertDecision alertOnceWarm() {
-    return alertDecision == null
-            || (alertDecision.state() == AlertState.FIRING
-                && alertDecision.basis() == Basis.REPORTED
-                && coverage.missing().isAnyWarmingUp())
-        ? AlertDecision.UNKNOWN
-        : alertDecision;
-  }
-
   public Result withExcluded(int excluded) {
     return excluded == coverage.excluded()
         ? this

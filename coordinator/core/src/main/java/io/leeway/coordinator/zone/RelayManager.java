@@ -1,6 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.link.evidence.SeriesTold;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -37,6 +36,7 @@ import io.leeway.link.Unanswering;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.ReplaysTold;
+import io.leeway.link.evidence.SeriesTold;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;

@@ -158,15 +158,14 @@ final class OwnAlerts {
       if (lacksExporter) {
         overdue.computeIfAbsent(Reason.VALUE_UNKNOWN, first -> new ArrayList<>()).add(alert);
       }
-      Set<Reason> causes = Undecided.causesIn(alert.answer());
+      Set<Reason> causes = Undecided.causesIn(alert);
       causes.removeIf(cause -> cause == Reason.ZONE_SILENT && isZonePaged);
       if (causes.isEmpty()) {
         continue;
       }
       Query query = alert.query().query();
       Undecided last =
-          undecided.getOrDefault(
-              alert.query().id(), new Undecided(now, Reason.TOO_WIDE, now, now, now));
+          undecided.getOrDefault(alert.query().id(), new Undecided(now, Reason.TOO_WIDE, now, now));
       Undecided current = last.after(causes, isOverdue(last.dueAt(query), now), now);
       current = planned.explain(alert, current) ? current.excusedUntil(now) : current;
       next.put(alert.query().id(), current);
@@ -232,6 +231,8 @@ final class OwnAlerts {
           "Bring the missing servers back, or retire them with leeway source retire.";
       case VALUE_UNKNOWN ->
           "An exporter or one of its collectors has failed; the agent's log says which. The node exporter also reports absent hardware as a failure, so run it with --no-collector.NAME for that.";
+      case WARMING_UP ->
+          "The rule's windows have not filled since it was applied, or since agents restarted without their samples. Until they have, watch what it watches by a shorter window.";
       default -> "leeway query missing ID lists the members that an alert lacks, and why.";
     };
   }

@@ -57,7 +57,9 @@ final class PageFacts {
   /** Takes the facts that the page last had, whose value stays while it is not firing. */
   Facts of(Page page, Facts before) {
     Result result = resultOf(page);
-    boolean isFiring = result.alert() == AlertState.FIRING && (page.value() == null || results.containsKey(page.labels()));
+    boolean isFiring =
+        result.alert() == AlertState.FIRING
+            && (page.value() == null || results.containsKey(page.labels()));
     Facts firing = isFiring ? ofFiring(result) : lastKnown(page, before);
     Map<String, String> facts = new HashMap<>(firing.annotations());
     facts.put(EXPRESSION, expression);

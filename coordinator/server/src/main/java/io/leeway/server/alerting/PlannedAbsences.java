@@ -94,7 +94,7 @@ final class PlannedAbsences {
         (id, server) -> {
           Entry alert = snapshot.alerts().get(id);
           if (!restingSince.containsKey(server)
-              || (alert != null && Undecided.causesIn(alert.answer()).isEmpty())) {
+              || (alert != null && Undecided.causesIn(alert).isEmpty())) {
             changed.put(id, "");
           }
         });

@@ -38,6 +38,20 @@ class FiringRacesTest {
   }
 
   @Test
+  void aLateAnswerThatLacksTheServerAtFaultIsNotClearedByALaterEnd() {
+    ScriptedCluster cluster = clusterOf("max");
+    beat(cluster, Set.of("z"), true);
+    for (int beat = 0; beat < 2; beat++) {
+      cluster.nextBeat();
+      cluster.node(0).answer(Set.of("z"), false);
+      cluster.settle();
+    }
+    assertThat(cluster.ownRows()).isEmpty();
+
+    assertThat(cluster.node(1).answerLate(1, Set.of("b", "z"), false)).isEqualTo(UNKNOWN);
+  }
+
+  @Test
   void theLastBeatOfALongFiringUndoesWhatHadShownItsServerInnocent() {
     ScriptedCluster cluster = clusterOf("max");
     fireLongWhileTheOtherFindsItsServerInnocent(cluster);

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Coverage;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.ScriptedEvidence;
+import io.leeway.coordinator.answer.UnlistedAlerts;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
@@ -18,9 +20,11 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -85,18 +89,48 @@ class OwnAlertsTest {
   }
 
   @Test
-  void aWindowThatFillsIsNoAlertAndNorIsTheWaitAfterIt() {
-    assertThat(raisedWhileUnknown(Reason.WARMING_UP, 250)).isEmpty();
+  void aWindowThatFillsWithinAMinuteIsNoAlertAndNorIsTheWaitAfterIt() {
+    assertThat(raisedWhileUnknown(Reason.WARMING_UP, 40)).isEmpty();
     assertThat(raisedWhileUnknown(Reason.SOURCE_SILENT, 2)).isEmpty();
-    assertThat(raisedWhileUnknown(Reason.WARMING_UP, 48)).isEmpty();
+    assertThat(raisedWhileUnknown(Reason.WARMING_UP, 18)).isEmpty();
     assertThat(raisedWhileUnknown(Reason.TOO_WIDE, 120)).isEmpty();
   }
 
-  @Test
-  void aWindowThatNeverFillsIsAnAlert() {
-    assertThat(raisedWhileUnknown(Reason.WARMING_UP, 490))
+  /** A silent zone has an alert of its own, and a late source's answer is as good as any. */
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"ZONE_SILENT", "SOURCE_LATE"})
+  void anAlertThatStaysUnknownIsAnAlertWhateverTheReason(Reason reason) {
+    assertThat(raisedWhileUnknown(reason, 180)).isEmpty();
+    assertThat(raisedWhileUnknown(reason, 5))
         .extracting(labels -> labels.get("reason"))
-        .containsExactly("warming_up");
+        .containsExactly(reason.name().toLowerCase(Locale.ROOT));
+  }
+
+  /** Beyond a list of 100, the series of the servers that reported are read in turns. */
+  @ParameterizedTest
+  @CsvSource({"1, false, 1", "100, false, 1", "100, true, 0"})
+  void oneServersPageDoesNotHideThatARuleIsBlindToOthers(
+      int firing, boolean tolerated, int alerts) {
+    StandingQuery query = new StandingQuery("disk", Query.parse("used > 90"), 1, 0, "");
+    Result blind = unknownWithout(SILENT.zone(), Reason.OVER_LIMIT);
+    Result rest = blind.withCoverage(new Coverage(3, blind.coverage().missing(), tolerated, 0));
+    Result fires = rest.withAlert(Snapshots.FIRING);
+    Answer answer =
+        new Answer(
+            "disk",
+            1,
+            0,
+            Long.MAX_VALUE,
+            fires,
+            Collections.nCopies(
+                firing, new Answer.Group(new TreeMap<>(Map.of("instance", "a")), fires)),
+            new UnlistedAlerts(
+                List.of(), List.of(new UnlistedAlerts.Others(new TreeMap<>(), rest))));
+
+    assertThat(raisedWhile(Map.of("disk", new AlertSnapshot.Entry(query, answer, List.of())), 70))
+        .hasSize(alerts);
   }
 
   @ParameterizedTest

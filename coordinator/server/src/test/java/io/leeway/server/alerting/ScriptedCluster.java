@@ -212,6 +212,14 @@ final class ScriptedCluster {
       return latest();
     }
 
+    /** Gives only now its answer for an earlier beat. */
+    AlertState answerLate(int beats, Set<String> missing, boolean holds) {
+      nowUs -= beats * Timetable.DEFAULT.beatUs();
+      Answer late = draft(List.of(new Heard(Map.of(), missing, holds)));
+      nowUs += beats * Timetable.DEFAULT.beatUs();
+      return requireNonNull(keeper.review(late).result().alert());
+    }
+
     Answer latest() {
       return requireNonNull(latest);
     }

@@ -55,20 +55,36 @@ class PagesStartOnEvidenceTest {
 
   @Test
   void aNewRankingWaitsForAServerThatIsToldOfItLate() {
-    assertNoPageBeforeTheServerIsTold("topk(1, temp) < 60");
+    assertNoPageBeforeTheServerIsTold("topk(1, temp) < 60", 1);
   }
 
   @Test
   void aNewSumWaitsForAServerThatIsToldOfItLate() {
-    assertNoPageBeforeTheServerIsTold("sum(temp) < 100");
+    assertNoPageBeforeTheServerIsTold("sum(temp) < 100", 1);
   }
 
-  private void assertNoPageBeforeTheServerIsTold(String condition) {
+  @Test
+  void aNewSumWaitsForAServerThatIsToldOfItManyBeatsLate() {
+    assertNoPageBeforeTheServerIsTold("sum(temp) < 100", 6);
+  }
+
+  @Test
+  void aNewSumFiresWithoutAServerThatIsNeverToldOfIt() {
+    show(95);
+    fleet.runBeats(4);
+    fleet.world.network().impair((from, to) -> to == server, Conditions.CUT);
+    fleet.put("q", "sum(temp) < 100 tolerate 1 missing");
+    fleet.runBeats(20);
+
+    assertThat(fleet.activePages("q")).hasSize(1);
+  }
+
+  private void assertNoPageBeforeTheServerIsTold(String condition, int beats) {
     show(95);
     fleet.runBeats(4);
     Runnable mend = fleet.world.network().impair((from, to) -> to == server, Conditions.CUT);
     fleet.submit(new Command.PutQuery("q", Query.parse(condition + " tolerate 1 missing")));
-    fleet.runBeats(1);
+    fleet.runBeats(beats);
     assertThat(fleet.latest("q").missingSources()).containsExactly("server");
     mend.run();
 
