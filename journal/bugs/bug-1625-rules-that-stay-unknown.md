@@ -1,6 +1,6 @@
 # Bug 1625: some rules that fire in Prometheus stay unknown
 
-**Partly open.** Most exact ties of rates, `up == 0` of a server that died before the last failover, and a sum over several servers that is -Inf raise only `LeewayAlertUnknown`. Route that alert, `clamp` such series, and page on `leeway_source_up == 0` too.
+**Partly open.** Most exact ties of rates, and `up == 0` of a server that died before the last failover, raise only `LeewayAlertUnknown`. Route that alert, and page on `leeway_source_up == 0` too.
 
 Found by a review of the documents.
 
@@ -10,8 +10,11 @@ Found by a review of the documents.
 
 A `max`, a `min` or one server's sum that is fetched with exactly that range is known to be no NaN, so its alert is decided.
 
-**What was rejected.** In a sum over several servers, a NaN and a huge number can add up to that range too. The infinity could travel as a finite number, but a sum would then cancel it against huge numbers, or against other servers' +Inf, and give a false interval. Ties and targets were not tried.
+In a sum over several servers, a NaN and a number near 2^1023 could add up to that range too. So a server now sends a sum beyond 2^990 as open above, and nothing can cancel a NaN.
+An exact sum that ends between -2^1010 and -2^989 then has -Inf and no NaN. An agent of version 11 could still mislead it, with a value within 0.02% below 2^1023 beside another server's NaN.
 
-**Tests.** `losing-infinity.test`, `QueryScriptsTest.anInfiniteSeriesFiresAnAlert`, `aMaxOrAMinPassesOverAnInfinityThatLoses` and `aSumAtMinusInfinityFiresAnAlert`. `aSumOfSeveralServersAtMinusInfinityFiresAnAlert` is expected to fail.
+**What was rejected.** Counting NaNs and infinities in each tally would decide +Inf plus -Inf too, but every codec, filter and combiner would carry two more numbers for each cell. The infinity could travel as a finite number, but a sum would then cancel it against huge numbers, or against other servers' +Inf, and give a false interval. Ties and targets were not tried.
 
-**Cost.** None is known. Older agents still report any value.
+**Tests.** `losing-infinity.test`, `QueryScriptsTest.anInfiniteSeriesFiresAnAlert`, `aMaxOrAMinPassesOverAnInfinityThatLoses` and `aSumAtMinusInfinityFiresAnAlert`. `infinite-sum.test` and `aSumOfSeveralServersAtMinusInfinityFiresAnAlert` have several servers.
+
+**Cost.** A sum of a server's values beyond 10^298 is no longer bounded. Older agents still report any value.

@@ -11,7 +11,10 @@ import io.leeway.protocol.number.Range;
  */
 public enum ReportedNaN {
   BELOW_ALL,
-  ABOVE_ALL;
+  ABOVE_ALL,
+
+  /** As {@link #BELOW_ALL}, for values that are added. None is sent that could cancel a NaN. */
+  IN_A_SUM;
 
   /** No sum of numbers within this limit reaches a NaN's range, or brings a NaN out of it. */
   private static final double LARGEST_ADDED = 0x1p990;
@@ -23,11 +26,21 @@ public enum ReportedNaN {
 
   private static final Range RECEIVED = new Range(Double.NEGATIVE_INFINITY, -0x1p1022);
 
+  /**
+   * The upper ends of the sums of up to a million negative infinities, and of any usual numbers.
+   */
+  private static final Range SUMS_OF_INFINITIES = new Range(-0x1p1010, -LARGEST_ADDED / 2);
+
   /** Returns where the NaNs of an expression's result are put. */
   public static ReportedNaN of(ServerExpression expression) {
-    return expression instanceof Aggregation root && root.function() == Aggregation.Function.MIN
-        ? ABOVE_ALL
-        : BELOW_ALL;
+    if (!(expression instanceof Aggregation root)) {
+      return BELOW_ALL;
+    }
+    return switch (root.function()) {
+      case MIN -> ABOVE_ALL;
+      case SUM -> IN_A_SUM;
+      default -> BELOW_ALL;
+    };
   }
 
   /** Returns what an agent reports. A number that could add up to a NaN's range is any value. */
@@ -38,13 +51,17 @@ public enum ReportedNaN {
       return downwards(INFINITE);
     } else if (downwards(value).hi() == Double.NEGATIVE_INFINITY) {
       return downwards(INFINITE.negated());
+    } else if (!(value.lo() >= -LARGEST_ADDED && value.hi() <= Double.MAX_VALUE)) {
+      return Range.ALL;
     }
-    return isSentAsItIs(value.lo(), value.hi()) ? value : Range.ALL;
+    return this == IN_A_SUM && value.hi() > LARGEST_ADDED
+        ? new Range(Math.min(value.lo(), LARGEST_ADDED), Double.POSITIVE_INFINITY)
+        : value;
   }
 
-  /** Returns whether {@link #encode} leaves the range with these ends alone. */
+  /** Returns whether {@link #encode} is sure to leave the range with these ends alone. */
   public static boolean isSentAsItIs(double lo, double hi) {
-    return lo >= -LARGEST_ADDED && hi <= Double.MAX_VALUE;
+    return lo >= -LARGEST_ADDED && hi <= LARGEST_ADDED;
   }
 
   /** Returns whether a value that was combined over servers is certainly NaN. */
@@ -57,17 +74,24 @@ public enum ReportedNaN {
     return downwards(value).equals(INFINITE.negated());
   }
 
+  /** Returns whether the exact sum of what servers sent has a negative infinity, and no NaN. */
+  public boolean isSumWithLosingInfinity(Range value) {
+    return this == IN_A_SUM
+        && mayBeIn(value)
+        && SUMS_OF_INFINITIES.contains(Range.exactly(Math.min(value.hi(), 0)));
+  }
+
   /**
    * Returns whether such a value may be NaN. A min that starts beyond a NaN is a huge number,
    * rounded up.
    */
   public boolean mayBeIn(Range value) {
-    return this == BELOW_ALL
+    return this != ABOVE_ALL
         ? Double.isInfinite(value.lo())
         : Double.isInfinite(value.hi()) && value.lo() <= -SENT.hi();
   }
 
   private Range downwards(Range value) {
-    return this == BELOW_ALL ? value : value.negated();
+    return this != ABOVE_ALL ? value : value.negated();
   }
 }

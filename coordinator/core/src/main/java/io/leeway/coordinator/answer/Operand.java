@@ -167,13 +167,14 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
       KeyedSummary reported = result.overReported();
       for (int cell = 0; cell < reported.size(); cell++) {
         Range range = reported.range(cell);
-        // A filter, or a sum of a NaN and a huge number, could have an infinity's range by chance.
+        // A filter could have an infinity's range by chance.
         boolean isInfinite =
             nan.mayBeIn(range)
-                && nan.isLosingInfinity(range)
                 && result.summary().isSharp()
                 && reported.surely(cell) == reported.possibly(cell)
-                && (reported.possibly(cell) == 1 || !term.reduction().combination().adds());
+                && (reported.possibly(cell) > 1 && term.reduction().combination().adds()
+                    ? nan.isSumWithLosingInfinity(range)
+                    : nan.isLosingInfinity(range));
         if (nan.mayBeIn(range)
             && !nan.isIn(range)
             && !isInfinite

@@ -268,7 +268,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1625: a NaN and a huge number can add up to the range of an infinity")
   void aSumOfSeveralServersAtMinusInfinityFiresAnAlert() {
     run(
         "minus infinity and a number",
@@ -308,7 +307,7 @@ class QueryScriptsTest {
         beat 5
         expect soon: bounded, holds 7, clear
         expect most: bounded, holds -7
-        expect total: unknown
+        expect total: clear
         """);
   }
 
