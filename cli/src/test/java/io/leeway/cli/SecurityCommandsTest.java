@@ -2,7 +2,9 @@ package io.leeway.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.protocol.join.JoinToken;
 import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.TokenNumber;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.security.authority.KeyFolder;
@@ -129,6 +131,27 @@ class SecurityCommandsTest {
 
     assertThat(Credentials.open(new KeyFolder(dir).catalog(), Role.CATALOG).identity().hosts())
         .containsExactly("b.example", "c.example", "d.example");
+  }
+
+  @Test
+  void aJoinTokenIsRevokedByItsTextOrItsNumber() throws IOException {
+    assertThat(run("init", dir.toString(), "--zones", "eu/ams")).isZero();
+    assertThat(keys("join ams --max-servers 0")).isEqualTo(Exit.BAD_INPUT.code());
+    assertThat(keys("join ams --max-servers 2")).isZero();
+    String token =
+        output
+            .toString()
+            .lines()
+            .filter(line -> line.startsWith("leeway_"))
+            .findAny()
+            .orElseThrow();
+
+    assertThat(keys("revoke-join ams " + token)).isZero();
+    assertThat(keys("revoke-join ams 00beef")).isZero();
+    assertThat(keys("revoke-join ams beef")).isEqualTo(Exit.BAD_INPUT.code());
+
+    assertThat(KeyRing.parse(Files.readString(new KeyFolder(dir).zoneKey("ams"))).revokedTokens())
+        .containsExactly(JoinToken.parse(token).claims().number(), TokenNumber.parse("00beef"));
   }
 
   private int keys(String command) {

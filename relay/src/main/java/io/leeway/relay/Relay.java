@@ -50,6 +50,7 @@ import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.seal.Expiry;
+import io.leeway.protocol.seal.TokenNumber;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.Echo;
@@ -318,6 +319,14 @@ public final class Relay implements StateMachine, Link.Listener {
   public long saltOf(String id) {
     SourceState source = sourceTable.find(id);
     return source == null || source.position() < 0 ? 0 : source.enrolledSalt();
+  }
+
+  /** Returns the ids on the roster whose keys a join token fetched. */
+  public List<String> enrolledWith(TokenNumber token) {
+    return sourceTable.roster().stream()
+        .filter(source -> token.gave(source.enrolledSalt()))
+        .map(SourceState::id)
+        .toList();
   }
 
   public RelayState state() {

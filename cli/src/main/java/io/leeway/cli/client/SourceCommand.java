@@ -33,6 +33,11 @@ public final class SourceCommand {
               description = "Only those that do not have this metric.")
           @Nullable String withoutMetric,
       @Option(
+              names = "--join-token",
+              paramLabel = "NUMBER",
+              description = "Only those that the join token with this number admitted.")
+          @Nullable String joinToken,
+      @Option(
               names = "--limit",
               paramLabel = "N",
               defaultValue = "100",
@@ -40,7 +45,9 @@ public final class SourceCommand {
           int limit,
       @Mixin ClientOptions options) {
     SourcePage page =
-        options.client().listSources(new SourcePage.Filter(silent, zone, withoutMetric, limit));
+        options
+            .client()
+            .listSources(new SourcePage.Filter(silent, zone, withoutMetric, joinToken, limit));
     Table table = new Table("ID", "ZONE", "STATE", "LABELS");
     for (SourcePage.Source source : page.sources()) {
       table.row(source.id(), source.zone(), stateOf(source), spell(source.labels()));

@@ -1,6 +1,8 @@
 package io.leeway.cli.keys;
 
 import io.leeway.cli.Table;
+import io.leeway.protocol.join.JoinToken;
+import io.leeway.protocol.seal.TokenNumber;
 import io.leeway.security.Access;
 import io.leeway.security.Identity.Pin;
 import io.leeway.security.PinChange;
@@ -102,9 +104,57 @@ public final class KeysCommand {
               description =
                   "Only for this server, which may be enrolled already and have lost its key."
                       + " Default: for any server whose id is not in use.")
-          @Nullable String id)
+          @Nullable String id,
+      // This bounds what a stolen token can do. It is off by default because a real server beyond
+      // the limit is in no answer. Give it wherever the number is known. See
+      // journal/join-tokens.md.
+      @Option(
+              names = "--max-servers",
+              paramLabel = "N",
+              description = "Only for the first so many ids that use it. Default: any number.")
+          @Nullable Integer maxServers)
       throws IOException {
-    print(authority().issueJoinToken(zone, Instant.now().plus(lifetime), id).text());
+    if (id != null && maxServers != null) {
+      throw new IllegalArgumentException("give --id or --max-servers, and not both");
+    }
+    Instant expiresAt = Instant.now().plus(lifetime);
+    JoinToken token =
+        maxServers == null
+            ? authority().issueJoinToken(zone, expiresAt, id)
+            : authority().issueLimitedJoinToken(zone, expiresAt, maxServers);
+    print(token.text());
+    if (id == null) {
+      note(
+          "Its number, which 'leeway keys revoke-join' takes, is " + token.claims().number() + ".");
+    }
+  }
+
+  @Command(
+      name = "revoke-join",
+      description = "Revoke one join token, and the key of every server that it has admitted.")
+  void revokeJoin(
+      @Parameters(paramLabel = "ZONE") String zone,
+      @Parameters(
+              paramLabel = "TOKEN",
+              description = "The token, or its number as 'keys join' and the relays' logs give it.")
+          String token)
+      throws IOException {
+    TokenNumber number = token.startsWith("leeway_") ? numberOf(token) : TokenNumber.parse(token);
+    print("Copy " + authority().revokeJoinToken(zone, number) + " to the zone's relays.");
+    print(
+        "Its servers then go missing. 'leeway source list --join-token "
+            + number
+            + "' names them.");
+    print("Give each real one a token from 'leeway keys join --id', and retire the others.");
+  }
+
+  private static TokenNumber numberOf(String token) {
+    JoinToken.Claims claims = JoinToken.parse(token).claims();
+    if (claims.source() != null) {
+      throw new IllegalArgumentException(
+          "that token is for " + claims.source() + " alone: use 'leeway keys revoke-source'");
+    }
+    return claims.number();
   }
 
   @Command(name = "revoke-source", description = "Revoke one server's key, and no other.")

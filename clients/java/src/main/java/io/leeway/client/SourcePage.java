@@ -23,9 +23,22 @@ public record SourcePage(int total, List<Source> sources) {
       @Nullable List<String> metrics,
       @Nullable Long maintenanceUntilUs) {}
 
-  /** Which sources to list, and at most how many. A null does not restrict them. */
+  /**
+   * Which sources to list, and at most how many. A null does not restrict them.
+   *
+   * @param joinToken the number of the join token that admitted them
+   */
   public record Filter(
-      boolean silentOnly, @Nullable String zone, @Nullable String withoutMetric, int limit) {
+      boolean silentOnly,
+      @Nullable String zone,
+      @Nullable String withoutMetric,
+      @Nullable String joinToken,
+      int limit) {
+    public Filter(
+        boolean silentOnly, @Nullable String zone, @Nullable String withoutMetric, int limit) {
+      this(silentOnly, zone, withoutMetric, null, limit);
+    }
+
     public Filter(boolean silentOnly, @Nullable String zone, int limit) {
       this(silentOnly, zone, null, limit);
     }

@@ -11,11 +11,14 @@ import io.leeway.agent.JoinClient;
 import io.leeway.agent.SourceConfig;
 import io.leeway.client.Answer;
 import io.leeway.client.Interval;
+import io.leeway.client.SourcePage;
 import io.leeway.protocol.join.Credential;
 import io.leeway.protocol.join.JoinExchange;
 import io.leeway.protocol.join.JoinExchange.Purpose;
+import io.leeway.protocol.join.JoinToken;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.TokenNumber;
 import io.leeway.security.authority.Rotation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -97,6 +100,50 @@ class JoinTest {
 
         assertThat(answers).noneMatch(JoinTest::countsAServer);
       }
+    }
+  }
+
+  @Test
+  void aRevokedTokenTakesItsServersWithItEvenThroughARotation() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      cluster.start(cluster.config("bystander", cluster.relay.address()), 1);
+      cluster.own(Agent.start(fetchAKeyAsAThief(cluster).build())).gauge(LOAD.name()).set(90);
+      awaitAnswer(cluster, 91);
+      TokenNumber stolen =
+          JoinToken.parse(Files.readString(dir.resolve("stolen.token"))).claims().number();
+
+      cluster.authority.revokeJoinToken(ZONE, stolen);
+      cluster.authority.rotateZone(ZONE, Rotation.ADD);
+
+      await(() -> cluster.admin.answer("all").missingSources(), List.of(ID)::equals);
+      SourcePage.Filter admitted = new SourcePage.Filter(false, null, null, stolen.toString(), 9);
+      assertThat(cluster.admin.listSources(admitted).sources())
+          .extracting(SourcePage.Source::id)
+          .containsExactly(ID);
+      cluster.admin.retireSource(ID);
+      awaitAnswer(cluster, 1);
+    }
+  }
+
+  @Test
+  void aTokenThatIsUsedUpStaysSoAtARelayThatStartsLater() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      Files.writeString(
+          dir.resolve("join.token"),
+          cluster.authority.issueLimitedJoinToken(ZONE, Instant.now().plusSeconds(600), 1).text());
+      startAndAwaitAnswer(cluster, 10);
+
+      cluster.relay.close();
+      SourceConfig.Builder second =
+          SourceConfig.builder("second")
+              .keyFile(dir.resolve("second.key"), dir.resolve("join.token"))
+              .label("site", ZONE)
+              .relay(cluster.relay("b").address())
+              .gauges(LOAD.name());
+
+      assertThat(check(second)).isEqualTo(Verdict.WRONG_KEY);
     }
   }
 

@@ -6,6 +6,7 @@ import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
+import io.leeway.protocol.seal.TokenNumber;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.StateMachine;
@@ -13,6 +14,7 @@ import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.relay.Relay;
 import io.leeway.relay.RelayState;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -59,6 +61,10 @@ final class RelaySupervisor implements StateMachine, Link.Listener {
 
   @Nullable SourceStatus statusOf(String source) {
     return relay == null ? null : relay.statusOf(source);
+  }
+
+  List<String> enrolledWith(TokenNumber token) {
+    return relay == null ? List.of() : relay.enrolledWith(token);
   }
 
   RelayState state() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.seal.PacketCodec;
+import io.leeway.protocol.seal.TokenNumber;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -19,7 +20,7 @@ import java.util.function.Supplier;
 import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
 
-/** The relay's end of the exchange. It keeps nothing of a request, and belongs to one thread. */
+/** The relay's end of the exchange. It belongs to one thread. */
 public final class JoinServer {
   private static final System.Logger LOG = System.getLogger(JoinServer.class.getName());
 
@@ -27,9 +28,6 @@ public final class JoinServer {
   static final int REFUSALS_PER_SECOND = 100;
 
   private static final SecureRandom SALTS = new SecureRandom();
-
-  /** A salt is less than this, so that any reader of a backup's JSON keeps it exactly. */
-  private static final long SALT_LIMIT = 1L << 53;
 
   /** What the relay knows of its zone. */
   public interface Zone {
@@ -45,7 +43,14 @@ public final class JoinServer {
     default void onKeyRequest(
         String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {}
 
-    /** Notes that somebody has asked for a key with a token that is not authentic. */
+    /** Returns the ids on the roster whose keys a join token fetched. */
+    default List<String> enrolledWith(TokenNumber token) {
+      return List.of();
+    }
+
+    /**
+     * Notes that somebody has asked for a key with a token that is not authentic, or is used up.
+     */
     default void onWrongToken() {}
   }
 
@@ -54,6 +59,7 @@ public final class JoinServer {
   private final Clock clock;
   private final PacketCodec.Socket socket;
   private final TokenBucket refusals;
+  private final TokenUses uses;
 
   // Two limits, so that a flood with a stolen token cannot hold up a rotation.
   private final GrantLimit joins = new GrantLimit();
@@ -70,6 +76,7 @@ public final class JoinServer {
     this.zone = zone;
     this.clock = clock;
     this.socket = socket;
+    this.uses = new TokenUses(zone::enrolledWith);
     this.refusals = new TokenBucket(REFUSALS_PER_SECOND, REFUSALS_PER_SECOND, clock.monotonicUs());
   }
 
@@ -87,12 +94,15 @@ public final class JoinServer {
     Envelope envelope = Envelope.copyOf(packet);
     JoinRequest claimed = JoinRequest.open(envelope, null);
     KeyRing keys = zoneKeys == null ? null : zoneKeys.get();
-    boolean wantsFirstKey = claimed.token() != null && claimed.publicKey() != null;
+    JoinToken.Claims token = claimed.token();
+    boolean wantsFirstKey = token != null && claimed.publicKey() != null;
     for (SecretKey secret : secretsFor(claimed, keys)) {
-      if (envelope.isSealedWith(secret)) {
+      if (envelope.isSealedWith(secret)
+          && (token == null || uses.hasRoom(token, claimed.source()))) {
         JoinRequest request = JoinRequest.open(envelope, secret);
         JoinReply reply = reply(from, request, envelope.tag(), keys, secret);
-        if (wantsFirstKey) {
+        if (token != null && wantsFirstKey) {
+          uses.record(token, request.source());
           zone.onKeyRequest(request.source(), request.labels(), request.metrics(), reply.verdict());
         }
         send(from, reply, secret);
@@ -154,8 +164,15 @@ public final class JoinServer {
     KeyRing ring = keys.forSource(request.source(), saltToGrant(request));
     EncryptedKeys granted =
         EncryptedKeys.encrypt(getsAll ? ring : ring.withOnly(proved), publicKey, tag);
-    if (joining) {
-      LOG.log(Level.INFO, "Gave {0} at {1} its key, for a join token", request.source(), from);
+    JoinToken.Claims token = request.token();
+    if (joining && token != null) {
+      String named = token.source() == null ? " numbered " + token.number() : "";
+      LOG.log(
+          Level.INFO,
+          "Gave {0} at {1} its key, for a join token{2}",
+          request.source(),
+          from,
+          named);
     }
     return new JoinReply(tag, verdict, label, granted);
   }
@@ -169,7 +186,7 @@ public final class JoinServer {
     if (token == null) {
       return request.salt();
     }
-    return token.isSalted() ? SALTS.nextLong(1, SALT_LIMIT) : 0;
+    return token.isSalted() ? token.number().newSalt(SALTS) : 0;
   }
 
   private static Verdict judge(

@@ -19,7 +19,7 @@ public enum Verdict {
   TOKEN_EXPIRED(Kind.REFUSED, "refuses the join token, which has expired"),
   WRONG_KEY(
       Kind.REFUSED,
-      "refuses the key or join token: it is missing, revoked, rotated out, or for another zone or id"),
+      "refuses the key or join token: it is missing, revoked, used up, rotated out, or for another zone or id"),
   NO_SECURITY(Kind.REFUSED, "runs without credentials, so it cannot check a key or join token"),
   BUSY(Kind.UNAVAILABLE, "is giving out too many keys, and must be asked again"),
   NO_COORDINATOR(Kind.UNAVAILABLE, "is running, but no coordinator serves it"),

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -26,17 +27,22 @@ import javax.crypto.spec.SecretKeySpec;
  * be accepted everywhere before it is used anywhere.
  *
  * <p>As text, each key is a line with its generation, its 32 bytes in base64 and its expiry. Each
- * revocation is a line {@code revoked COUNT ID}, and a salt is a line {@code salt NUMBER}.
+ * revocation is a line {@code revoked COUNT ID} or {@code revoked-token NUMBER}, and a salt is a
+ * line {@code salt NUMBER}.
  *
  * @param revocations in a zone's ring, how often the key of each source has been revoked
+ * @param revokedTokens in a zone's ring, the join tokens that are revoked with the keys they
+ *     fetched
  * @param salt in a source's ring, what makes it differ from every other ring that a join token has
  *     fetched for the same id. It is no secret, and is 0 in a ring that was made for a named id
  */
-public record KeyRing(List<Key> keys, Map<String, Integer> revocations, long salt) {
+public record KeyRing(
+    List<Key> keys, Map<String, Integer> revocations, List<TokenNumber> revokedTokens, long salt) {
   private static final int KEY_BYTES = 32;
   private static final Pattern KEY_LINE =
       Pattern.compile("(\\d{1,8}) ([A-Za-z0-9+/]{43}=)(?: (\\S+))?");
   private static final Pattern REVOCATION_LINE = Pattern.compile("revoked (\\d{1,9}) (.+)");
+  private static final Pattern TOKEN_LINE = Pattern.compile("revoked-token (\\S+)");
   private static final Pattern SALT_LINE = Pattern.compile("salt (\\d{1,18})");
   private static final String NOT_A_KEY = "this is not a key that 'leeway keys' made";
 
@@ -99,7 +105,12 @@ public record KeyRing(List<Key> keys, Map<String, Integer> revocations, long sal
     this(keys, Map.of(), 0);
   }
 
+  public KeyRing(List<Key> keys, Map<String, Integer> revocations, long salt) {
+    this(keys, revocations, List.of(), salt);
+  }
+
   public KeyRing {
+    revokedTokens = List.copyOf(revokedTokens);
     keys = List.copyOf(keys);
     revocations = Map.copyOf(revocations);
     if (keys.isEmpty() || keys.size() > MAX_KEYS) {
@@ -114,11 +125,15 @@ public record KeyRing(List<Key> keys, Map<String, Integer> revocations, long sal
   public static KeyRing parse(String text) {
     List<Key> keys = new ArrayList<>();
     Map<String, Integer> revocations = new HashMap<>();
+    List<TokenNumber> revokedTokens = new ArrayList<>();
     long salt = 0;
     for (String line : text.lines().filter(line -> !line.isBlank()).toList()) {
       Matcher revocation = REVOCATION_LINE.matcher(line);
       Matcher salted = SALT_LINE.matcher(line.strip());
-      if (salted.matches()) {
+      Matcher token = TOKEN_LINE.matcher(line.strip());
+      if (token.matches()) {
+        revokedTokens.add(TokenNumber.parse(token.group(1)));
+      } else if (salted.matches()) {
         salt = Long.parseLong(salted.group(1));
       } else if (revocation.matches()) {
         revocations.put(revocation.group(2), Integer.valueOf(revocation.group(1)));
@@ -126,7 +141,7 @@ public record KeyRing(List<Key> keys, Map<String, Integer> revocations, long sal
         keys.add(Key.parse(line.strip()));
       }
     }
-    return new KeyRing(keys, revocations, salt);
+    return new KeyRing(keys, revocations, revokedTokens, salt);
   }
 
   /** The key that seals. */
@@ -151,8 +166,12 @@ public record KeyRing(List<Key> keys, Map<String, Integer> revocations, long sal
 
   /** Returns the same ring with just one of its keys. */
   public KeyRing withOnly(SecretKey secret) {
-    return new KeyRing(
-        keys.stream().filter(key -> key.secret().equals(secret)).toList(), revocations, salt);
+    return withKeys(keys.stream().filter(key -> key.secret().equals(secret)).toList());
+  }
+
+  /** Returns a ring of other keys, in which the same things are revoked. */
+  public KeyRing withKeys(List<Key> others) {
+    return new KeyRing(others, revocations, revokedTokens, salt);
   }
 
   /**
@@ -166,7 +185,10 @@ public record KeyRing(List<Key> keys, Map<String, Integer> revocations, long sal
   public KeyRing forSource(String id, long sourceSalt) {
     Integer revoked = revocations.get(id);
     String purpose = revoked == null ? "source " + id : "reissue " + revoked + " " + id;
-    String salted = sourceSalt == 0 ? purpose : "salt " + sourceSalt + " " + purpose;
+    boolean isOfRevokedToken = revokedTokens.stream().anyMatch(token -> token.gave(sourceSalt));
+    // Nobody is ever given the keys that stand in for those of a revoked token.
+    String kind = isOfRevokedToken ? "void " : "salt ";
+    String salted = sourceSalt == 0 ? purpose : kind + sourceSalt + " " + purpose;
     return new KeyRing(keys.stream().map(key -> key.derive(salted)).toList(), Map.of(), sourceSalt);
   }
 
@@ -175,7 +197,14 @@ public record KeyRing(List<Key> keys, Map<String, Integer> revocations, long sal
     Names.checkText("source id", source);
     Map<String, Integer> more = new HashMap<>(revocations);
     more.merge(source, 1, Integer::sum);
-    return new KeyRing(keys, more, salt);
+    return new KeyRing(keys, more, revokedTokens, salt);
+  }
+
+  /** Returns a zone's ring that refuses a join token, and every key that it has fetched. */
+  public KeyRing revoking(TokenNumber token) {
+    List<TokenNumber> more =
+        Stream.concat(revokedTokens.stream(), Stream.of(token)).distinct().toList();
+    return new KeyRing(keys, revocations, more, salt);
   }
 
   /**
@@ -186,6 +215,7 @@ public record KeyRing(List<Key> keys, Map<String, Integer> revocations, long sal
     StringBuilder text = new StringBuilder(salt == 0 ? "" : "salt " + salt + "\n");
     new TreeMap<>(revocations)
         .forEach((source, count) -> text.append("revoked " + count + " " + source + "\n"));
+    revokedTokens.forEach(token -> text.append("revoked-token " + token + "\n"));
     return text + keys.stream().map(Key::line).collect(joining());
   }
 }

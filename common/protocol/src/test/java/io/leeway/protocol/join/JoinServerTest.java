@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,7 @@ class JoinServerTest implements JoinServer.Zone, Clock {
   private final Credential token = token(zoneKeys, null);
   private final Set<String> enrolled = new HashSet<>(Set.of("old"));
   private final Set<String> reporting = new HashSet<>();
+  private final Set<String> asking = new HashSet<>();
   private final List<byte[]> replies = new ArrayList<>();
   private final JoinServer server =
       new JoinServer(() -> zoneKeys, this, this, (to, packet) -> replies.add(packet));
@@ -53,6 +55,62 @@ class JoinServerTest implements JoinServer.Zone, Clock {
     KeyRing granted = requireNonNull(ask("new", token).keys());
     assertThat(granted.salt()).isPositive();
     assertThat(granted).isEqualTo(zoneKeys.forSource("new", granted.salt()));
+  }
+
+  @Test
+  void aLimitedTokenServesOnlyItsFirstIds() {
+    Credential forTwo = limitedToken(2);
+    complete(new JoinExchange("checked", new TreeMap<>(), forTwo, Purpose.CHECK));
+
+    for (String id : List.of("a", "b", "a")) {
+      assertThat(ask(id, forTwo).keys()).isNotNull();
+    }
+    assertRefused("c", forTwo, Verdict.WRONG_KEY);
+    assertThat(ask("c", limitedToken(2)).keys()).isNotNull();
+  }
+
+  @Test
+  void aLimitCannotBeRaisedOrDropped() {
+    JoinToken real = JoinToken.issueLimited(zoneKeys, Instant.ofEpochSecond(3_600), 1);
+
+    for (int limit : List.of(0, 2)) {
+      JoinToken.Claims edited =
+          new JoinToken.Claims(3_600, null, true, limit, real.claims().serial());
+      assertRefused("a", Credential.of(new JoinToken(edited, real.secret())), Verdict.WRONG_KEY);
+    }
+  }
+
+  /** Each request that the zone is told of makes a missing member (bug 1640). */
+  @Test
+  void anExpiredTokenMakesNoMoreMissingMembersThanItsLimitAndNoneOnceRevoked() {
+    Credential forThree = limitedToken(3);
+    nowUs = EXPIRY_US;
+
+    IntStream.range(0, 600).forEach(id -> ask("made-up" + id, forThree));
+    zoneKeys = zoneKeys.revoking(requireNonNull(token.token()).number());
+    ask("another", token);
+
+    assertThat(asking).containsExactlyInAnyOrder("made-up0", "made-up1", "made-up2");
+  }
+
+  @Test
+  void aRevokedTokenTakesItsOwnKeysWithItAndNoOthers() {
+    KeyRing ofStolen = requireNonNull(ask("a", token).keys());
+    Credential other = limitedToken(5);
+    KeyRing ofOther = requireNonNull(ask("b", other).keys());
+
+    zoneKeys = KeyRing.parse(zoneKeys.revoking(requireNonNull(token.token()).number()).text());
+
+    assertRefused("c", token, Verdict.WRONG_KEY);
+    assertRefused("a", Credential.of(ofStolen).get(0), Verdict.WRONG_KEY);
+    assertRefused("b", Credential.of(ofOther).get(0), Verdict.NOT_ENROLLED);
+    assertThat(ask("c", other).keys()).isNotNull();
+  }
+
+  private Credential limitedToken(int maxServers) {
+    Instant expiresAt = Instant.ofEpochSecond(EXPIRY_US / 1_000_000);
+    return Credential.of(
+        JoinToken.parse(JoinToken.issueLimited(zoneKeys, expiresAt, maxServers).text()));
   }
 
   @Test
@@ -90,6 +148,7 @@ class JoinServerTest implements JoinServer.Zone, Clock {
   public void onKeyRequest(
       String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
     statedLabels = labels;
+    asking.add(source);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.leeway.protocol.join.JoinToken;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.TokenNumber;
 import io.leeway.protocol.seal.WholeFiles;
 import io.leeway.security.Access;
 import io.leeway.security.CertifiedKey;
@@ -114,6 +115,18 @@ public final class Authority {
     return JoinToken.issue(zoneKeys(zone), expiresAt, source);
   }
 
+  /** Makes a token for at most so many servers. It is kept nowhere. */
+  public JoinToken issueLimitedJoinToken(String zone, Instant expiresAt, int maxServers)
+      throws IOException {
+    return JoinToken.issueLimited(zoneKeys(zone), expiresAt, maxServers);
+  }
+
+  /** Ends a join token and the keys that it fetched, and returns the file for the zone's relays. */
+  public Path revokeJoinToken(String zone, TokenNumber token) throws IOException {
+    change(() -> writeDurably(folder.zoneKey(zone), zoneKeys(zone).revoking(token).text()));
+    return folder.zoneKey(zone);
+  }
+
   /** Gives one source a new key, and returns the file that the zone's relays must be given. */
   public Path revokeSource(String zone, String source) throws IOException {
     change(
@@ -219,7 +232,7 @@ public final class Authority {
     try {
       List<KeyRing.Key> keys =
           step.apply(before.keys(), KeyRing.Key::generation, KeyRing.Key::random);
-      return new KeyRing(keys, before.revocations(), 0);
+      return before.withKeys(keys);
     } catch (IllegalArgumentException refused) {
       throw new IllegalArgumentException("in zone " + zone + ", " + refused.getMessage(), refused);
     }

@@ -12,6 +12,7 @@ import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.seal.TokenNumber;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.request.ApiClock;
@@ -55,10 +56,15 @@ public final class ClusterEndpoints {
     }
   }
 
-  private record Filter(boolean silentOnly, @Nullable String zone, @Nullable String withoutMetric) {
+  private record Filter(
+      boolean silentOnly,
+      @Nullable String zone,
+      @Nullable String withoutMetric,
+      @Nullable TokenNumber joinToken) {
     boolean passes(ZoneState state, int position) {
       return (zone == null || zone.equals(state.zone().name()))
           && (!silentOnly || state.silent().get(position))
+          && (joinToken == null || joinToken.gave(state.zone().member(position).salt()))
           && (withoutMetric == null
               || !state.zone().member(position).metrics().includes(withoutMetric));
     }
@@ -112,10 +118,14 @@ public final class ClusterEndpoints {
   }
 
   private Future<Reply> listSources(ApiRequest request, Routes routes) {
-    request.allowing("silent", "zone", "without_metric", "limit");
+    request.allowing("silent", "zone", "without_metric", "join_token", "limit");
+    String joinToken = request.parameter("join_token");
     Filter filter =
         new Filter(
-            request.flag("silent"), request.parameter("zone"), request.parameter("without_metric"));
+            request.flag("silent"),
+            request.parameter("zone"),
+            request.parameter("without_metric"),
+            joinToken == null ? null : TokenNumber.parse(joinToken));
     long limit = Math.min(request.whole("limit", DEFAULT_SOURCES), MAX_SOURCES);
     return gateway
         .overviewOfSilence()
