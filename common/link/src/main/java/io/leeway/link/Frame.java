@@ -56,6 +56,7 @@ public interface Frame extends MessageCodec.Message {
         .with(130, InMaintenance.class, InMaintenance::read)
         .with(150, SeriesAsked.class, SeriesAsked::read)
         .with(151, SeriesTold.class, SeriesTold::read)
+        .with(171, CatalogPosition.class, CatalogPosition::read)
         .with(117, Stamp.class, Stamp::read)
         .with(115, NewCertificate.class, NewCertificate::read)
         .with(20, PeerHello.class, PeerHello::read);

@@ -132,7 +132,10 @@ public final class CoordinatorHost implements AutoCloseable {
                       api.answerListener(),
                       new FailureLog());
               log.start(made.logListener());
-              links.start(made);
+              Witnesses witnesses = new Witnesses(made, runner, log, options.credentials());
+              closers.push(witnesses::close);
+              witnesses.start();
+              links.start(witnesses);
               runner.start(made);
               return made;
             });

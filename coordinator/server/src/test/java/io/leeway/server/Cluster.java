@@ -1,5 +1,6 @@
 package io.leeway.server;
 
+import java.nio.file.Files;
 import io.leeway.agent.Agent;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.zookeeper.CatalogMember;
@@ -63,6 +64,12 @@ final class Cluster implements AutoCloseable {
     return start(options(id, http, catalogConfig.connectString()));
   }
 
+  /** One at a given address, which has an empty state_dir at each start. */
+  CoordinatorHost forgetfulCoordinator(InetSocketAddress listen) throws IOException {
+    Path empty = Files.createTempDirectory(catalogConfig.dataDir().getParent(), "state");
+    return start(options("c1", listen, ANY_PORT, catalogConfig.connectString(), empty));
+  }
+
   /** One whose thread the test can hold up. */
   CoordinatorHost coordinator(String id, EventLoops loops) throws IOException {
     return own(
@@ -78,9 +85,14 @@ final class Cluster implements AutoCloseable {
   }
 
   private CoordinatorOptions options(String id, InetSocketAddress http, String members) {
+    return options(id, ANY_PORT, http, members, stateDir(id));
+  }
+
+  private CoordinatorOptions options(
+      String id, InetSocketAddress listen, InetSocketAddress http, String members, Path stateDir) {
     return new CoordinatorOptions(
         id,
-        ANY_PORT,
+        listen,
         null,
         http,
         members,
@@ -90,7 +102,7 @@ final class Cluster implements AutoCloseable {
         Allocator.PRICED,
         Answering.SHARE,
         alerting,
-        stateDir(id),
+        stateDir,
         null);
   }
 

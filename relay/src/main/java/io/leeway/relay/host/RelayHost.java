@@ -13,6 +13,7 @@ import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.TokenNumber;
 import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
 import io.leeway.relay.Relay;
@@ -134,7 +135,7 @@ public final class RelayHost implements AutoCloseable {
         new RelaySupervisor(
             config.zone(), () -> new Relay(sized, expiries, Clock.SYSTEM, random, port, links));
     supervisor = relay;
-    links.start(relay);
+    links.start(new PositionKeeper(relay));
     port.serveJoins(new ServedZone(relay, credentials));
     port.start(relay::onDatagram, relay::saltOf);
     runner.start(() -> poll(relay));
@@ -161,6 +162,11 @@ public final class RelayHost implements AutoCloseable {
     public void onKeyRequest(
         String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
       relay.onKeyRequest(source, labels, metrics, verdict);
+    }
+
+    @Override
+    public List<String> enrolledWith(TokenNumber token) {
+      return relay.enrolledWith(token);
     }
 
     @Override

@@ -47,6 +47,9 @@ final class HistoryCheck {
 
   private final ReadingFile memory;
 
+  /** The last position that somebody else has shown, and that the catalog seemed to lack. */
+  private volatile Position witnessed = Position.NONE;
+
   /** The members as they name themselves, which does not depend on how they were given. */
   private volatile Set<String> holders = Set.of();
 
@@ -72,6 +75,21 @@ final class HistoryCheck {
 
   long deliveredIndex() {
     return last.index();
+  }
+
+  Position position() {
+    return new Position(holders, last);
+  }
+
+  /** Returns what a position says was read from this catalog, which may be nothing. */
+  Reading readingAt(Position position) {
+    Reading reading = position.readingFrom(holders);
+    return reading.binds(history()) ? reading : Reading.NONE;
+  }
+
+  /** Has every later check demand what was read at a position. */
+  void demand(Position position) {
+    witnessed = position;
   }
 
   int shunnedMembers() {
@@ -128,6 +146,11 @@ final class HistoryCheck {
       Stat earlier = Request.await(entryAt(remembered).sendTo(member)).orElse(null);
       hasLost |= remembered.isLostFrom(shown, lastIndex, earlier);
     }
+    Reading ofWitness = witnessed.readingFrom(shownHolders);
+    if (ofWitness.binds(shown)) {
+      Stat seen = Request.await(entryAt(ofWitness).sendTo(member)).orElse(null);
+      hasLost |= ofWitness.isLostFrom(shown, lastIndex, seen);
+    }
     boolean isMarked =
         Request.await(mark).filter(set -> RollbackMark.stands(set.getMzxid(), zxid)).isPresent();
     if (isMostlyRolledBack(name, hasLost) && !isMarked) {
@@ -161,7 +184,7 @@ final class HistoryCheck {
     return OptionalLong.of(lastIndex);
   }
 
-  private static Request<Optional<Stat>> entryAt(Reading reading) {
+  static Request<Optional<Stat>> entryAt(Reading reading) {
     return Request.find(Nodes.entry(Math.max(1, reading.index())), null);
   }
 

@@ -60,7 +60,7 @@ final class MemberLink implements AutoCloseable {
   private boolean shunned;
 
   /** Completing it ends the last session, which outlasts its certificates until the next opens. */
-  private CompletableFuture<Void> lastEnd = new CompletableFuture<>();
+  private volatile CompletableFuture<Void> lastEnd = new CompletableFuture<>();
 
   /** Once one of these is dropped, the last session ends even if no handshake can replace it. */
   private List<X509Certificate> lastAuthorities = List.of();
@@ -83,6 +83,11 @@ final class MemberLink implements AutoCloseable {
 
   void start() {
     thread.start();
+  }
+
+  /** Ends the session, so that the member's history is checked again. Any thread may call. */
+  void reopen() {
+    lastEnd.complete(null);
   }
 
   @Override

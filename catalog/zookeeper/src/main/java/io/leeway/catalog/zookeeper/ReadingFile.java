@@ -4,8 +4,6 @@ import io.leeway.catalog.state.HistoryId;
 import io.leeway.protocol.seal.WholeFiles;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,7 +12,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,12 +24,6 @@ import org.slf4j.LoggerFactory;
 final class ReadingFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReadingFile.class);
   private static final int LAST_SAVE_S = 5;
-
-  /**
-   * @param ensemble the members that held the catalog. What was read from wholly other members may
-   *     be of a copy, and binds nobody here
-   */
-  private record Position(Set<String> ensemble, Reading reading) {}
 
   private final @Nullable Path folder;
 
@@ -52,8 +43,7 @@ final class ReadingFile implements AutoCloseable {
   Reading recall(HistoryId history, Set<String> ensemble) {
     return atStart
         .computeIfAbsent(history.foundedAtMs(), this::read)
-        .filter(position -> !Collections.disjoint(position.ensemble(), ensemble))
-        .map(Position::reading)
+        .map(position -> position.readingFrom(ensemble))
         .orElse(Reading.NONE);
   }
 
@@ -82,7 +72,7 @@ final class ReadingFile implements AutoCloseable {
     try {
       return folder == null
           ? Optional.empty()
-          : Checksummed.read(fileOf(foundedAtMs)).map(ReadingFile::parsePosition);
+          : Checksummed.read(fileOf(foundedAtMs)).map(Position::parse);
     } catch (IOException e) {
       warn(e);
       return Optional.empty();
@@ -92,10 +82,9 @@ final class ReadingFile implements AutoCloseable {
   private void save() {
     Position position = Objects.requireNonNull(unsaved.getAndSet(null));
     Path file = fileOf(position.reading().history().foundedAtMs());
-    String text = format(position.reading()) + "\n" + String.join("\n", position.ensemble());
     try {
       WholeFiles.createParents(file);
-      WholeFiles.writeDurably(file, Checksummed.text(text));
+      WholeFiles.writeDurably(file, Checksummed.text(position.text()));
       isFailing = false;
     } catch (IOException e) {
       if (!isFailing) {
@@ -107,26 +96,5 @@ final class ReadingFile implements AutoCloseable {
 
   private void warn(IOException cause) {
     LOG.warn("Cannot use {}, so old catalog disks may go unnoticed: {}", folder, cause.toString());
-  }
-
-  private static String format(Reading reading) {
-    HistoryId history = reading.history();
-    return "%s %s %s %s %s"
-        .formatted(
-            history.foundedAtMs(),
-            history.losses(),
-            reading.index(),
-            reading.zxid(),
-            reading.madeAtMs());
-  }
-
-  private static Position parsePosition(String text) {
-    List<String> lines = text.lines().toList();
-    return new Position(Set.copyOf(lines.subList(1, lines.size())), parse(lines.get(0)));
-  }
-
-  private static Reading parse(String line) {
-    long[] fields = Stream.of(line.split(" ", 5)).mapToLong(Long::parseLong).toArray();
-    return new Reading(new HistoryId(fields[0], fields[1]), fields[2], fields[3], fields[4]);
   }
 }

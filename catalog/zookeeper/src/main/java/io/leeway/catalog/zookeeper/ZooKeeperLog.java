@@ -11,8 +11,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -23,6 +26,7 @@ import java.util.function.Supplier;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.client.ConnectStringParser;
+import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,6 +122,60 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
    */
   public CompletableFuture<String> abandoned() {
     return abandoned;
+  }
+
+  /** Returns how far the log has been read, for somebody else to keep, or nothing if not at all. */
+  public String position() {
+    Position position = historyCheck.position();
+    return position.reading().index() == 0 ? "" : position.text();
+  }
+
+  /**
+   * Returns those of some positions that the catalog seems to have lost. It waits for a quorum.
+   *
+   * @throws IOException if the catalog is out of reach
+   */
+  public Set<String> findLost(Set<String> positions) throws IOException, InterruptedException {
+    if (!historyCheck.history().isKnown()) {
+      throw new IOException("the catalog has not been read yet");
+    }
+    try {
+      Set<String> lost = new HashSet<>();
+      long lastIndex = historyCheck.deliveredIndex();
+      boolean isCurrent = false;
+      for (String position : positions) {
+        Reading reading = historyCheck.readingAt(Position.parse(position));
+        if (reading.index() > lastIndex && !isCurrent) {
+          lastIndex = Request.await(ensemble.call(Request.confirmation(lastIndex)));
+          isCurrent = true;
+        }
+        if (reading.index() > 0 && isLost(reading, lastIndex)) {
+          lost.add(position);
+        }
+      }
+      return lost;
+    } catch (KeeperException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private boolean isLost(Reading reading, long lastIndex)
+      throws KeeperException, InterruptedException {
+    Optional<Stat> entry =
+        reading.index() > lastIndex
+            ? Optional.empty()
+            : Request.await(
+                ensemble.callMemberWith(reading.index(), HistoryCheck.entryAt(reading)));
+    return reading.isLostFrom(historyCheck.history(), lastIndex, entry.orElse(null));
+  }
+
+  /**
+   * Checks every member against a position, as if this log had read so far itself. If most have
+   * lost it, the catalog is marked and the log is {@link #abandoned}.
+   */
+  public void demand(String position) {
+    historyCheck.demand(Position.parse(position));
+    links.forEach(MemberLink::reopen);
   }
 
   /** Writes through each member, and tells which of them are serving. */

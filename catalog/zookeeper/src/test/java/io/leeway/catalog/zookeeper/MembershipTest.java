@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -190,36 +191,62 @@ class MembershipTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1601: a lone member cannot tell that its whole folder is old")
-  void aLoneMemberNoticesAnOldFolder() throws Exception {
+  void aPositionThatWasKeptElsewhereShowsALoneMembersOldFolder() throws Exception {
     try (LocalMembers members = new LocalMembers(dir, 1)) {
       members.runEpoch("first");
       Path old = members.copyFolder(1);
-      members.runEpoch("acknowledged");
+      members.start(1);
+      String kept = positionAfterWriting(members);
+      members.close();
       members.replaceFolder(1, old);
+      members.start(1);
 
-      assertStaysOut(members.config(1));
+      assertNobodyReadsOnceShown(kept, members);
     }
   }
 
   @Test
-  @ExpectedToFail("Bug 1602: nothing shows a write once all the disks that had it are old")
-  void membersNoticeThatMostFoldersAreOld() throws Exception {
+  void aPositionThatWasKeptElsewhereShowsThatMostFoldersAreOld() throws Exception {
     try (LocalMembers members = new LocalMembers(dir, 3)) {
       members.runEpoch("first");
       List<Path> old = List.of(members.copyFolder(1), members.copyFolder(2));
       members.start(1, 2, 3);
       members.assertAllHave();
       members.stop(3);
-      try (Client client = members.clientOf(1)) {
-        client.write("acknowledged");
-      }
+      String kept = positionAfterWriting(members);
       members.close();
       members.replaceFolder(1, old.get(0));
       members.replaceFolder(2, old.get(1));
-      members.start(1, 2);
+      members.start(1, 2, 3);
 
-      assertStaysOut(members.config(3), Client.PATIENCE);
+      assertNobodyReadsOnceShown(kept, members);
+    }
+  }
+
+  private static String positionAfterWriting(LocalMembers members) throws Exception {
+    try (Client client = new Client(members.config(1).connectString())) {
+      client.write("acknowledged");
+      String position = client.log().position();
+      assertThat(client.log().findLost(Set.of(position, "", "1 2 3"))).isEmpty();
+      return position;
+    }
+  }
+
+  /** The reader has filled the gap by then, and remembers nothing itself. */
+  private static void assertNobodyReadsOnceShown(String kept, LocalMembers members)
+      throws Exception {
+    try (Client reader = new Client(members.config(1).connectString())) {
+      reader.read();
+      assertThat(reader.log().findLost(Set.of(kept))).containsExactly(kept);
+      List.of("a", "b", "c").forEach(reader::write);
+      assertThat(reader.log().findLost(Set.of(kept))).containsExactly(kept);
+
+      reader.log().demand(kept);
+
+      assertThat(reader.log().abandoned()).succeedsWithin(Client.PATIENCE);
+    }
+    try (Client later = new Client(members.config(1).connectString())) {
+      assertThat(later.tryConfirm(Duration.ofSeconds(2))).isFalse();
     }
   }
 
@@ -242,10 +269,7 @@ class MembershipTest {
   }
 
   private static void assertStaysOut(MemberConfig config) throws IOException {
-    assertStaysOut(config, Duration.ofSeconds(6));
-  }
-
-  private static void assertStaysOut(MemberConfig config, Duration watched) throws IOException {
+    Duration watched = Duration.ofSeconds(6);
     try (CatalogMember member = CatalogMember.start(config)) {
       FutureTask<Boolean> caughtUp = new FutureTask<>(member::awaitCaughtUp);
       Threads.daemon("joining", caughtUp).start();

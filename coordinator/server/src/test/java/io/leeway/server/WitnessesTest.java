@@ -1,0 +1,142 @@
+package io.leeway.server;
+
+import static io.leeway.server.Cluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.zookeeper.CatalogMember;
+import io.leeway.catalog.zookeeper.MemberConfig;
+import io.leeway.link.CatalogPosition;
+import io.leeway.link.Frame;
+import io.leeway.link.Link;
+import io.leeway.link.RelayHello;
+import io.leeway.link.Route;
+import io.leeway.network.EventLoops;
+import io.leeway.network.MachineRunner;
+import io.leeway.network.TcpLinks;
+import io.leeway.network.TrafficMeter;
+import io.leeway.protocol.text.Notation;
+import io.leeway.protocol.time.Clock;
+import io.leeway.security.Credentials;
+import io.leeway.security.Role;
+import io.leeway.security.Signatures;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
+
+/** Relays show a catalog's position when nothing else is left to show it (bugs 1601 and 1602). */
+class WitnessesTest {
+  private static final String PURPOSE = "leeway catalog position";
+
+  @TempDir Path dir;
+
+  @Test
+  void aRelayShowsThatTheCatalogAndItsCoordinatorWereRolledBackTogether() throws Exception {
+    try (Cluster cluster = new Cluster(dir.resolve("present"))) {
+      InetSocketAddress listen = Cluster.freePorts(1);
+      CoordinatorHost first = cluster.forgetfulCoordinator(listen);
+      cluster.agent("a", cluster.relay("ams", first).address(), 1);
+      cluster.client(first).putQuery("before", "sum(load) within 1");
+      first.close();
+      cluster.catalog.close();
+      copy(dir.resolve("present"), dir.resolve("old"));
+
+      CatalogMember member = startMember(cluster, "present");
+      CoordinatorHost second = cluster.forgetfulCoordinator(listen);
+      cluster.client(second).putQuery("acknowledged", "sum(load) within 2");
+      await(() -> cluster.client(second).answer("acknowledged").bounded().isPresent(), yes -> yes);
+      assertThat(second.failure()).isNotDone();
+      second.close();
+      member.close();
+
+      startMember(cluster, "old");
+
+      assertThat(cluster.forgetfulCoordinator(listen).failure())
+          .succeedsWithin(Duration.ofSeconds(40))
+          .asString()
+          .contains("rolled back");
+      await(
+          cluster.client(cluster.forgetfulCoordinator(listen))::status,
+          status -> status.problems().toString().contains("has lost acknowledged writes"));
+    }
+  }
+
+  @Test
+  @ResourceLock(SecureCluster.LOCK)
+  void onlyAPositionThatACoordinatorHasSignedStopsTheCatalog() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      Credentials relay = Credentials.open(cluster.keys.relay(SecureCluster.ZONE), Role.RELAY);
+      CatalogPosition real = show(cluster, relay, CatalogPosition.NONE).get(40, TimeUnit.SECONDS);
+      String ahead = real.position().replaceFirst("^(\\d+ \\d+) \\d+", "$1 999999");
+
+      for (String wrong : new String[] {"", real.signature(), new Signatures(relay, PURPOSE).sign(ahead)}) {
+        assertThat(show(cluster, relay, new CatalogPosition(ahead, wrong)))
+            .as("a relay that is not believed is sent a true position")
+            .succeedsWithin(Duration.ofSeconds(40));
+      }
+      assertThat(cluster.coordinator.failure()).isNotDone();
+
+      Credentials coordinator = Credentials.open(cluster.keys.coordinator(), Role.COORDINATOR);
+      var unused =
+          show(
+              cluster,
+              relay,
+              new CatalogPosition(ahead, new Signatures(coordinator, PURPOSE).sign(ahead)));
+      assertThat(cluster.coordinator.failure()).succeedsWithin(Duration.ofSeconds(40));
+    }
+  }
+
+  /** Shows a position as a relay does, and completes with the one that it is then sent. */
+  private static CompletableFuture<CatalogPosition> show(
+      SecureCluster cluster, Credentials relay, CatalogPosition shown) throws IOException {
+    CompletableFuture<CatalogPosition> sent = new CompletableFuture<>();
+    MachineRunner runner = cluster.relayLoops.newRunner();
+    TcpLinks links =
+        new TcpLinks(
+            Frame.relayCodec(), cluster.relayLoops, runner, TrafficMeter.inMemory().atRelay(), relay);
+    cluster.own(() -> runner.stop(links::close));
+    Link.Listener listener =
+        new Link.Listener() {
+          @Override
+          public void onFrame(Link link, Frame frame) {
+            if (frame instanceof CatalogPosition position) {
+              sent.complete(position);
+            }
+          }
+
+          @Override
+          public void onClosed(Link link) {}
+        };
+    runner.call(
+        () -> {
+          links.start(listener);
+          runner.start(() -> Long.MAX_VALUE);
+          Link link = links.dial(cluster.coordinator.address());
+          link.send(new RelayHello(SecureCluster.ZONE, "witness", 0, 0));
+          link.send(shown);
+          return link;
+        });
+    return sent;
+  }
+
+  private CatalogMember startMember(Cluster cluster, String folder) throws IOException {
+    return cluster.own(
+        CatalogMember.start(
+            new MemberConfig(1, cluster.catalogConfig.members(), dir.resolve(folder), false)));
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+}
