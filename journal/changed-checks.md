@@ -219,6 +219,8 @@ These await a second reader.
 | `QuestionsTest`, three cases that read past a dead server | They send `tolerate`, since an instant query no longer tolerates it unasked. They expect the same values and warnings. A new case expects a refusal without it. |
 | the audit's and the machines' coordinators | They are given `--clock-error 1ms`, which was the default. |
 | `ApplyCommandTest`, the dry runs that prune | They give `--force`, which the real run needs, and may send `POST .../check` as well as `GET`. The forced `--prune-metrics` also prunes the queries, as a real cluster demands. |
+| `MembershipTest`, the marked cases of bugs 1601 and 1602 | They asked members alone to notice old folders, which none can. The same folders are now shown a position, and no reader may be served afterwards. |
+| `QueryScriptsTest.aMaxOrAMinPassesOverAnInfinityThatLoses` | `sum(-left) > 5` at -Inf was expected to be unknown, and is now expected to be clear, as in Prometheus. |
 | `FleetTest`, the marked case of bug 2342 | It extends the window by the new command, and expects the same members. |
 
 ## Gaps and pushed series

@@ -1,6 +1,6 @@
 # Bug 1501: agents with no declared clock stay unsure of the time
 
-**Partly open.** An agent whose site is far from its zone's coordinator, and declares no clock, is as unsure of the time as that round trip is long. Tight bounds are then missed (`clock_uncertain`), but the answers are true. Run a coordinator near the site, loosen the bound, or give its relays a `clock_error`.
+**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-keep-narrow) now state. An agent whose site is far from its zone's coordinator, and declares no clock, is as unsure of the time as that round trip is long. Tight bounds are then missed (`clock_uncertain`), but the answers are true. Run a coordinator near the site, loosen the bound, or give its relays a `clock_error`.
 
 Found by [the audit](../check-of-the-release.md), at seed 18005. Its `doubt_recovers` [failed in every storm](../audit-with-restored-checks.md#the-causes).
 

@@ -1,6 +1,6 @@
 # Bug 1602: old disks on most members lose acknowledged writes without a warning
 
-**Partly open.** If most catalog members come back on old disks, and every coordinator has restarted with an old or emptied `state_dir`, nothing is left to show the later writes, and they vanish without a warning. Never restore a member from a snapshot: start it with an empty folder.
+**Fixed** wherever one relay outlasts the rollback: see [relays as witnesses](../relays-as-witnesses.md). The rest is [what no design can see](../../docs/guarantees.md#what-no-design-can-see).
 
 Shown on real processes by an independent test of the catalog.
 
@@ -17,7 +17,7 @@ Shown on real processes by an independent test of the catalog.
 One member could stop the others when they lack its writes. But "two were rolled back and ran on" leaves the same three folders as "one is a copy that ran elsewhere" ([1603](bug-1603-clone-erases-good-copies.md)), and one bad folder must not stop a catalog.
 
 **What cannot be mended.** Take two runs. In one, everything is stopped at some moment and started later. In the other, a write follows that moment, and every disk is then put back to it. All processes start on the same bytes in both,
-and must serve in the first, so they serve in the second. `MembershipTest.membersNoticeThatMostFoldersAreOld` is such a run, and is expected to fail.
+and must serve in the first, so they serve in the second. A relay that ran throughout is no part of such a run (`MembershipTest.aPositionThatWasKeptElsewhereShowsThatMostFoldersAreOld`).
 
 **What is left.** A position is saved just after its entry is read, so a coordinator that is killed within one sync can forget the last entry. A witness that returns only after others have written and compacted past its position has nothing to compare.
 

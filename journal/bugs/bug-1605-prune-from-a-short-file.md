@@ -1,6 +1,6 @@
 # Bug 1605: `apply --prune` on a file that was cut short deleted the rest
 
-**Partly open.** `apply --prune` takes a file that was cut off between two rules for an edit, if it kept most of them. Apply only complete files, such as those of a commit.
+**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-see) now state. `apply --prune` takes a file that was cut off between two rules for an edit, if it kept most of them. Apply only complete files, such as those of a commit.
 
 Found by the test of the fix for bug 117.
 
@@ -15,3 +15,5 @@ Found by the test of the fix for bug 117.
 **Test.** `ApplyRulesTest.aFileThatWasCutShortPrunesNothingUnlessForced`. `aFileThatWasCutShortByOneRulePrunesNothing` is expected to fail.
 
 **Cost.** A large clean-up needs `--force`.
+
+**Defence.** A prune that deletes an alert with an open page says so, in a dry run too (`ApplyCommandTest.pruningAnAlertThatIsPagingIsWarnedOf`). It is no refusal, since deleting a noisy alert while it pages is ordinary.

@@ -1,6 +1,6 @@
 # Bug 1612: a widened answer leaves out a server that has just started
 
-**Partly open.** While a zone is silent or late, a widened answer's interval allows for only the servers that are known there, and not for one that has just started. The answer names the zone in `unheard_zones`. Give a server work only once its agent is ready, or list it in the inventory first.
+**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-see) now state. While a zone is silent or late, a widened answer's interval allows for only the servers that are known there, and not for one that has just started. The answer names the zone in `unheard_zones`. Give a server work only once its agent is ready, or list it in the inventory first.
 
 Found by the bench. The cause and the fix are those of [bug 1611](bug-1611-late-list-is-not-awaited.md).
 

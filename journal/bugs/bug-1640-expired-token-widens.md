@@ -1,7 +1,6 @@
 # Bug 1640: an expired join token still makes missing members
 
-**Open.** An expired join token, or one server's key, can still make missing members, and with over 500 ids makes the zone's queries
-unavailable. Use `revoke-zone` if one is stolen.
+**Fixed** as far as it can be, by [tokens that are limited, and revoked alone](../join-tokens.md). The rest is [what no design can see](../../docs/guarantees.md#what-no-design-can-see).
 
 Found by a review of the documents and the journal.
 
@@ -21,4 +20,4 @@ missing servers are already beyond an ordinary tolerance.
 **Failed attempt.** A relay listed no expired request beyond the 500th. No server was then unnamed, but 500 made-up ids removed a real server with an expired token from the list, with nothing to show for it. A thief could so make answers wrong, and not just unavailable.
 `HeardRunsTest.madeUpIdsHideNoRealServerWhoseTokenHasExpired` failed with that change.
 
-**Test.** `HeardRunsTest.anExpiredTokenLeavesNoServerUnnamed` is expected to fail.
+**Test.** `HeardRunsTest.anExpiredTokenLeavesNoServerUnnamed` shows the rest, for a token with no limit, and is expected to fail. `JoinServerTest.anExpiredTokenMakesNoMoreMissingMembersThanItsLimitAndNoneOnceRevoked` passes.

@@ -1,6 +1,6 @@
 # Bug 1643: strangers can flood the API
 
-**Partly open.** Strangers with no token can flood the API, and from over 1,000 addresses keep a new host's first handshakes from finishing. Keep the API behind a firewall.
+**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-keep-narrow) now state. Strangers with no token can flood the API, and from over 1,000 addresses keep a new host's first handshakes from finishing. Keep the API behind a firewall.
 
 Found by a review of the documents and the journal.
 

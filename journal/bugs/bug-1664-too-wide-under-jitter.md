@@ -1,6 +1,6 @@
 # Bug 1664: three queries stayed too wide under 40 ms of jitter
 
-**Open.** On a network with tens of milliseconds of jitter, a tight query may stay `too_wide`. Its interval is true. Loosen its bound, or lengthen its window.
+**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-keep-narrow) now state. On a network with tens of milliseconds of jitter, a tight query may stay `too_wide`. Its interval is true. Loosen its bound, or lengthen its window.
 
 Found by a recording of clients' requests under faults; see [the check of the release](../check-of-the-release.md).
 

@@ -1,6 +1,6 @@
 # Bug 2003: a file that was both renamed and moved doubled its pages
 
-**Partly open.** A rule file whose folder, name and every rule change at once, most of them in their selectors, is taken for a new file, and its old rules go on paging. Apply it with `--renamed-from`.
+**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-see) now state. A rule file whose folder, name and every rule change at once, most of them in their selectors, is taken for a new file, and its old rules go on paging. Apply it with `--renamed-from`.
 
 Found by an independent test of the first fixes to `leeway apply`.
 

@@ -1,6 +1,6 @@
 # Bug 2046: a small step of the cluster's time made every rate unknown for a window
 
-**Partly open.** A step forwards of the cluster's time can empty every server's windows of up to 100 times the step. Let the coordinators' time service step their clocks only before they start.
+**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-keep-narrow) now state. A step forwards of the cluster's time can empty every server's windows of up to 100 times the step. Let the coordinators' time service step their clocks only before they start.
 
 Found by an independent test of the fixes of the agent. The fix of 1804 brought it in.
 

@@ -1,6 +1,6 @@
 # Bug 210: a slewed clock or a paused virtual machine gave wrong bounded answers
 
-**Partly open.** A declared clock that is wrong by less than the round trips that check it can make bounded answers wrong, unless those show a pause of over 5 ms in the last 17 minutes. So can any clock that gains over 200 ppm. Declare no `clock_error` on a relay or an agent whose host may be paused, and limit chronyd's `maxslewrate`.
+**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-see) now state. A declared clock that is wrong by less than the round trips that check it can make bounded answers wrong, unless those show a pause of over 5 ms in the last 17 minutes. So can any clock that gains over 200 ppm. Declare no `clock_error` on a relay or an agent whose host may be paused, and limit chronyd's `maxslewrate`.
 
 **How it showed.** After a pause of 150 ms, a sum was bounded at 351 for a true 120, and answers stayed wrong for 16 s. A correction of half a second
 at chronyd's default rate did the same. Notices named spans in which nothing had happened.
@@ -115,3 +115,5 @@ With only the first change, two of four pauses, of 7 to 40 ms, still gave wrong 
 
 **What is left.** A clock that has always lagged by 40 ms sends the same messages as a right one whose path is 40 ms slower outwards and as much faster back. To believe a clock only as far as it is proved is therefore to ignore it, which is the default.
 `SmallLagTest.aFarDeclaredClockThatLagsFromItsStartGivesNoLaterValue` is expected to fail.
+
+**Defence.** No relay or agent declares a clock by default, and a coordinator on a network must be told of its own. Coordinators, relays and `leeway agent --check` read chronyd's config, and warn of a `maxslewrate` over 200 (`SlewLimitTest`).

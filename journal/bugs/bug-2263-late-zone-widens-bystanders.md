@@ -1,6 +1,6 @@
 # Bug 2263: a zone that is cut off widens queries that have no member in it
 
-**Open.** When a zone is cut off, queries that could gain a member there are widened for up to three beats, even if they have none there.
+**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-keep-narrow) now state. When a zone is cut off, queries that could gain a member there are widened for up to three beats, even if they have none there.
 Pin each zone's labels, or give the query a tolerance.
 
 Found by an independent test of the fix of bug 1611.

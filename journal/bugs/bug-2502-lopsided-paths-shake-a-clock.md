@@ -1,6 +1,6 @@
 # Bug 2502: a relay doubts its declared clock between coordinators with lopsided paths
 
-**Open.** If a relay's path is slower on the way out to one coordinator, and on the way back from another, it keeps losing its belief in its declared clock. Tight bounds are then missed, but the answers are true. No remedy has been tried.
+**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-keep-narrow) now state. If a relay's path is slower on the way out to one coordinator, and on the way back from another, it keeps losing its belief in its declared clock. Tight bounds are then missed, but the answers are true. No remedy has been tried.
 
 Found by the simulation, when the fix of [1655](bug-1655-not-bounded-after-faults.md) gave seed 2 of `TIES` a new run. It has not been shown on real processes.
 

@@ -1,6 +1,6 @@
 # Bug 2512: a relay that started while its link was slow lost its declared clock
 
-**Partly open.** If a relay's link becomes over 10 ms faster than it has ever been, but only towards the relay, its declared clock is not believed for 17 minutes. Tight bounds are then missed (`clock_uncertain`), but the answers are true. Restart that relay.
+**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-keep-narrow) now state. If a relay's link becomes over 10 ms faster than it has ever been, but only towards the relay, its declared clock is not believed for 17 minutes. Tight bounds are then missed (`clock_uncertain`), but the answers are true. Restart that relay.
 
 Found by an independent test of the fix of [2471](bug-2471-slow-link-ends-belief-in-a-clock.md).
 

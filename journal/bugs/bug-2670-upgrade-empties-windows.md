@@ -1,6 +1,6 @@
 # Bug 2670: a rate was unavailable after its agents were upgraded
 
-**Open.** An agent that is upgraded from a build as old as 149041e4 is missing from rates for a whole window, even with `state_dir`. A quick rollout can so make them unavailable. No answer is wrong. Upgrade no more agents within one window than your queries tolerate.
+**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-keep-narrow) now state. An agent that is upgraded from a build as old as 149041e4 is missing from rates for a whole window, even with `state_dir`. A quick rollout can so make them unavailable. No answer is wrong. Upgrade no more agents within one window than your queries tolerate.
 
 Found by [the audit of the final code](../audit-with-restored-checks.md#the-final-code).
 

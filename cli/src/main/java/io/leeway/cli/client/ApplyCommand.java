@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -105,6 +106,9 @@ public final class ApplyCommand implements Callable<Integer> {
   /** For some of those changes, what asks the cluster whether it would refuse them. */
   private final Map<Change, Runnable> checks = new HashMap<>();
 
+  /** The ids of the pruned alerts whose open pages have been warned of. */
+  private final Set<String> warnedOf = new HashSet<>();
+
   /** The file's queries as the cluster last gave them, with their warnings, by id. */
   private final Map<String, Query> applied = new TreeMap<>();
 
@@ -149,7 +153,7 @@ public final class ApplyCommand implements Callable<Integer> {
               .toList();
       refuseIfCutShort(
           files.get(0).toString(), "queries", manifest.queries().size(), strays.size());
-      planDeletions(strays);
+      planDeletions(strays, client);
     }
     if (pruneMetrics) {
       planMetricDeletions(manifest, registered, client);
@@ -178,7 +182,7 @@ public final class ApplyCommand implements Callable<Integer> {
             file.toString(), "rules", 0, lost.getOrDefault(ruleFlags.nameOf(file), 0L));
       }
       lost.forEach((name, count) -> refuseIfCutShort(name, "rules", wanted.countOf(name), count));
-      planDeletions(plan.dropped());
+      planDeletions(plan.dropped(), client);
     }
     return new Rounds.Round(steps, checks, plan::takeRefusal, plan::onlyFollows, true);
   }
@@ -283,8 +287,14 @@ public final class ApplyCommand implements Callable<Integer> {
         });
   }
 
-  private void planDeletions(List<Query> queries) {
+  private void planDeletions(List<Query> queries, LeewayClient client) {
+    Map<String, Integer> pages = queries.isEmpty() ? Map.of() : client.countOpenPages();
     for (Query old : queries) {
+      if (pages.containsKey(old.id()) && warnedOf.add(old.id())) {
+        options.remark(
+            "warning: %s is pruned while it is paging, which resolves its open pages (%d). If the file was cut short, apply the whole one"
+                .formatted(old.id(), pages.get(old.id())));
+      }
       steps.put(deletionOf(old), plan -> plan.deleteQuery(old.id()));
     }
   }

@@ -66,6 +66,8 @@ public final class AgentCommand implements Callable<Integer> {
     Optional<RelayConfig> relay = config.relay().map(own -> relayConfig(own, config));
     if (check) {
       describe(config);
+      SlewLimit.warning()
+          .ifPresent(warning -> spec.commandLine().getOut().printf("%nWarning: %s.%n", warning));
       boolean inputsAnswer = askInputs(config);
       Exit verdict = askRelays(config);
       return (verdict == Exit.OK && !inputsAnswer ? Exit.UNAVAILABLE : verdict).code();

@@ -176,6 +176,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
             stateDir == null ? makeUsersStateDir() : stateDir,
             credentials);
     Credentials forRelay = openRelayCredentials(credentials);
+    SlewLimit.logAnyWarning();
     TrafficMeter meter = traffic.open();
     // The built-in relay gets the second loop, so that neither waits for the other.
     try (EventLoops loops = new EventLoops("coordinator", relayListen == null ? 1 : 2);

@@ -95,6 +95,7 @@ public final class RelayCommand implements Callable<Integer> {
   /** A relay has nothing to save, so it simply runs until the process is ended. */
   @Override
   public Integer call() throws IOException, InterruptedException {
+    SlewLimit.logAnyWarning();
     TrafficMeter meter = traffic.open();
     Path file = configFile.file;
     if (file == null) {

@@ -146,6 +146,18 @@ class ApplyCommandTest {
   }
 
   @Test
+  void pruningAnAlertThatIsPagingIsWarnedOf(@TempDir Path dir) throws IOException {
+    String file = manifest(dir, "[queries]\nsame = 'sum(x) within 1'\ntighter = 'max(x) within 2'");
+    coordinator.reply("DELETE /v1/queries/stray", 200, "{}");
+    coordinator.reply("GET /v1/pages", 200, "{\"open\":{\"same\":1,\"stray\":2}}");
+
+    Run dry = coordinator.leeway("apply", file, "--prune", "-n");
+
+    assertThat(dry.err()).contains("stray is pruned while it is paging", "(2)").hasLineCount(1);
+    assertThat(coordinator.leeway("apply", file, "--prune").err()).isEqualTo(dry.err());
+  }
+
+  @Test
   void theRankingOfAFiringAlertIsNotPruned(@TempDir Path dir) throws IOException {
     String file = manifest(dir, "[queries]\nhot = 'max(x) > 1 within 1'\n");
     coordinator.reply(

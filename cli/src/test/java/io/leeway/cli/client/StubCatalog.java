@@ -55,7 +55,7 @@ final class StubCatalog {
     if (request.equals("POST /v1/ask")) {
       return ok(Map.of("answer", Map.of("groups", List.of())));
     } else if (request.startsWith("GET") || request.endsWith("/check")) {
-      return ok(Map.of("queries", queries.values(), "data", exported));
+      return ok(Map.of("queries", queries.values(), "data", exported, "open", Map.of()));
     }
     String path = request.substring(request.indexOf('/'));
     String id = URLDecoder.decode(path.substring(path.lastIndexOf('/') + 1), UTF_8);

@@ -40,6 +40,7 @@ final class StubCoordinator implements AutoCloseable {
   StubCoordinator() throws IOException {
     server.createContext("/", this::handle);
     server.start();
+    reply("GET /v1/pages", 200, "{\"open\":{}}");
     reply("PUT /v1/plan", 200, "{\"sequence\":1}");
   }
 

@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class LeewayClient implements AutoCloseable {
   private static final int MAX_QUERIES_REMEMBERED = 200_000;
 
+  record Pages(Map<String, Integer> open) {}
+
   record Queries(List<Query> queries) {}
 
   record Metrics(List<Metric> metrics) {}
@@ -97,6 +99,11 @@ public final class LeewayClient implements AutoCloseable {
 
   public List<Query> listQueries() {
     return requests.get("/v1/queries", Queries.class).body().queries();
+  }
+
+  /** Returns how many pages are open, by the id of each alert that has any. */
+  public Map<String, Integer> countOpenPages() {
+    return requests.get("/v1/pages", Pages.class).body().open();
   }
 
   /** Deletes a query if it exists, and returns the revision from which it does not. */
@@ -197,11 +204,13 @@ public final class LeewayClient implements AutoCloseable {
   public SourcePage listSources(SourcePage.Filter filter) {
     String zone = filter.zone();
     String metric = filter.withoutMetric();
+    String token = filter.joinToken();
     String path =
         "/v1/sources?limit="
             + filter.limit()
             + (filter.silentOnly() ? "&silent=true" : "")
             + (zone == null ? "" : "&zone=" + escape(zone))
+            + (token == null ? "" : "&join_token=" + escape(token))
             + (metric == null ? "" : "&without_metric=" + escape(metric));
     return requests.get(path, SourcePage.class).body();
   }

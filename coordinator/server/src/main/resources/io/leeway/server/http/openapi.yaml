@@ -267,6 +267,22 @@ paths:
                   alerts: {type: array, items: {$ref: "#/components/schemas/ActiveAlert"}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/pages:
+    get:
+      operationId: countPages
+      summary: Count each alert's open pages, as the catalog has them.
+      responses:
+        "200":
+          description: The counts by id. An alert that has none is left out.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [open]
+                properties:
+                  open: {type: object, additionalProperties: {type: integer}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/unbounded:
     get:
       operationId: listUnbounded
@@ -404,6 +420,7 @@ paths:
         - {name: silent, in: query, description: Only the silent ones., schema: {type: boolean}}
         - {name: zone, in: query, schema: {type: string}}
         - {name: without_metric, in: query, description: Only those that lack it., schema: {type: string}}
+        - {name: join_token, in: query, description: Only those that the join token with this number admitted., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, default: 1000, maximum: 100000}}
       responses:
         "200":

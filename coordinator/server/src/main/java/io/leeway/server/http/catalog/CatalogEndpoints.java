@@ -13,6 +13,7 @@ import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Settings;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.metric.Metric;
@@ -31,6 +32,7 @@ import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Reads and writes what users register: queries, metrics and settings. All are linearizable, but
@@ -116,6 +118,7 @@ public final class CatalogEndpoints {
     routes.add(PUT, "/v1/queries/:id", request -> putQuery(request, routes));
     routes.add(DELETE, "/v1/queries/:id", this::deleteQuery);
     routes.add(POST, "/v1/queries/:id/check", request -> checkQuery(request, routes));
+    routes.add(GET, "/v1/pages", this::countPages);
     routes.add(PUT, "/v1/plan", this::beginPlan);
     routes.add(GET, "/v1/metrics", this::listMetrics);
     routes.add(PUT, "/v1/metrics/:id", this::putMetric);
@@ -252,6 +255,22 @@ public final class CatalogEndpoints {
         && expression.terms().stream()
             .flatMap(term -> term.selector().matchers().stream())
             .allMatch(matcher -> matcher.instructions() == 0);
+  }
+
+  private Future<Reply> countPages(ApiRequest request) {
+    return gateway
+        .readCostly(request, CatalogEndpoints::openPagesOf)
+        .map(open -> Reply.json(Map.of("open", open)));
+  }
+
+  private static Map<String, Long> openPagesOf(Catalog catalog) {
+    Map<String, Long> open = new TreeMap<>();
+    for (StandingQuery alert : catalog.alertsAndRankings()) {
+      catalog.pages().of(alert.id()).values().stream()
+          .filter(row -> row.phase() == Page.Phase.OPEN)
+          .forEach(row -> open.merge(alert.id(), 1L, Long::sum));
+    }
+    return open;
   }
 
   private Future<Reply> beginPlan(ApiRequest request) {
