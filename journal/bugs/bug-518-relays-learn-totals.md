@@ -1,6 +1,6 @@
 # Bug 518: a relay is sent the answers of queries that include its zone
 
-**Open.** Whoever holds one zone's relay can work out fleet-wide sums, extremes and rankings from its filters.
+**Partly open.** Whoever holds one zone's relay can work out fleet-wide sums, extremes and rankings from its filters, unless the zone is marked [untrusted](../untrusted-zones.md).
 
 Found by the review of security that examined bbc28c73.
 

@@ -154,6 +154,17 @@ class SecurityCommandsTest {
         .containsExactly(JoinToken.parse(token).claims().number(), TokenNumber.parse("00beef"));
   }
 
+  @Test
+  void aZoneStaysUntrustedUntilThatIsTakenBack() throws IOException {
+    assertThat(run("init", dir.toString(), "--zones", "eu/ams")).isZero();
+
+    assertThat(keys("zone ams --untrusted")).isZero();
+    assertThat(keys("zone ams --site a1")).isZero();
+    assertThat(pinsOf("ams")).contains("__untrusted__=");
+    assertThat(keys("zone ams --untrusted=false")).isZero();
+    assertThat(pinsOf("ams")).containsExactly("region=eu", "site=a1");
+  }
+
   private int keys(String command) {
     return run(("keys --dir " + dir + " " + command).split(" "));
   }

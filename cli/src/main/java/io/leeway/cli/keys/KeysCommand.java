@@ -71,15 +71,34 @@ public final class KeysCommand {
               names = "--unpin",
               paramLabel = "NAME",
               description = "Let this label have any value again.")
-          @Nullable List<String> unpinned)
+          @Nullable List<String> unpinned,
+      // This keeps a stolen relay from working out fleet-wide results. It is off by default because
+      // the zone then sends more reports, and no notices. Turn it on for a site whose machines
+      // others
+      // can reach. See journal/untrusted-zones.md.
+      @Option(
+              names = "--untrusted",
+              arity = "0..1",
+              fallbackValue = "true",
+              paramLabel = "true|false",
+              description =
+                  "Tell its relays nothing of other zones' values. It then sends more reports, and"
+                      + " makes no estimates or notices.")
+          @Nullable Boolean isUntrusted)
       throws IOException {
     List<Pin> pins = new ArrayList<>();
+    List<String> freed = new ArrayList<>(orNone(unpinned));
     Stream.ofNullable(region).forEach(value -> pins.add(new Pin("region", value)));
     orNone(sites).forEach(value -> pins.add(new Pin("site", value)));
     orNone(labels).forEach(label -> pins.add(Pin.parse(label)));
     Authority authority = authority();
     List<Pin> lost = new ArrayList<>(authority.pinsOf(zone));
-    print(authority.issueRelay(zone, new PinChange(pins, orNone(unpinned))));
+    if (Boolean.TRUE.equals(isUntrusted)) {
+      pins.add(Pin.UNTRUSTED);
+    } else if (isUntrusted != null && lost.remove(Pin.UNTRUSTED)) {
+      freed.add(Pin.UNTRUSTED.label());
+    }
+    print(authority.issueRelay(zone, new PinChange(pins, freed)));
     List<Pin> present = authority.pinsOf(zone);
     lost.removeAll(present);
     lost.forEach(pin -> note("The pin " + pin + " is gone."));

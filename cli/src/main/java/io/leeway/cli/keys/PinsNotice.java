@@ -10,6 +10,11 @@ final class PinsNotice {
   private PinsNotice() {}
 
   static String of(String zone, List<Pin> pins) {
+    List<Pin> ofLabels = pins.stream().filter(pin -> !pin.equals(Pin.UNTRUSTED)).toList();
+    return ofLabels(zone, ofLabels) + (pins.contains(Pin.UNTRUSTED) ? " It is untrusted." : "");
+  }
+
+  private static String ofLabels(String zone, List<Pin> pins) {
     return pins.isEmpty()
         ? "warning: zone %s has no pins, so its servers can join any site's queries. Run 'leeway keys zone %s --region REGION --site SITE'."
             .formatted(zone, zone)

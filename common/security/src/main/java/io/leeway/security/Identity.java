@@ -3,6 +3,7 @@ package io.leeway.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.leeway.protocol.datagram.Names;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -32,6 +33,9 @@ public record Identity(Role role, String zone, List<Pin> pins, List<String> host
 
   /** A value that a label may have. A label with no pin may have any. */
   public record Pin(String label, String value) {
+    /** Marks a zone whose relays are to be told nothing of other zones' values. */
+    public static final Pin UNTRUSTED = new Pin(Names.UNTRUSTED_LABEL, "");
+
     public static Pin parse(String text) {
       String[] parts = text.split("=", 2);
       if (parts.length < 2) {

@@ -662,6 +662,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
+    public boolean isUntrusted(Zone zone) {
+      return replica.catalog().fleet().runs().pinsOf(zone.name()).isUntrusted();
+    }
+
+    @Override
     public Roster rosterInFocus() {
       return rounds.rosterInFocus(wallClock.read());
     }

@@ -58,7 +58,8 @@ class AccessTest {
       Set.of("PUT /v1/queries/:id", "DELETE /v1/queries/:id", "PUT /v1/plan");
 
   private static final Set<String> DEPLOYS =
-      Set.of("PUT /v1/maintenance/:id", "PUT /v1/maintenance/:id/until", "DELETE /v1/maintenance/:id");
+      Set.of(
+          "PUT /v1/maintenance/:id", "PUT /v1/maintenance/:id/until", "DELETE /v1/maintenance/:id");
 
   @TempDir static Path dir;
   private static SecureCluster cluster;

@@ -1,6 +1,5 @@
 package io.leeway.server;
 
-import java.nio.file.Files;
 import io.leeway.agent.Agent;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.zookeeper.CatalogMember;
@@ -18,6 +17,7 @@ import io.leeway.server.alerting.AlertingOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;

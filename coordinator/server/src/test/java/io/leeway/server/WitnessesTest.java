@@ -9,13 +9,9 @@ import io.leeway.link.CatalogPosition;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.RelayHello;
-import io.leeway.link.Route;
-import io.leeway.network.EventLoops;
 import io.leeway.network.MachineRunner;
 import io.leeway.network.TcpLinks;
 import io.leeway.network.TrafficMeter;
-import io.leeway.protocol.text.Notation;
-import io.leeway.protocol.time.Clock;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.security.Signatures;
@@ -76,7 +72,8 @@ class WitnessesTest {
       CatalogPosition real = show(cluster, relay, CatalogPosition.NONE).get(40, TimeUnit.SECONDS);
       String ahead = real.position().replaceFirst("^(\\d+ \\d+) \\d+", "$1 999999");
 
-      for (String wrong : new String[] {"", real.signature(), new Signatures(relay, PURPOSE).sign(ahead)}) {
+      for (String wrong :
+          new String[] {"", real.signature(), new Signatures(relay, PURPOSE).sign(ahead)}) {
         assertThat(show(cluster, relay, new CatalogPosition(ahead, wrong)))
             .as("a relay that is not believed is sent a true position")
             .succeedsWithin(Duration.ofSeconds(40));
@@ -100,7 +97,11 @@ class WitnessesTest {
     MachineRunner runner = cluster.relayLoops.newRunner();
     TcpLinks links =
         new TcpLinks(
-            Frame.relayCodec(), cluster.relayLoops, runner, TrafficMeter.inMemory().atRelay(), relay);
+            Frame.relayCodec(),
+            cluster.relayLoops,
+            runner,
+            TrafficMeter.inMemory().atRelay(),
+            relay);
     cluster.own(() -> runner.stop(links::close));
     Link.Listener listener =
         new Link.Listener() {

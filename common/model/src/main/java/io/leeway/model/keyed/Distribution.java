@@ -83,6 +83,12 @@ public final class Distribution {
         : Math.max(0, Math.min(FloatGrid.BITS_OF_A_DOUBLE, bits));
   }
 
+  /** Returns the finest listing that has room for so many values, wherever they lie. */
+  public static Listing finestOfAll(int values) {
+    return Listing.ofBins(
+        Range.ALL, Range.ALL, values <= MOST_BINS ? FloatGrid.BITS_OF_A_DOUBLE : USUAL_BITS);
+  }
+
   /** Returns whether so many values fill few enough of a listing's bins. */
   public static boolean hasRoom(Listing listing, int values) {
     Range window = listing.window();

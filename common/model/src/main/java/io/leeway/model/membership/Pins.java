@@ -4,6 +4,7 @@ import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
@@ -19,6 +20,12 @@ import java.util.TreeMap;
  */
 public record Pins(SortedMap<String, List<String>> byLabel) {
   public static final Pins NONE = new Pins(Collections.emptySortedMap());
+
+  /** The pins of an untrusted zone whose servers may have any labels. */
+  public static final Pins UNTRUSTED =
+      new Pins(
+          Collections.unmodifiableSortedMap(
+              new TreeMap<>(Map.of(Names.UNTRUSTED_LABEL, List.of("")))));
 
   /** Returns the pins of the labels on which some members all agree. There must be at least one. */
   static Pins sharedBy(List<Member> members) {
@@ -56,6 +63,16 @@ public record Pins(SortedMap<String, List<String>> byLabel) {
     SortedMap<String, List<String>> both = new TreeMap<>(others.byLabel);
     both.putAll(byLabel);
     return new Pins(both);
+  }
+
+  /** Returns whether the zone's relays are to be told nothing of other zones' values. */
+  public boolean isUntrusted() {
+    return byLabel.containsKey(Names.UNTRUSTED_LABEL);
+  }
+
+  /** Returns whether they limit some label that a server can have. */
+  public boolean limitAnyLabel() {
+    return byLabel.size() > (isUntrusted() ? 1 : 0);
   }
 
   public boolean allows(Member member) {

@@ -6,6 +6,11 @@ import java.util.Map;
 
 /** What may be used as a name, checked alike wherever one enters the system. */
 public final class Names {
+  /**
+   * A zone is untrusted if its pins name this label. It is pinned to be absent, as it always is.
+   */
+  public static final String UNTRUSTED_LABEL = "__untrusted__";
+
   public static final int MAX_LENGTH = 100;
   public static final int MAX_LABELS = 24;
 

@@ -13,6 +13,7 @@ import io.leeway.link.evidence.Stretch.Growth;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Target;
 import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
@@ -171,6 +172,9 @@ public final class PlannedSubject {
 
   void regroup(Subject next) {
     subject = next;
+    if (zone.isUntrusted() && shape != null) {
+      onShapeChanged();
+    }
     members = next.sources().size();
     group = (long) next.sources().hashCode() << Integer.SIZE | zone.zone().number();
   }
@@ -226,6 +230,11 @@ public final class PlannedSubject {
     return new Plan.NewRule(number, isReshaped ? wanted : null, wanted.stretch());
   }
 
+  void onTrustChanged() {
+    onShapeChanged();
+    onTargetChanged();
+  }
+
   void onTargetChanged() {
     zone.onTargetChanged(this);
   }
@@ -235,7 +244,7 @@ public final class PlannedSubject {
     Target wanted = null;
     for (LiveTerm term : terms()) {
       Target target = term.statistics().target();
-      if (target != null) {
+      if (target != null && !zone.isUntrusted()) {
         wanted = wanted == null ? target : wanted.and(target);
       }
     }
@@ -266,8 +275,22 @@ public final class PlannedSubject {
     return shape;
   }
 
+  /** Returns a rule that follows from the queries alone, and that leaves nothing to probe for. */
+  private Rule tellingNothing() {
+    if (subject.combination() == Combination.DISTRIBUTION) {
+      return Rule.exact(Distribution.finestOfAll(members));
+    }
+    return Rule.exact(
+        terms.stream()
+            .map(term -> term.isCoarse() ? Listing.ALL : term.firstListing())
+            .reduce(Listing::and)
+            .orElse(Listing.ALL));
+  }
+
   private Rule servingAll() {
-    if (rules.length > 1
+    if (zone.isUntrusted()) {
+      return tellingNothing();
+    } else if (rules.length > 1
         && members >= MANY_MEMBERS
         && subject.combination() == Combination.DISTRIBUTION) {
       return Rule.exact(Listing.ofBinsInAny(Arrays.stream(rules).map(Rule::listing).toList()));

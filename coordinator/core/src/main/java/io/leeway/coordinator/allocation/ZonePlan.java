@@ -108,6 +108,7 @@ public final class ZonePlan {
   private boolean hasSentAny;
 
   private Zone zone;
+  private boolean isUntrusted;
 
   ZonePlan(RelaySession session, TermSubjects ofTerms) {
     this.ofTerms = ofTerms;
@@ -124,6 +125,18 @@ public final class ZonePlan {
 
   public RelaySession session() {
     return session;
+  }
+
+  /** Returns whether its relay may be told nothing that follows from other zones' values. */
+  boolean isUntrusted() {
+    return isUntrusted;
+  }
+
+  void setUntrusted(boolean untrusted) {
+    if (untrusted != isUntrusted) {
+      isUntrusted = untrusted;
+      subjects.values().forEach(PlannedSubject::onTrustChanged);
+    }
   }
 
   /** Returns null if the term has no members here. */

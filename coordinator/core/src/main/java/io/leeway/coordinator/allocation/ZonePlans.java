@@ -42,6 +42,8 @@ public final class ZonePlans implements SubjectNumbers {
     /** Returns the sessions with the active relays, by zone number. */
     Map<Integer, RelaySession> relaySessions();
 
+    boolean isUntrusted(Zone zone);
+
     void sendToRelay(RelaySession relaySession, Frame frame);
 
     /** Returns the latest that the time can be. */
@@ -100,7 +102,8 @@ public final class ZonePlans implements SubjectNumbers {
   @Override
   public int numberOf(RelaySession session, Subject subject) {
     ZonePlan zone = planOf(session);
-    return zone == null ? -1 : zone.numberOf(subject);
+    // Even a probe that names no value tells that a result is near its bound or its threshold.
+    return zone == null || zone.isUntrusted() ? -1 : zone.numberOf(subject);
   }
 
   @Override
@@ -109,6 +112,7 @@ public final class ZonePlans implements SubjectNumbers {
   }
 
   void send(ZonePlan zone) {
+    zone.setUntrusted(context.isUntrusted(zone.zone()));
     zone.wantAdditionsBy(context.latestTimeUs());
     Plan plan = zone.takeChanges();
     if (plan != null) {

@@ -13,7 +13,7 @@ public interface SubjectNumbers {
    */
   int require(RelaySession session, LiveTerm term, Positions sources);
 
-  /** Returns a negative number if the session's layout no longer has the subject. */
+  /** Returns a negative number if the subject may not be probed, or has left the layout. */
   int numberOf(RelaySession session, Subject subject);
 
   /** Tells the relays of every change that has been made. */

@@ -178,7 +178,7 @@ public final class Surveyor {
                     new Survey.Zone(
                         zone.name(),
                         zone.size(),
-                        !catalog.fleet().runs().pinsOf(zone.name()).byLabel().isEmpty(),
+                        catalog.fleet().runs().pinsOf(zone.name()).limitAnyLabel(),
                         catalog.knownRelays().of(zone.name()),
                         connected.get(zone.name())))
             .toList());

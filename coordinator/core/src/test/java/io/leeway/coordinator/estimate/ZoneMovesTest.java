@@ -15,6 +15,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,11 @@ class ZoneMovesTest implements ZonePlans.Context {
   private static Moves moves(int count) {
     Moves.OfSource move = new Moves.OfSource(0, 0, 1, 0, null);
     return new Moves(1, 0, 0, 0, Collections.nCopies(count, move), List.of());
+  }
+
+  @Override
+  public boolean isUntrusted(Zone zone) {
+    return false;
   }
 
   @Override

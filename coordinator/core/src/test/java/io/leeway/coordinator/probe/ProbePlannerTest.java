@@ -27,6 +27,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -203,6 +204,11 @@ class ProbePlannerTest {
   }
 
   private final class Sessions implements ZonePlans.Context {
+    @Override
+    public boolean isUntrusted(Zone zone) {
+      return false;
+    }
+
     @Override
     public Roster rosterInFocus() {
       return roster;

@@ -40,6 +40,8 @@ public enum Hardship {
   TRENDS,
   /** Labelled series change slowly, so that they stay in their filters. */
   DRIFTING_SERIES,
+  /** The first zone is untrusted, and at times the second. */
+  UNTRUSTED_ZONES,
   /** Servers have series, and there are rules on dead hosts, partial windows and kept pages. */
   RULES
 }
