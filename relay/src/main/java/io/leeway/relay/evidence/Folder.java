@@ -1,5 +1,7 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.model.formula.ServersBuckets;
+import java.util.function.ObjIntConsumer;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -378,12 +380,30 @@ final class Folder {
     buckets.clear(keys);
     writeAll(buckets, 0);
     cells.clear(keys);
-    session.cellWriter().write(buckets, 0, sum, q, listing.window(), members, cells);
+    ServersBuckets each = listener -> forEachAdded(number, listener);
+    session.cellWriter().write(buckets, 0, sum, q, listing.window(), members, each, cells);
     if (KeyedSummary.weightOf(cells, 0) <= KeyedSummary.MAX_WEIGHT) {
       space.truth.values().copy(cells, 0, number);
     } else {
       HistogramCells.fit(KeyedSummary.of(cells, 0), q, listing.wanted())
           .copyTo(space.truth.values(), number);
+    }
+  }
+
+  /** Goes again through the readings that have just been added up for a subject. */
+  private void forEachAdded(int number, ObjIntConsumer<Rows> listener) {
+    BitSet leftOut = new BitSet();
+    unknown.values().forEach(leftOut::or);
+    Positions members = layout.members(number);
+    for (int member = 0; member < members.size(); member++) {
+      int source = members.get(member);
+      if (reports.isPresent(source) && !leftOut.get(source)) {
+        int column = Columns.choose(columns.choicesOf(number), source).column();
+        int reading = readings.find(source, column);
+        if (reading >= 0) {
+          listener.accept(readings.rowsOf(source, reading), readings.rowOf(reading));
+        }
+      }
     }
   }
 

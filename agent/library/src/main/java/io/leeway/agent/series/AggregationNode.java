@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import org.jspecify.annotations.Nullable;
 import static io.leeway.protocol.expression.NumericLabels.EDGE;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -18,10 +19,6 @@ import java.util.function.BinaryOperator;
  * so it has no value while two series have equal labels.
  */
 final class AggregationNode extends Node {
-  private static final LabelChoice HISTOGRAM = LabelChoice.allBut(List.of(EDGE));
-
-  private static final int[] NO_HISTOGRAMS = {};
-
   private final Aggregation.Function function;
   private final LabelChoice by;
   private final boolean keepsEachApart;
@@ -30,8 +27,8 @@ final class AggregationNode extends Node {
   private int[] groupOf = {};
   private int[] counts = {};
 
-  /** For each group, the histogram of which it is a bucket. It is empty if none is a bucket. */
-  private int[] histogramOf = NO_HISTOGRAMS;
+  /** It is null unless this is a sum, and some of its groups are buckets. */
+  private @Nullable BucketSums buckets;
 
   AggregationNode(Aggregation aggregation, Node operand) {
     super(List.of(operand));
@@ -83,11 +80,11 @@ final class AggregationNode extends Node {
     counts = new int[count];
     if (!Arrays.equals(labels, 0, count, series, 0, series.length)) {
       setSeries(Arrays.copyOf(labels, count));
-      boolean hasBuckets =
-          Arrays.stream(histogramOf.length > 0 ? series : added)
-              .anyMatch(it -> !it.get(EDGE).isEmpty());
-      histogramOf = hasBuckets ? new Groups(HISTOGRAM).assign(series) : NO_HISTOGRAMS;
     }
+    boolean hasBuckets =
+        function == Aggregation.Function.SUM
+            && Arrays.stream(buckets == null ? added : series).anyMatch(it -> !it.get(EDGE).isEmpty());
+    buckets = hasBuckets ? new BucketSums(series, grouped, groupOf, operand instanceof AboveNode) : null;
   }
 
   @Override
@@ -108,8 +105,8 @@ final class AggregationNode extends Node {
     if (function == Aggregation.Function.STDDEV || function == Aggregation.Function.STDVAR) {
       replaceSumsWithSquaredDeviations();
     }
-    if (function == Aggregation.Function.SUM && histogramOf.length > 0) {
-      doubtIncompleteBuckets();
+    if (buckets != null) {
+      buckets.widen(values, counts, operand.values);
     }
     for (int group = 0; group < counts.length; group++) {
       boolean isDone = function == Aggregation.Function.SUM && values.spanOf(group) == null;
@@ -124,6 +121,7 @@ final class AggregationNode extends Node {
 
   @Override
   int[] trace(Trace trace) {
+    Trace.require(buckets == null || !buckets.lacksSome());
     int[] members = trace.of(operand);
     int[] ends = new int[series.length + 1];
     for (int i = 0; i < members.length; i++) {
@@ -168,19 +166,6 @@ final class AggregationNode extends Node {
         values.add(group, operand.values, i);
       } else {
         values.set(group, combine.apply(values.get(group), operand.values.get(i)));
-      }
-    }
-  }
-
-  /** A bucket that only some of the added histograms have lacks the others' observations. */
-  private void doubtIncompleteBuckets() {
-    int[] added = new int[histogramOf.length];
-    for (int group = 0; group < counts.length; group++) {
-      added[histogramOf[group]] = Math.max(added[histogramOf[group]], counts[group]);
-    }
-    for (int group = 0; group < counts.length; group++) {
-      if (counts[group] > 0 && counts[group] < added[histogramOf[group]]) {
-        values.set(group, Arithmetic.UNKNOWN);
       }
     }
   }

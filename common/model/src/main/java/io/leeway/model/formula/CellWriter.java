@@ -1,5 +1,14 @@
 package io.leeway.model.formula;
 
+import org.jspecify.annotations.Nullable;
+import io.leeway.protocol.expression.LackingBuckets;
+import java.util.Set;
+import java.util.HashSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.model.formula.BucketCounts.Kind;
 import io.leeway.model.keyed.KeyedSummary;
@@ -39,9 +48,10 @@ public final class CellWriter {
    *
    * @param buckets the exact sum of the servers' buckets, as this expression gives them
    * @param window the buckets that do not reach into this range are left out
+   * @param each what each server has added, or null if that is no longer known
    */
   public void write(
-      Rows buckets, int row, Aggregation sum, double q, Range window, int servers, Rows into) {
+      Rows buckets, int row, Aggregation sum, double q, Range window, int servers, @Nullable ServersBuckets each, Rows into) {
     List<String> by = sum.by().labels();
     int index = by.indexOf(HistogramQuantile.bucketLabel(by));
     if (buckets.rest(row) != Rows.ABSENT || index < 0) {
@@ -54,7 +64,9 @@ public final class CellWriter {
     if (!addAll(buckets, kind, q, window, servers, into) && kind != Kind.EXPONENTIAL) {
       into.discard();
       Rows doubted = new Rows(keys);
-      HistogramQuantile.doubtPartialBuckets(KeyedSummary.of(buckets, row), by).copyTo(doubted, 0);
+      KeyedSummary given =
+          each == null ? KeyedSummary.of(buckets, row) : completed(buckets, each, index, kind);
+      HistogramQuantile.doubtPartialBuckets(given, by).copyTo(doubted, 0);
       sortByHistogram(doubted, 0, index, kind);
       addAll(doubted, kind, q, window, servers, into);
     }
@@ -143,6 +155,58 @@ public final class CellWriter {
       areAlike &= !counts.hasAddedCounts();
     }
     return areAlike;
+  }
+
+  /**
+   * Returns the sorted buckets, as if all of a histogram's servers had each one that their own
+   * buckets {@linkplain LackingBuckets bound}.
+   */
+  private KeyedSummary completed(Rows buckets, ServersBuckets each, int index, Kind kind) {
+    Int2ObjectMap<LackingBuckets> lacking = new Int2ObjectOpenHashMap<>();
+    Int2IntOpenHashMap holders = new Int2IntOpenHashMap();
+    for (int next = 0; next < byHistogram.size(); ) {
+      int histogram = histogramAt(next);
+      DoubleList own = new DoubleArrayList();
+      for (; next < byHistogram.size() && histogramAt(next) == histogram; next++) {
+        own.add(labels[buckets.key(cellAt(next))].span.hi());
+        holders.mergeInt(histogram, buckets.possibly(cellAt(next)), Math::max);
+      }
+      lacking.put(histogram, new LackingBuckets(own.toDoubleArray(), kind == Kind.ABOVE));
+    }
+    each.forEach((rows, row) -> addServer(rows, row, lacking, index, kind));
+
+    Rows whole = new Rows(keys);
+    for (int next = 0; next < byHistogram.size(); next++) {
+      int cell = cellAt(next);
+      int key = buckets.key(cell);
+      int all = holders.get(histogramAt(next));
+      Range more = lacking.get(histogramAt(next)).at(labels[key].span.hi());
+      if (buckets.surely(cell) == 0 || buckets.surely(cell) == all || more.isOpen()) {
+        whole.add(buckets, cell);
+      } else {
+        Range sum = buckets.range(cell).plus(more);
+        whole.add(key, sum.lo(), sum.hi(), all, all);
+      }
+    }
+    whole.close(0);
+    return KeyedSummary.of(whole, 0);
+  }
+
+  private void addServer(
+      Rows rows, int row, Int2ObjectMap<LackingBuckets> lacking, int index, Kind kind) {
+    Set<LackingBuckets> own = new HashSet<>();
+    for (int cell = rows.start(row); cell < rows.end(row); cell++) {
+      int key = rows.keys() == keys ? rows.key(cell) : keys.numberOf(rows.keyOf(cell));
+      Label label = labelOf(key, index, kind);
+      LackingBuckets histogram = lacking.get(label.histogram);
+      if (histogram != null) {
+        own.add(histogram);
+        if (rows.surely(cell) > 0) {
+          histogram.add(label.span.hi(), rows.range(cell));
+        }
+      }
+    }
+    own.forEach(LackingBuckets::endHistogram);
   }
 
   private void sortByHistogram(Rows buckets, int row, int index, Kind kind) {

@@ -76,7 +76,7 @@ public final class HistogramCells {
     Rows counts = new Rows(new KeyTable());
     Rows cells = new Rows(counts.keys());
     buckets.copyTo(counts, 0);
-    new CellWriter().write(counts, 0, sum, q, window, servers, cells);
+    new CellWriter().write(counts, 0, sum, q, window, servers, null, cells);
     return KeyedSummary.of(cells, 0);
   }
 

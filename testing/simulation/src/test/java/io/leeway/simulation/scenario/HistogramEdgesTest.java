@@ -1,5 +1,8 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.Labels;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -61,6 +64,56 @@ class HistogramEdgesTest {
     fleet.runBeats(3);
 
     assertThat(fleet.answers("slow", 3)).extracting(Answer::reason).containsOnly(Reason.TOO_WIDE);
+  }
+
+  /** The other route is on the same server, on another of its zone, or in another zone. */
+  @ParameterizedTest
+  @CsvSource({
+    "a1, a, 0.95, 0", "a2, a, 0.95, 0", "b1, b, 0.95, 0",
+    "a1, a, 0.95, 1", "a2, a, 0.95, 1", "b1, b, 0.95, 1",
+    "a1, a, 0.25, 0", "a2, a, 0.25, 0", "b1, b, 0.25, 0",
+    "a1, a, 0.25, 1", "a2, a, 0.25, 1", "b1, b, 0.25, 1"
+  })
+  void aQuietRouteThatLacksItsLowerBucketsSpoilsNoQuantile(
+      String id, String zone, double q, int slowPerBeat) {
+    SourceHost other = id.equals("a1") ? server : fleet.addServer(id, zone);
+    fleet.put("q", "histogram_quantile(" + q + ", sum by (le) (rate(waits[10s]))) within 5%");
+    Map<String, Integer> shares =
+        Map.of("25", 10, "50", 30, "100", 60, "250", 80, "500", 98, "30000", 100, "+Inf", 100);
+
+    for (int beat = 0; beat < 30; beat++) {
+      double requests = 100.0 * beat;
+      double slow = 1 + slowPerBeat * beat;
+      Map<Labels, Double> busy = new HashMap<>();
+      shares.forEach((le, share) -> busy.put(Labels.of("route", "shop", "le", le), requests * share));
+      Map<Labels, Double> quiet = other.equals(server) ? busy : new HashMap<>();
+      quiet.put(Labels.of("route", "export", "le", "30000"), slow);
+      quiet.put(Labels.of("route", "export", "le", "+Inf"), slow);
+      show(server, busy);
+      show(other, quiet);
+      fleet.runBeats(1);
+      // Prometheus counts the slow requests in no lower bucket, and they may have been in any.
+      for (int below = 0; beat >= 15 && below <= slowPerBeat; below++) {
+        double rank = q * (10_000 + slowPerBeat) - below;
+        double truth = q > 0.5 ? 250 + 250 * (rank - 8_000) / 1_800 : 25 + 25 * (rank - 1_000) / 2_000;
+        Range range = requireNonNull(fleet.latest("q").range());
+        assertThat(fleet.latest("q").status()).isEqualTo(Status.BOUNDED);
+        assertThat(truth).isBetween(range.lo() - 1e-9, range.hi() + 1e-9);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a2, a", "b1, b"})
+  void aBusyRouteThatLacksItsLowerBucketsMayHaveHadItsRequestsInAny(String id, String zone) {
+    fleet.show(server, "waits", "le", Map.of("1", 10.0, "2", 20.0, "4", 100.0, "+Inf", 100.0));
+    fleet.show(fleet.addServer(id, zone), "waits", "le", Map.of("4", 100.0, "+Inf", 100.0));
+    fleet.put("q", "histogram_quantile(0.5, sum by (le) (waits)) within 1%");
+    fleet.runBeats(5);
+
+    Range range = requireNonNull(fleet.latest("q").range());
+    assertThat(range.lo()).isBetween(0.0, 100.0 / 110);
+    assertThat(range.hi()).isBetween(2 + 2 * 80.0 / 180, 4.0);
   }
 
   @Test
@@ -183,6 +236,12 @@ class HistogramEdgesTest {
         assertBounded(fleet.latest("max"), Double.parseDouble(span.split(",", -1)[1]));
       }
     }
+  }
+
+  private void show(SourceHost host, Map<Labels, Double> buckets) {
+    Scrape.Builder page = new Scrape.Builder(name -> true);
+    buckets.forEach((labels, count) -> page.add("waits", labels, count));
+    fleet.show(host, page.build());
   }
 
   private static void assertBounded(Answer answer, double truth) {
