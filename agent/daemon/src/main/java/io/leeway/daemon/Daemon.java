@@ -1,5 +1,6 @@
 package io.leeway.daemon;
 
+import io.leeway.daemon.input.SpareMemory;
 import io.leeway.agent.Agent;
 import io.leeway.agent.SourceConfig;
 import io.leeway.agent.series.SeriesLimits;
@@ -32,6 +33,7 @@ public final class Daemon implements AutoCloseable {
   private final List<Input> stopped = new ArrayList<>();
 
   private final Checkpointer checkpointer;
+  private final SpareMemory spareMemory = SpareMemory.ofThisHeap();
   private final StallDetector stalls = new StallDetector(Clock.SYSTEM);
   private volatile DaemonConfig config;
   private volatile Agent agent;
@@ -149,6 +151,7 @@ public final class Daemon implements AutoCloseable {
             .toList();
     withSeries.forEach(input -> input.limitBytes(SeriesLimits.INPUT_BYTES / withSeries.size()));
     for (Input input : inputs) {
+      input.borrowFrom(spareMemory);
       collectors.add(Collector.start(input, () -> agent, config.sampling(), stalls));
     }
     config.inputs().stream()

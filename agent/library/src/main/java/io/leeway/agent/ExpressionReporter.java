@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.agent.series.ClockSlips;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
@@ -59,6 +60,7 @@ final class ExpressionReporter {
   private final Map<Long, Ordered> byId = new LinkedHashMap<>();
 
   private final Map<Long, Condition> conditions = new LinkedHashMap<>();
+  private final ExpressionPieces pieces = new ExpressionPieces();
   private Sheet sheet = new Sheet();
   private final List<Long> questionIds = new ArrayList<>(0);
 
@@ -68,6 +70,10 @@ final class ExpressionReporter {
   ExpressionReporter(SeriesStore store, GaugeSeries gauges) {
     this.store = store;
     this.gauges = gauges;
+  }
+
+  void obey(ExpressionPiece piece) {
+    pieces.take(piece).ifPresent(this::obey);
   }
 
   void obey(ExpressionOrder order) {

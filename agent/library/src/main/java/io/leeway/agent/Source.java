@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -285,7 +286,8 @@ public final class Source implements StateMachine {
       obey(order);
     } else if (datagram instanceof ExpressionOrder order && order.incarnation() == incarnation) {
       expressions.obey(order);
-
+    } else if (datagram instanceof ExpressionPiece piece && piece.incarnation() == incarnation) {
+      expressions.obey(piece);
     } else if (datagram instanceof StreakRequest request) {
       port.send(from, expressions.replyTo(request, incarnation));
     } else if (datagram instanceof ReplayRequest request) {

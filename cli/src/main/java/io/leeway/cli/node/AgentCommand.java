@@ -146,14 +146,14 @@ public final class AgentCommand implements Callable<Integer> {
     boolean allAnswer = true;
     for (Input input : config.inputs()) {
       try {
-        input.check();
+        input.check().forEach(remark -> out.printf("%nThe input %s: %s%n", input.name(), remark));
       } catch (IOException e) {
         allAnswer = false;
         out.printf("%nThe input %s does not answer: %s%n", input.name(), e.getMessage());
         if (input.hasSeries()) {
           out.println(
-              "Until it does, all that it may have is unknown on this server: that is every metric,"
-                  + " unless it is given a list such as metrics = [\"node_*\"].");
+              "Until it does, all that it may have is unknown on this server: that is every metric"
+                  + " that no other input gives, unless it is given a list such as metrics = [\"node_*\"].");
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.model.keyed.Narrowing;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
@@ -52,7 +53,10 @@ record Shard(EncodedExpression expression, List<Key> keys) {
       return Optional.empty();
     }
     try {
-      return Optional.of(new Shard(EncodedExpression.of(Narrowing.narrow(whole, keys)), keys));
+      EncodedExpression narrowed = EncodedExpression.of(Narrowing.narrow(whole, keys));
+      // An agent of version 11 takes no expression in pieces, so several keys are kept to one.
+      boolean fits = keys.size() == 1 || narrowed.length() <= ServerExpressionCodec.MAX_BYTES;
+      return fits ? Optional.of(new Shard(narrowed, keys)) : Optional.empty();
     } catch (IllegalArgumentException tooLarge) {
       return Optional.empty();
     }

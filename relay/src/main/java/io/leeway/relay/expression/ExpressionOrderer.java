@@ -1,5 +1,6 @@
 package io.leeway.relay.expression;
 
+import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Report;
@@ -103,9 +104,9 @@ public final class ExpressionOrderer {
       if (settled[source] == ids && ids.size() == columns.countOrderedOf(source)) {
         return;
       }
-      List<ExpressionOrder> orders = ExpressionOrders.of(agent, ids, columns);
+      List<Datagram> orders = ExpressionOrders.of(agent, ids, columns);
       settled[source] = orders.isEmpty() ? ids : null;
-      for (ExpressionOrder order : orders) {
+      for (Datagram order : orders) {
         port.send(agent.address(), order);
         agent.expressions().onOrdered(nowUs);
       }

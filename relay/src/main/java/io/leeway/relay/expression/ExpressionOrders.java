@@ -1,5 +1,8 @@
 package io.leeway.relay.expression;
 
+import io.leeway.protocol.datagram.ExpressionPiece;
+import io.leeway.protocol.datagram.Datagram;
+import java.util.stream.Stream;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.keyed.EncodedExpression;
@@ -13,7 +16,7 @@ import java.util.Set;
 
 /** Works out the orders that take an agent from the expressions it has to those of the plan. */
 final class ExpressionOrders {
-  /** Holds the longest expression, and leaves room in a datagram for the order's other fields. */
+  /** Holds the longest expression that is sent whole, and leaves room in a datagram for the order's other fields. */
   private static final int BYTES_PER_ORDER = ServerExpressionCodec.MAX_BYTES + 200;
 
   /** An addition also has its length and its token. */
@@ -22,6 +25,7 @@ final class ExpressionOrders {
   private final RunningAgent agent;
   private final Columns plan;
   private final List<ExpressionOrder> orders = new ArrayList<>();
+  private final List<ExpressionPiece> pieces = new ArrayList<>(0);
   private int bytesInLast = BYTES_PER_ORDER;
 
   private ExpressionOrders(RunningAgent agent, Columns plan) {
@@ -30,7 +34,7 @@ final class ExpressionOrders {
   }
 
   /** Each fits a datagram and stands alone. Drops come first, since they make room. */
-  static List<ExpressionOrder> of(RunningAgent agent, List<Long> held, Columns plan) {
+  static List<Datagram> of(RunningAgent agent, List<Long> held, Columns plan) {
     ExpressionOrders batch = new ExpressionOrders(agent, plan);
     IntSet withheld = agent.expressions().withheldTokens();
     int room = agent.expressions().capacity() - held.size();
@@ -54,14 +58,14 @@ final class ExpressionOrders {
         batch.add(expression);
       }
     }
-    return batch.orders;
+    return batch.datagrams();
   }
 
   /**
    * Orders again what an agent charges to questions or a former token, if a standing query needs
    * it.
    */
-  static List<ExpressionOrder> promoting(RunningAgent agent, List<Long> ids, Columns plan) {
+  static List<Datagram> promoting(RunningAgent agent, List<Long> ids, Columns plan) {
     ExpressionOrders batch = new ExpressionOrders(agent, plan);
     for (long id : new LinkedHashSet<>(ids)) {
       if (batch.tokenOf(id) != ExpressionOrder.TOKEN_OF_QUESTIONS
@@ -70,14 +74,23 @@ final class ExpressionOrders {
         batch.add(plan.expressionOf(id));
       }
     }
-    return batch.orders;
+    return batch.datagrams();
   }
 
   private int tokenOf(long expression) {
     return plan.charges().tokenOf(agent.position(), expression);
   }
 
+  private List<Datagram> datagrams() {
+    return Stream.<Datagram>concat(orders.stream(), pieces.stream()).toList();
+  }
+
   private void add(EncodedExpression expression) {
+    if (expression.length() > ServerExpressionCodec.MAX_BYTES) {
+      pieces.addAll(
+          ExpressionPiece.split(agent.source(), agent.incarnation(), expression, tokenOf(expression.id())));
+      return;
+    }
     withRoomFor(BYTES_BESIDE_AN_EXPRESSION + expression.length())
         .added()
         .add(new ExpressionOrder.Addition(expression, tokenOf(expression.id())));

@@ -1,5 +1,8 @@
 package io.leeway.daemon.config;
 
+import java.util.TreeMap;
+import java.util.Set;
+import io.leeway.daemon.input.SeriesFilter;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Function.identity;
 
@@ -41,6 +44,7 @@ public final class ConfigFile {
   private static final Path SYS = Path.of("/sys");
   private static final String STATSD_ADDRESS = "127.0.0.1:8125";
   private static final String OTLP_ADDRESS = "127.0.0.1:4318";
+  private static final Set<String> RELABELLING_KEYS = Set.of("source_labels", "regex");
   private static final Pattern HTTP_URL =
       Pattern.compile("https?://([\\w.-]+|\\[[\\w:.%]+])(:\\d{1,5})?([/?#].*)?");
 
@@ -185,6 +189,8 @@ public final class ConfigFile {
         "token_file",
         "ca_file",
         "utf8_names",
+        "drop",
+        "keep",
         "gauges",
         "rates");
     Sampling sampling =
@@ -203,6 +209,7 @@ public final class ConfigFile {
             section.flag("utf8_names"),
             labels(section),
             metricNames(section),
+            new SeriesFilter(rules(section, "drop"), rules(section, "keep")),
             section.map("gauges", SeriesName::parse),
             section.map("rates", SeriesName::parse),
             sampling);
@@ -211,6 +218,25 @@ public final class ConfigFile {
           "interval", "a page with gauges or rates must be read at the agent's interval or faster");
     }
     return input;
+  }
+
+  /** Reads tables that give a regular expression for each of some labels. */
+  private static List<Map<String, String>> rules(Section section, String key) {
+    List<Map<String, String>> rules = new ArrayList<>();
+    for (Section rule : section.sections(key)) {
+      if (rule.keys().isEmpty()) {
+        throw section.mistake(key, "give each rule a label, as in { __name__ = \"go_.*\" }");
+      }
+      Map<String, String> patterns = new TreeMap<>();
+      for (String label : rule.keys()) {
+        if (RELABELLING_KEYS.contains(label)) {
+          throw rule.mistake(label, "write a rule as { LABEL = \"PATTERN\" }, and not as in Prometheus");
+        }
+        patterns.put(label, rule.required(label, SeriesFilter::checkPattern));
+      }
+      rules.add(patterns);
+    }
+    return rules;
   }
 
   private Endpoint endpoint(Section section, String urlKey, Duration timeout) {

@@ -120,7 +120,8 @@ final class ExporterHealth implements InputNotes.Keeper {
 
   /** Builds a page's scrape, in which the metrics that a failure may have cut are withheld. */
   synchronized Scrape judge(Scrape.Builder builder, ToIntFunction<String> linesOf) {
-    Scrape page = builder.build();
+    Scrape built = builder.build();
+    Scrape page = built.withWholeSelections();
     List<FailureFlag> failing = failingFlags(page);
     parts.onPage(page, haveWorked, Set.copyOf(failing));
     failures = failing.stream().filter(this::isFailure).toList();
@@ -154,7 +155,7 @@ final class ExporterHealth implements InputNotes.Keeper {
     page.metrics()
         .forEach(
             (metric, family) -> {
-              if (mayHaveMore(metric, family)
+              if ((page.isSifted(metric) || mayHaveMore(metric, family))
                   && neverWorked.stream().anyMatch(flag -> flag.mayHaveCutShort(metric))) {
                 builder.withhold(metric);
               }
@@ -168,7 +169,7 @@ final class ExporterHealth implements InputNotes.Keeper {
             .filter(flag -> flag.isAboutCollecting() || cut.stream().anyMatch(flag::covers))
             .toList();
     failedParts = failedPartsOf(page, neverWorked);
-    return failing.isEmpty() ? page : builder.build();
+    return failing.isEmpty() ? built : builder.build();
   }
 
   /**
@@ -320,7 +321,7 @@ final class ExporterHealth implements InputNotes.Keeper {
         ? Stream.concat(expected.patterns().stream(), present.filter(expected.negate()))
         : present
             .filter(new MetricNames(flag.mayOwn(expected)))
-            .filter(metric -> lacksPart(page.family(metric), part))
+            .filter(metric -> page.isSifted(metric) || lacksPart(page.family(metric), part))
             .filter(metric -> !parts.hasDoneWithout(flag, metric));
   }
 

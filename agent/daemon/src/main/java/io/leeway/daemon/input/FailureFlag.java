@@ -60,7 +60,7 @@ record FailureFlag(String name, Labels labels) {
 
   static boolean mayBe(String metric) {
     return metric.equals(PageParser.UP)
-        || metric.endsWith("_up")
+        || (metric.endsWith("_up") && !MERE_STATES.contains(metric))
         || metric.endsWith("_success")
         || metric.endsWith("_scrape_error")
         || metric.endsWith(DEVICE_ERROR);
@@ -84,7 +84,7 @@ record FailureFlag(String name, Labels labels) {
    * the exporter could read it.
    */
   boolean isAboutAPart() {
-    return name.endsWith("_up") && !MERE_STATES.contains(name) && !isAboutCollecting();
+    return name.endsWith("_up") && !isAboutCollecting();
   }
 
   /** Whether it is about all that the exporter reads. */

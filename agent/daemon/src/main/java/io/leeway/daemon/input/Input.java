@@ -37,8 +37,14 @@ public interface Input extends AutoCloseable {
     return Optional.empty();
   }
 
-  /** Throws if what it reads does not answer. It needs no opening, and disturbs no other agent. */
-  default void check() throws IOException {}
+  /**
+   * Throws if what it reads does not answer. It needs no opening, and disturbs no other agent.
+   *
+   * @return what an operator should know all the same, such as a limit that it is over
+   */
+  default List<String> check() throws IOException {
+    return List.of();
+  }
 
   /** Takes what it must hold from the start, such as a port. */
   default void open() throws IOException {}
@@ -53,6 +59,9 @@ public interface Input extends AutoCloseable {
 
   /** Sets how much memory its series may take. Any thread may call. */
   default void limitBytes(long most) {}
+
+  /** Lets its series take more than that, while the memory is to spare. Any thread may call. */
+  default void borrowFrom(SpareMemory spare) {}
 
   /** Closes its feeds, once the daemon has been told to do without it. */
   default void removeFeeds() {}

@@ -60,10 +60,11 @@ public final class NginxInput implements Input {
   }
 
   @Override
-  public void check() throws IOException {
+  public List<String> check() throws IOException {
     StringBuilder text = new StringBuilder();
     fetchStatus(text);
     parseStatus(text);
+    return List.of();
   }
 
   @Override

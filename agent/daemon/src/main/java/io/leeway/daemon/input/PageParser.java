@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import java.util.function.Predicate;
 import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
@@ -65,6 +66,11 @@ final class PageParser {
   private final double nowS;
   private final Map<String, Sample> samples;
   private BiConsumer<String, String> types = (name, type) -> {};
+  private SeriesFilter filter = SeriesFilter.NONE;
+
+  /** This tests the series of the present metric. It is null if the filter leaves all out. */
+  private @Nullable Predicate<Labels> stays;
+
   private @Nullable Sample last;
   private @Nullable Sample expected;
 
@@ -105,6 +111,11 @@ final class PageParser {
   /** Has the listener told each metric's type, which comes before the metric's lines. */
   PageParser tellingTypesTo(BiConsumer<String, String> listener) {
     types = listener;
+    return this;
+  }
+
+  PageParser leavingOut(SeriesFilter unwanted) {
+    filter = unwanted;
     return this;
   }
 
@@ -232,7 +243,8 @@ final class PageParser {
 
   private void beginMetric(String name) {
     metric = name.intern();
-    wanted = scrape.accepts(name);
+    stays = filter.of(name);
+    wanted = stays != null && scrape.accepts(name);
     isSpare = !scrape.wants(name);
     lineCount = lineCounts.getOrDefault(name.hashCode(), new int[1]);
     if (lineCounts.size() < 2 * SeriesLimits.SERIES_PER_INPUT) {
@@ -253,6 +265,9 @@ final class PageParser {
     String timestamp = wordAt(line, skipBlanks(line, start + value.length()));
     boolean isStamped = !timestamp.isEmpty() && !timestamp.startsWith("#");
     Sample sample = sampleOf(series);
+    if (stays == null || !stays.test(sample.labels)) {
+      return;
+    }
     double number = number(value);
     double stampS = isStamped ? seconds(timestamp) : Double.NaN;
     if (isStamped && !isCurrent(stampS)) {
@@ -265,8 +280,9 @@ final class PageParser {
 
   private void add(Sample sample, double value, double stampS) {
     if (sample.take(value, stampS)) {
-      remember(sample);
-      scrape.add(metric, sample.labels, value);
+      if (scrape.add(metric, sample.labels, value).holdsLastOf(metric)) {
+        remember(sample);
+      }
       if (!Double.isNaN(stampS)) {
         scrape.stampLast(metric, Math.round(stampS * 1e6));
       }

@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import io.leeway.protocol.time.Clock;
 import static io.leeway.daemon.input.PageParser.UP;
 import static java.util.Objects.requireNonNull;
 
@@ -56,12 +57,14 @@ public final class PrometheusInput implements Input {
   /** This is the same without the labels, which change nothing that the exporter says. */
   private final UUID exporter;
 
+  private final SeriesFilter filter;
   private final Sampling sampling;
   private final FeedConfig feedConfig;
   private final MetricNames expected;
   private final ExporterHealth health;
   private final List<Choice> choices = new ArrayList<>();
   private volatile long maxBytes = SeriesLimits.INPUT_BYTES;
+  private volatile SpareMemory spare = new SpareMemory(0);
   private @Nullable Feeds feeds;
   private volatile @Nullable Feed pageFeed;
   private Duration lastReadTook = Duration.ZERO;
@@ -81,6 +84,7 @@ public final class PrometheusInput implements Input {
    * @param asksForUtf8Names whether the exporter is told that it need not escape its names
    * @param labels added to every series
    * @param expected the metrics that are unknown until the page has been read
+   * @param filter the series that are left out
    * @param gauges reported as they are
    * @param rates counters, reported as their rise in a second
    */
@@ -89,14 +93,17 @@ public final class PrometheusInput implements Input {
       boolean asksForUtf8Names,
       Labels labels,
       MetricNames expected,
+      SeriesFilter filter,
       Map<String, SeriesName> gauges,
       Map<String, SeriesName> rates,
       Sampling sampling) {
     this.endpoint = endpoint;
-    this.settings = List.of(endpoint, asksForUtf8Names, labels, expected, gauges, rates, sampling);
+    this.settings = List.of(endpoint, asksForUtf8Names, labels, expected, filter, gauges, rates, sampling);
+    this.filter = filter;
     this.page = new Page(endpoint, asksForUtf8Names ? Page.UTF8_NAMES : Page.CLASSIC_NAMES);
-    this.identity = digestOf(endpoint.url(), asksForUtf8Names, labels);
-    this.exporter = digestOf(endpoint.url(), asksForUtf8Names);
+    String url = endpoint.url() + (filter.equals(SeriesFilter.NONE) ? "" : " " + filter);
+    this.identity = digestOf(url, asksForUtf8Names, labels);
+    this.exporter = digestOf(url, asksForUtf8Names);
     this.sampling = sampling;
     this.expected = expected;
     this.health = new ExporterHealth(expected, new ExportersKernel(Path.of("/"), endpoint.url()));
@@ -163,7 +170,13 @@ public final class PrometheusInput implements Input {
   }
 
   @Override
+  public void borrowFrom(SpareMemory memory) {
+    spare = memory;
+  }
+
+  @Override
   public void removeFeeds() {
+    spare.lend(this, 0);
     Optional.ofNullable(pageFeed).ifPresent(Feed::close);
     requireNonNull(feeds).up().close();
     feeds.unseen().close();
@@ -172,10 +185,16 @@ public final class PrometheusInput implements Input {
   }
 
   @Override
-  public void check() throws IOException {
-    fetch(
-        new PageParser(
-            new Scrape.Builder(any -> false, any -> false, maxBytes), new HashMap<>(), 0));
+  public List<String> check() throws IOException {
+    Scrape.Builder builder = new Scrape.Builder(health::mayBeAFlag, any -> false, maxBytes);
+    PageParser parser = parserOf(builder, new HashMap<>(), Clock.SYSTEM.wallUs());
+    fetch(parser);
+    Map<String, Integer> series = new HashMap<>();
+    health.judge(builder, parser::linesOf).metrics().keySet().forEach(it -> series.put(it, parser.linesOf(it)));
+    List<String> remarks = new ArrayList<>();
+    health.problem().ifPresent(problem -> remarks.add(problem + ". The metrics that may have come from there are unknown."));
+    remarks.addAll(PageLimits.largeAmong(series, maxBytes + SpareMemory.ofThisHeap().leftTo(this)));
+    return remarks;
   }
 
   @Override
@@ -184,23 +203,27 @@ public final class PrometheusInput implements Input {
       leftOut = Set.of();
     }
     Scrape.Builder builder =
-        new Scrape.Builder(this::wants, metric -> !leftOut.contains(metric), maxBytes)
+        new Scrape.Builder(this::wants, metric -> !leftOut.contains(metric), maxBytes + spare.leftTo(this))
+            .siftingFor(requireNonNull(feeds).up(), this::needsItself)
             .givingUpFirst(this::isOnlyAskedAbout)
             .sharedAmong(() -> requireNonNull(feeds).up().tokensByMetric());
     PageParser parser =
-        new PageParser(builder, lastSamples, sample.wallUs()).tellingTypesTo(health::onType);
+        parserOf(builder, lastSamples, sample.wallUs());
     TimeInterval when = sample.time(() -> fetch(parser));
 
     lastReadTook = Duration.of(when.widthUs(), ChronoUnit.MICROS);
-    Scrape scrape = health.judge(builder, parser::linesOf);
+    Scrape published = health.judge(builder, parser::linesOf);
+    spare.lend(this, builder.bytes() - maxBytes);
+    Scrape scrape = published.withWholeSelections();
     pagesUp = scrape.metrics().getOrDefault(UP, Scrape.EMPTY.family(UP));
-    sample.putSeries(scrape, when.earliestUs(), when.widthUs());
+    sample.putSeries(published, when.earliestUs(), when.widthUs());
 
     List<String> problems = new ArrayList<>();
     health.problem().ifPresent(problems::add);
     if (parser.problem() != null) {
       problems.add(parser.problem());
     }
+    problems.addAll(PageLimits.passedIn(published, builder.maxBytes()));
     leftOut = new HashSet<>();
     scrape
         .metrics()
@@ -210,7 +233,7 @@ public final class PrometheusInput implements Input {
                 if (family.problem() != null && !family.isWithheld()) {
                   leftOut.add(metric);
                 }
-              } else if (family.problem() != null && family.problem() != Unknown.NOT_EVALUATED) {
+              } else if (family.problem() != null && family.problem() != Unknown.NOT_EVALUATED && !scrape.isSifted(metric)) {
                 problems.add(metric + " is unknown, because " + family.problem().explanation());
               }
             });
@@ -248,6 +271,10 @@ public final class PrometheusInput implements Input {
 
   private static UUID digestOf(Object... parts) {
     return UUID.nameUUIDFromBytes(List.of(parts).toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private PageParser parserOf(Scrape.Builder builder, Map<String, PageParser.Sample> samples, long wallUs) {
+    return new PageParser(builder, samples, wallUs).tellingTypesTo(health::onType).leavingOut(filter);
   }
 
   private void fetch(PageParser parser) throws IOException {

@@ -1,5 +1,6 @@
 package io.leeway.daemon.fuzz;
 
+import io.leeway.daemon.input.SeriesFilter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
@@ -66,6 +67,7 @@ final class MessyExporter implements MessyInput {
             false,
             Labels.of(origin),
             MetricNames.ANY,
+ SeriesFilter.NONE,
             Map.of(),
             Map.of(),
             Sampling.DEFAULT);

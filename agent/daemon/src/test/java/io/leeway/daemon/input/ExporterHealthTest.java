@@ -577,6 +577,7 @@ class ExporterHealthTest {
         false,
         Labels.NONE,
         new MetricNames(List.of(patterns)),
+ SeriesFilter.NONE,
         Map.of("parts", SeriesName.parse("part")),
         Map.of(),
         Sampling.DEFAULT);

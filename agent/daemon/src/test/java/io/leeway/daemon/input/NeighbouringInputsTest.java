@@ -154,6 +154,7 @@ class NeighbouringInputsTest {
             false,
             Labels.of("job", job),
             new MetricNames(List.of(listed)),
+ SeriesFilter.NONE,
             Map.of(),
             Map.of(),
             Sampling.DEFAULT),

@@ -40,6 +40,7 @@ class PrometheusInputTest {
               false,
               Labels.of("job", "web"),
               MetricNames.ANY,
+ SeriesFilter.NONE,
               Map.of("queued", SeriesName.parse("jobs{state=\"queued\"}")),
               Map.of("served", SeriesName.parse("served_total")),
               Sampling.DEFAULT),
@@ -104,7 +105,7 @@ class PrometheusInputTest {
   void aWrongLineOrAnExplosionSpoilsOnlyItsOwnMetric() {
     reader.series.want("wrong", "many", "fine");
     StringBuilder page = new StringBuilder("wrong{k=\"a\"} 1\nwrong{k=\"b\"} 2d\n");
-    for (int i = 0; i <= SeriesLimits.SERIES_PER_METRIC; i++) {
+    for (int i = 0; i <= SeriesLimits.INPUT_BYTES / Labels.of("k", "0").bytes(); i++) {
       page.append("many{k=\"").append(i).append("\"} 1\n");
     }
     endpoint.serve(page + "fine 3\n");
@@ -113,7 +114,7 @@ class PrometheusInputTest {
     assertThat(reader.series.read("wrong")).isEqualTo("MALFORMED");
     assertThat(reader.series.read("many")).isEqualTo("TOO_MANY_SERIES");
     assertThat(reader.series.read("fine")).isEqualTo("[job, web]=3.0");
-    assertThat(reader.problem()).contains("many is unknown, because a metric has too many series");
+    assertThat(reader.problem()).contains("many is unknown, because", "limit of 24 MiB");
   }
 
   @Test

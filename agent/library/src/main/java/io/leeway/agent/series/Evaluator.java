@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
@@ -71,7 +72,7 @@ final class Evaluator {
 
   private final Clock clock;
   private final ClockSlips slips;
-  private Labels server;
+  private volatile Labels server;
   private final WorkBudget budget;
   private final WastedWork wasted;
   private final Graph graph;
@@ -157,6 +158,27 @@ final class Evaluator {
       }
     }
     return tokens;
+  }
+
+  /**
+   * Returns the tests of each selector that may find a metric in an input with these labels, and
+   * whether a standing query needs it. It takes no lock.
+   */
+  Map<SeriesTests, Boolean> selectorsOf(String metric, Labels input) {
+    Request request = requested;
+    Labels origin = input.from(server);
+    Map<SeriesTests, Boolean> selectors = new HashMap<>();
+    for (Demand demand : request.demands) {
+      if (demand.metrics().contains(metric)) {
+        boolean isStanding = !request.questions.contains(demand);
+        demand.expression().parts().stream()
+            .filter(SeriesSelector.class::isInstance)
+            .map(SeriesSelector.class::cast)
+            .filter(it -> it.metric().equals(metric) && SeriesTests.mayFindAny(it, origin))
+            .forEach(it -> selectors.merge(SeriesTests.of(it, origin), isStanding, Boolean::logicalOr));
+      }
+    }
+    return selectors;
   }
 
   /** Notes that the server's id is new, and takes no lock to do so. */

@@ -93,6 +93,11 @@ public final class Feed implements AutoCloseable {
     return evaluator.tokensByMetric();
   }
 
+  /** Returns the tests of the selectors that may find its series of a metric, and which stand. */
+  Map<SeriesTests, Boolean> selectorsOf(String metric) {
+    return evaluator.selectorsOf(metric, config.labels());
+  }
+
   /** Begins a scrape that gathers what the expressions need. */
   public Scrape.Builder newScrape() {
     return new Scrape.Builder(this::wants)

@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import java.util.function.Function;
+import java.util.Optional;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
@@ -23,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param others what holds for any metric that is not listed
  * @param mayBeOld the metrics in which a series that the scrape before lacked may not be new
+ * @param selections what each selector finds in the metrics that are too large to be listed whole
  */
-public record Scrape(Map<String, Family> metrics, Family others, Set<String> mayBeOld) {
+public record Scrape(Map<String, Family> metrics, Family others, Set<String> mayBeOld, Map<String, Map<SeriesTests, Family>> selections) {
   public static final Scrape EMPTY = new Scrape(Map.of());
 
   /**
@@ -101,8 +104,41 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     this(metrics, Family.NONE, Set.of());
   }
 
+  public Scrape(Map<String, Family> metrics, Family others, Set<String> mayBeOld) {
+    this(metrics, others, mayBeOld, Map.of());
+  }
+
   public Family family(String metric) {
     return metrics.getOrDefault(metric, others);
+  }
+
+  /** Returns whether a metric has only {@link #selections}. */
+  public boolean isSifted(String metric) {
+    return selections.containsKey(metric);
+  }
+
+  /** Returns the same scrape, in which a large metric is listed if some selector took all of it. */
+  public Scrape withWholeSelections() {
+    if (selections.isEmpty()) {
+      return this;
+    }
+    Map<String, Family> all = new HashMap<>(metrics);
+    Map<String, Map<SeriesTests, Family>> left = new HashMap<>(selections);
+    selections.forEach(
+        (metric, found) -> {
+          Family whole = found.get(SeriesTests.NONE);
+          if (whole != null && whole.problem() == null) {
+            all.put(metric, whole);
+            left.remove(metric);
+          }
+        });
+    return new Scrape(all, others, mayBeOld, left);
+  }
+
+  /** Returns what one selector of a sifted metric sees. One that came too late has no value yet. */
+  Scrape seenBy(String metric, SeriesTests tests, String creationMetric) {
+    Family found = selections.getOrDefault(metric, Map.of()).getOrDefault(tests, Family.SKIPPED);
+    return new Scrape(Map.of(metric, found, creationMetric, family(creationMetric)), others, mayBeOld);
   }
 
   /** Returns whether the input may have dropped samples of metrics that it cannot name. */
@@ -126,6 +162,8 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     private Supplier<Map<String, Set<Integer>>> tokensByMetric = Map::of;
     private final Map<String, Gathered> gathered = new HashMap<>();
     private final Map<String, Family> unknown = new HashMap<>();
+    private final Map<String, Sieve> sieves = new HashMap<>(0);
+    private @Nullable Function<String, Map<SeriesTests, Boolean>> selectors;
     private Family others = Family.NONE;
     private final Set<String> mayBeOld = new HashSet<>();
     private final long maxBytes;
@@ -162,6 +200,36 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       return this;
     }
 
+    /**
+     * Has a metric that passes a limit sifted, and not given up: only what its selectors find is
+     * gathered, within the bytes alone.
+     *
+     * @param feed any feed with the input's labels
+     * @param isNeededWhole the metrics of which the input itself needs every series
+     */
+    public Builder siftingFor(Feed feed, Predicate<String> isNeededWhole) {
+      selectors =
+          metric -> {
+            Map<SeriesTests, Boolean> all = feed.selectorsOf(metric);
+            if (isNeededWhole.test(metric)) {
+              all.put(SeriesTests.NONE, true);
+            }
+            return all;
+          };
+      return this;
+    }
+
+    /** Returns whether the series that was last added to a metric is still held. */
+    public boolean holdsLastOf(String metric) {
+      Sieve sieve = sieves.get(metric);
+      return sieve == null ? gathered.containsKey(metric) : sieve.holdsLast();
+    }
+
+    /** Returns about how much memory the series of the wanted metrics take. */
+    public long bytes() {
+      return seriesBytes;
+    }
+
     /** Returns whether the metric is wanted, and not just gathered while there is room. */
     public boolean wants(String metric) {
       return wanted.test(metric);
@@ -169,7 +237,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
 
     /** Notes that the input has the metric, and says whether its series are worth adding. */
     public boolean accepts(String metric) {
-      if (gathered.containsKey(metric)) {
+      if (gathered.containsKey(metric) || sieves.containsKey(metric)) {
         return true;
       }
       if (unknown.containsKey(metric)) {
@@ -189,26 +257,55 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     public Builder add(String metric, Labels labels, double value) {
       Gathered family = gathered.get(metric);
       family = family == null && accepts(metric) ? gathered.get(metric) : family;
-      if (family == null) {
-        return this;
+      Sieve sieve = family == null ? sieves.get(metric) : null;
+      if (sieve != null) {
+        change(sieve, () -> sieve.add(labels, value));
+      } else if (family != null) {
+        addToWhole(metric, family, labels, value);
       }
+      while (seriesBytes > maxBytes) {
+        shrink(metricToGiveUp(it -> it.bytes, Sieve::bytes));
+      }
+      return this;
+    }
+
+    private void addToWhole(String metric, Gathered family, Labels labels, double value) {
       family.add(labels, value);
       count(family, 1, labels.bytes());
       if (!labels.areWellFormed()) {
         unknown(metric, Unknown.MALFORMED);
       } else if (family.series.size() > SeriesLimits.SERIES_PER_METRIC || labels.areTooLong()) {
-        unknown(metric, Unknown.TOO_MANY_SERIES);
+        shrink(metric);
       } else if (family.isSpare && !hasSpareRoom()) {
         unknown(metric, Unknown.NOT_EVALUATED);
       }
       // Metrics may yet pass their own limits, and leave the others room enough. At twice the
-      // limit,
-      // a token whose metrics fit no longer holds most of the series.
+      // limit, a token whose metrics fit no longer holds most of the series.
       keepAtMost(2 * SeriesLimits.SERIES_PER_INPUT);
-      while (seriesBytes > maxBytes) {
-        unknown(metricToGiveUp(it -> it.bytes), Unknown.TOO_MANY_SERIES);
+    }
+
+    /** Sifts a whole metric if it can, and otherwise gives up the metric or one of its selectors. */
+    private void shrink(String metric) {
+      Gathered whole = gathered.get(metric);
+      Sieve sieve = sieves.get(metric);
+      if (sieve != null) {
+        change(sieve, sieve::giveUpLargest);
+      } else if (selectors == null || whole == null) {
+        unknown(metric, Unknown.TOO_MANY_SERIES);
+      } else if (whole.isSpare) {
+        unknown(metric, Unknown.NOT_EVALUATED);
+      } else {
+        Sieve sifted = new Sieve(selectors.apply(metric), whole);
+        gathered.remove(metric);
+        count(whole, -whole.series.size(), sifted.bytes() - whole.bytes);
+        sieves.put(metric, sifted);
       }
-      return this;
+    }
+
+    private void change(Sieve sieve, Runnable step) {
+      seriesBytes -= sieve.bytes();
+      step.run();
+      seriesBytes += sieve.bytes();
     }
 
     /** Adds a total that is exactly the value plus something in the residual. */
@@ -231,10 +328,8 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
 
     /** Gives the metric's last series the time at which its input says that it was sampled. */
     public Builder stampLast(String metric, long sampledAtUs) {
-      Gathered family = gathered.get(metric);
-      if (family != null) {
-        family.stampsUs.put(family.series.size() - 1, sampledAtUs);
-      }
+      Optional.ofNullable(gathered.get(metric)).ifPresent(it -> it.stampLast(sampledAtUs));
+      Optional.ofNullable(sieves.get(metric)).ifPresent(it -> it.stampLast(sampledAtUs));
       return this;
     }
 
@@ -247,7 +342,11 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
      */
     public Builder unknown(String metric, Unknown reason) {
       Gathered dropped = gathered.remove(metric);
-      if (dropped == null) {
+      Sieve sieve = sieves.remove(metric);
+      if (sieve != null) {
+        seriesBytes -= sieve.bytes();
+        unknown.put(metric, Family.unknown(reason));
+      } else if (dropped == null) {
         leaveOut(metric, Family.unknown(reason));
       } else {
         count(dropped, -dropped.series.size(), -dropped.bytes);
@@ -295,13 +394,14 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     public Scrape build() {
       keepAtMost(SeriesLimits.SERIES_PER_INPUT);
       Map<String, Family> metrics = new HashMap<>(unknown);
-      gathered.forEach(
-          (name, it) ->
-              metrics.put(
-                  name,
-                  new Family(
-                      it.series, it.values, it.values, it.residuals, it.falls, it.stampsUs, null)));
-      return new Scrape(metrics, others, mayBeOld);
+      gathered.forEach((name, it) -> metrics.put(name, it.toFamily()));
+      Map<String, Map<SeriesTests, Family>> selections = new HashMap<>(0);
+      sieves.forEach(
+          (name, sieve) -> {
+            metrics.put(name, Family.unknown(Unknown.TOO_MANY_SERIES));
+            selections.put(name, sieve.toFamilies());
+          });
+      return new Scrape(metrics, others, mayBeOld, selections);
     }
 
     /**
@@ -324,7 +424,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
 
     private void keepAtMost(int series) {
       while (seriesCount > series) {
-        unknown(metricToGiveUp(it -> it.series.size()), Unknown.TOO_MANY_SERIES);
+        shrink(metricToGiveUp(it -> it.series.size(), sieve -> 0));
       }
     }
 
@@ -338,6 +438,11 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       }
     }
 
+    private boolean isHeldForQuestions(String metric) {
+      Sieve sieve = sieves.get(metric);
+      return sieve == null ? expendable.test(metric) : sieve.holdsAnyForQuestions();
+    }
+
     private boolean hasSpareRoom() {
       return spareCount <= SeriesLimits.SPARE_SERIES_PER_INPUT
           && spareBytes <= Math.min(maxBytes, SeriesLimits.INPUT_BYTES) / SPARE_SHARE;
@@ -345,20 +450,23 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
 
     /**
      * Returns the largest metric of the token that holds most. One that several need is judged by
-     * the most modest of them.
+     * the most modest of them. A metric that can still be sifted comes before all.
      */
-    private String metricToGiveUp(ToLongFunction<Gathered> sizeOf) {
+    private String metricToGiveUp(ToLongFunction<Gathered> sizeOf, ToLongFunction<Sieve> sizeOfSifted) {
       Map<String, Set<Integer>> tokens = tokensByMetric.get();
       Map<String, Long> sizes = new LinkedHashMap<>();
       Map<Integer, Long> held = new HashMap<>();
       gathered.forEach(
           (metric, family) -> {
             if (!family.isSpare && !family.series.isEmpty()) {
-              long size = sizeOf.applyAsLong(family);
-              sizes.put(metric, size);
-              tokens.getOrDefault(metric, Set.of()).forEach(it -> held.merge(it, size, Long::sum));
+              sizes.put(metric, sizeOf.applyAsLong(family));
             }
           });
+      sieves.forEach((metric, sieve) -> sizes.put(metric, sizeOfSifted.applyAsLong(sieve)));
+      sizes.values().removeIf(size -> size == 0);
+      sizes.forEach(
+          (metric, size) ->
+              tokens.getOrDefault(metric, Set.of()).forEach(it -> held.merge(it, size, Long::sum)));
       ToLongFunction<Map.Entry<String, Long>> heldByItsToken =
           it ->
               tokens.getOrDefault(it.getKey(), Set.of()).stream()
@@ -367,33 +475,11 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
                   .orElse(it.getValue());
       return Collections.max(
               sizes.entrySet(),
-              Comparator.comparing((Map.Entry<String, Long> it) -> expendable.test(it.getKey()))
+              Comparator.comparing((Map.Entry<String, Long> it) -> gathered.containsKey(it.getKey()))
+                  .thenComparing(it -> isHeldForQuestions(it.getKey()))
                   .thenComparingLong(heldByItsToken)
                   .thenComparingLong(Map.Entry::getValue))
           .getKey();
-    }
-  }
-
-  private static final class Gathered {
-    final List<Labels> series = new ArrayList<>();
-    final Map<Integer, Range> residuals = new HashMap<>();
-    final List<Labels> falls = new ArrayList<>();
-    final Map<Integer, Long> stampsUs = new HashMap<>();
-    double[] values = new double[4];
-    final boolean isSpare;
-    long bytes;
-
-    Gathered(boolean isSpare) {
-      this.isSpare = isSpare;
-    }
-
-    void add(Labels labels, double value) {
-      if (series.size() == values.length) {
-        values = Arrays.copyOf(values, 2 * values.length);
-      }
-      values[series.size()] = value;
-      series.add(labels);
-      bytes += labels.bytes();
     }
   }
 }

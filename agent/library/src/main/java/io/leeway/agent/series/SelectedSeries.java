@@ -87,6 +87,9 @@ final class SelectedSeries {
 
   private boolean hasAbandonedOne;
 
+  /** Whether its last scrape had only what selectors find of the metric, which no program reads. */
+  private boolean isSifted;
+
   /** Whether it takes no scrapes for as long as the feed lacks the metric. */
   private boolean rests;
 
@@ -132,7 +135,7 @@ final class SelectedSeries {
 
   /** Tells a trace how it got its values, which must be samples or rates of them. */
   int[] trace(Trace trace) {
-    if (offered == null || feed.isOfGauges() || stages.length > 1 || !isSoundSoFar()) {
+    if (offered == null || isSifted || feed.isOfGauges() || stages.length > 1 || !isSoundSoFar()) {
       throw new Trace.Refused();
     }
     abandoned = null;
@@ -369,7 +372,9 @@ final class SelectedSeries {
   }
 
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
-  private boolean takeNext(Scrape samples, ScrapeContext scrape, boolean isNewest) {
+  private boolean takeNext(Scrape all, ScrapeContext scrape, boolean isNewest) {
+    isSifted = all.isSifted(metric);
+    Scrape samples = isSifted ? all.seenBy(metric, selection.testsIn(feed.config()), creationMetric) : all;
     Family family = samples.family(metric);
     if (family.isWithheld()) {
       if (isBrokenByLossBefore(scrape)) {
@@ -378,6 +383,9 @@ final class SelectedSeries {
       problem = family.problem();
       return true;
     } else if (family.problem() != null) {
+      if (isSifted && sampled) {
+        abandon();
+      }
       giveUp(family.problem());
       return true;
     }

@@ -82,10 +82,11 @@ record Selection(
     } else if (isGauge) {
       return true;
     }
-    Labels origin = feed.labels().from(server);
-    return selector.matchers().stream()
-        .filter(matcher -> !origin.get(matcher.label()).isEmpty())
-        .allMatch(matcher -> matcher.compile(steps -> {}).test(origin.get(matcher.label())));
+    return SeriesTests.mayFindAny(selector, feed.labels().from(server));
+  }
+
+  SeriesTests testsIn(FeedConfig feed) {
+    return SeriesTests.of(selector, feed.labels().from(server));
   }
 
   /** Says whether the selector requires a label that the feed adds, as it does {@code job}. */

@@ -4,9 +4,10 @@ import io.leeway.protocol.expression.ServerExpressionCodec;
 
 /** What one agent will hold. Going over a limit makes only the expressions concerned unknown. */
 public final class SeriesLimits {
+  /** Beyond this, a page holds only what queries select of a metric, and other inputs nothing. */
   public static final int SERIES_PER_METRIC = 5_000;
 
-  /** Beyond this, the input's largest metric is given up. */
+  /** Beyond this, the same goes for the input's largest metric. */
   public static final int SERIES_PER_INPUT = 20_000;
 
   /** A scrape also has room for so many series that no expression needs, to be recorded. */

@@ -65,9 +65,9 @@ class OperatorTest extends StoreFixture {
   }
 
   @Test
-  void aBucketThatOnlySomeOfTheAddedHistogramsHaveIsUnknown() {
+  void aBucketThatAnAddedHistogramLacksHoldsAtMostWhatItsNextDoes() {
     String[] page = {"x j a le 1 2", "x j a le +Inf 3", "x j b le +Inf 4"};
-    assertThat(evaluate(sum(X, "le"), page)).isEqualTo("[1.0]=-Infinity..Infinity? [+Inf]=7.0");
+    assertThat(evaluate(sum(X, "le"), page)).isEqualTo("[1.0]=2.0..6.0 [+Inf]=7.0");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import io.leeway.protocol.expression.Regex;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import java.util.HashSet;
@@ -26,7 +27,6 @@ public final class Patterns {
   private static final long STEPS_PER_UNICODE_CLASS = 1_200;
   private static final long UNROLLED_PER_STEP = 8;
 
-  private static final String OPERATORS = "\\.+*?()|[]{}^$";
   private static final Pattern COUNTED_REPEAT = Pattern.compile("\\{(\\d*,)?(\\d+),?\\}");
   private static final Pattern IGNORING_CASE = Pattern.compile("\\(\\?[a-zA-Z]*i");
   private static final Pattern BEYOND_ASCII = Pattern.compile("[^[:ascii:]]|\\\\x\\{");
@@ -45,7 +45,7 @@ public final class Patterns {
    * Unicode class, such as {@code \pL}, again for each mention.
    */
   public static long stepsToCompile(String pattern) {
-    if (asList(pattern) != null) {
+    if (Regex.textsOf(pattern) != null) {
       return 0;
     }
     int unicodeClasses = pattern.split("\\\\[pP]", -1).length - 1;
@@ -57,7 +57,7 @@ public final class Patterns {
 
   /** Throws {@link PatternSyntaxException} if it is wrong, or costs too much. */
   static Compiled compile(String pattern) {
-    Set<String> listed = asList(pattern);
+    Set<String> listed = Regex.textsOf(pattern);
     if (listed != null) {
       return new Compiled(listed::contains, 0);
     }
@@ -67,7 +67,7 @@ public final class Patterns {
 
   /** Before protocol version 11, a list in brackets was compiled like any other pattern. */
   static int formerInstructions(String pattern) {
-    return pattern.startsWith("(") && asList(pattern) != null
+    return pattern.startsWith("(") && Regex.textsOf(pattern) != null
         ? Pattern.compile(pattern).programSize()
         : compile(pattern).instructions();
   }
@@ -86,36 +86,6 @@ public final class Patterns {
       throw tooCostly();
     }
     return compiled;
-  }
-
-  /**
-   * The values, if it only lists some, as in {@code a|b\.c}. Such a list may be of any length, and
-   * in brackets, as Grafana writes it.
-   */
-  private static @Nullable Set<String> asList(String written) {
-    boolean isBracketed = written.startsWith("(") && written.endsWith(")");
-    String pattern = isBracketed ? written.substring(1, written.length() - 1) : written;
-    Set<String> values = new HashSet<>();
-    StringBuilder value = new StringBuilder();
-    for (int at = 0; at < pattern.length(); at++) {
-      char next = pattern.charAt(at);
-      if (next == '|') {
-        values.add(value.toString());
-        value.setLength(0);
-      } else if (!isOperator(next)) {
-        value.append(next);
-      } else if (next == '\\' && at + 1 < pattern.length() && isOperator(pattern.charAt(at + 1))) {
-        value.append(pattern.charAt(++at));
-      } else {
-        return null;
-      }
-    }
-    values.add(value.toString());
-    return values;
-  }
-
-  private static boolean isOperator(char character) {
-    return OPERATORS.indexOf(character) >= 0;
   }
 
   /**

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Leeway adds the {@link Schema} to the text that it stores. Without one, the metrics are gauges.
  */
 final class QueryParser {
-  static final int LONGEST_QUERY = 16_384;
+  static final int LONGEST_QUERY = 100_000;
   private static final int MOST_RECORDED = 100;
   private static final Duration SHORTEST_TIME = Duration.ofMillis(200);
   private static final Duration LONGEST_TIME = Duration.ofHours(1);

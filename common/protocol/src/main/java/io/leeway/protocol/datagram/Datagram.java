@@ -17,6 +17,7 @@ public sealed interface Datagram extends MessageCodec.Message
         ProfilePart,
         ProfileRequest,
         ExpressionOrder,
+        ExpressionPiece,
         StreakRequest,
         Streak,
         ReplayRequest,
@@ -43,6 +44,7 @@ public sealed interface Datagram extends MessageCodec.Message
           .with(16, ProfileRequest.class, ProfileRequest::read)
           .with(20, ExpressionOrder.class, ExpressionOrder::read)
           .with(21, Fragment.class, Fragment::read)
+          .with(26, ExpressionPiece.class, ExpressionPiece::read)
           .with(30, StreakRequest.class, StreakRequest::read)
           .with(31, Streak.class, Streak::read)
           .with(32, ReplayRequest.class, ReplayRequest::read)

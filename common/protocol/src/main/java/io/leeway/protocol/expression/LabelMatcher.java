@@ -29,7 +29,7 @@ public record LabelMatcher(String label, Kind kind, String value) {
   public LabelMatcher {
     Texts.checkName(label);
     require(!label.equals("__name__"), "write the metric's name before the braces");
-    if (kind == Kind.MATCHES || kind == Kind.NOT_MATCHES) {
+    if ((kind == Kind.MATCHES || kind == Kind.NOT_MATCHES) && Regex.textsOf(value) == null) {
       Regex.compile(value);
     }
   }
@@ -45,6 +45,11 @@ public record LabelMatcher(String label, Kind kind, String value) {
       case MATCHES -> matching(meter);
       case NOT_MATCHES -> matching(meter).negate();
     };
+  }
+
+  /** Returns whether it is a regular expression that only lists values, and so is a mere lookup. */
+  boolean isAList() {
+    return (kind == Kind.MATCHES || kind == Kind.NOT_MATCHES) && Regex.textsOf(value) != null;
   }
 
   public String text() {

@@ -65,8 +65,13 @@ public final class Regex {
     return pattern.toString();
   }
 
-  /** Returns the texts of a pattern that only lists some, as {@link #anyOf} does, or else null. */
-  static @Nullable Set<String> textsOf(String pattern) {
+  /**
+   * Returns the texts of a pattern that only lists some, as {@link #anyOf} does, or else null. The
+   * list may be in brackets, as Grafana writes it.
+   */
+  public static @Nullable Set<String> textsOf(String written) {
+    boolean isBracketed = written.startsWith("(") && written.endsWith(")");
+    String pattern = isBracketed ? written.substring(1, written.length() - 1) : written;
     Set<String> texts = new HashSet<>();
     StringBuilder text = new StringBuilder();
     boolean isEscaped = false;
@@ -85,7 +90,7 @@ public final class Regex {
       }
     }
     texts.add(text.toString());
-    return texts;
+    return isEscaped ? null : texts;
   }
 
   /** The length of its program, which the work of compiling it grows with. */

@@ -1,5 +1,7 @@
 package io.leeway.protocol.expression;
 
+import java.util.stream.Stream;
+import java.nio.charset.StandardCharsets;
 import io.leeway.protocol.expression.Matching.Cardinality;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
@@ -13,14 +15,17 @@ import java.time.Duration;
  * bytes.
  */
 public final class ServerExpressionCodec {
-  /** An expression fits one datagram, with room for its header and seal. */
+  /** But for its lists of values, an expression fits one datagram with its header and seal. */
   public static final int MAX_BYTES = 1_000;
+
+  /** A longer one is sent in pieces. This holds a thousand long names twice, as a ratio needs. */
+  public static final int MAX_BYTES_WITH_LISTS = 100_000;
 
   public static final int MAX_PARTS = 64;
 
   public static final String TOO_LARGE =
-      "what is inside an aggregate may have at most %d parts and about %d characters"
-          .formatted(MAX_PARTS, MAX_BYTES);
+      "what is inside an aggregate may have at most %d parts and about %d characters, or %d with its plain lists such as a|b|c"
+          .formatted(MAX_PARTS, MAX_BYTES, MAX_BYTES_WITH_LISTS);
 
   private enum Kind {
     CONSTANT,
@@ -42,14 +47,28 @@ public final class ServerExpressionCodec {
     WireWriter out = new WireWriter();
     writePart(expression, out);
     byte[] bytes = out.toBytes();
-    Texts.require(bytes.length <= MAX_BYTES && expression.parts().size() <= MAX_PARTS, TOO_LARGE);
+    Texts.require(fits(expression, bytes.length) && expression.parts().size() <= MAX_PARTS, TOO_LARGE);
     return bytes;
   }
 
   /** Throws only {@link MalformedMessageException}. */
   public static ServerExpression decode(byte[] bytes) {
-    WireReader.require(bytes.length <= MAX_BYTES, "an expression is too long");
-    return WireReader.decode(ByteBuffer.wrap(bytes), new ServerExpressionCodec()::readPart);
+    WireReader.require(bytes.length <= MAX_BYTES_WITH_LISTS, "an expression is too long");
+    ServerExpression expression = WireReader.decode(ByteBuffer.wrap(bytes), new ServerExpressionCodec()::readPart);
+    WireReader.require(fits(expression, bytes.length), "an expression is too long");
+    return expression;
+  }
+
+  private static boolean fits(ServerExpression expression, int bytes) {
+    return bytes <= MAX_BYTES || (bytes <= MAX_BYTES_WITH_LISTS && bytes - bytesOfLists(expression) <= MAX_BYTES);
+  }
+
+  private static int bytesOfLists(ServerExpression expression) {
+    return expression.parts().stream()
+        .flatMap(part -> part instanceof SeriesSelector it ? it.matchers().stream() : Stream.empty())
+        .filter(LabelMatcher::isAList)
+        .mapToInt(list -> list.value().getBytes(StandardCharsets.UTF_8).length)
+        .sum();
   }
 
   private static void writePart(ServerExpression expression, WireWriter out) {

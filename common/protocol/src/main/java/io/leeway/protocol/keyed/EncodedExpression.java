@@ -45,9 +45,17 @@ public final class EncodedExpression {
   }
 
   public static EncodedExpression read(WireReader in) {
-    byte[] bytes = in.bytes();
+    return ofBytes(in.bytes());
+  }
+
+  public byte[] toBytes() {
+    return bytes.toArray();
+  }
+
+  /** Throws {@link io.leeway.protocol.wire.MalformedMessageException} if they are too many. */
+  public static EncodedExpression ofBytes(byte[] bytes) {
     WireReader.require(
-        bytes.length <= ServerExpressionCodec.MAX_BYTES, "an expression is too long");
+        bytes.length <= ServerExpressionCodec.MAX_BYTES_WITH_LISTS, "an expression is too long");
     return new EncodedExpression(bytes);
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.admission;
 
+import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
@@ -46,7 +47,11 @@ final class ExpressionLimits {
   private final class Uses {
     private final Map<ServerExpression, Map<Selector, Integer>> counts = new HashMap<>();
 
+    /** The bytes of the expressions that lists of values make longer than a datagram. */
+    private long longBytes;
+
     void add(Term term) {
+      longBytes += isUnused(term.expression()) ? longBytesOf(term.expression()) : 0;
       counts
           .computeIfAbsent(term.expression(), first -> new HashMap<>())
           .merge(term.selector(), 1, Integer::sum);
@@ -57,12 +62,19 @@ final class ExpressionLimits {
           term.expression(),
           (expression, selectors) -> {
             selectors.computeIfPresent(term.selector(), (same, n) -> n > 1 ? n - 1 : null);
+            longBytes -= selectors.isEmpty() ? longBytesOf(expression) : 0;
             return selectors.isEmpty() ? null : selectors;
           });
     }
 
     @Nullable String problemWith(List<Term> terms, Roster roster, Share share, WorkMeter meter) {
       List<Term> added = terms.stream().filter(term -> !has(term)).toList();
+      long moreBytes =
+          added.stream().map(Term::expression).distinct().filter(this::isUnused).mapToLong(ExpressionLimits::longBytesOf).sum();
+      if (moreBytes > 0 && longBytes + moreBytes > (long) share.inAll() * ServerExpressionCodec.MAX_BYTES) {
+        return "the queries%s already send agents %d kB of long lists; write .* for a list of all values"
+            .formatted(share.whose(), longBytes / 1_000);
+      }
       long inAll = counts.size() + countExpressions(added, this::isUnused);
       if (inAll <= share.onAServer()) {
         return null;
@@ -86,6 +98,11 @@ final class ExpressionLimits {
         }
       }
       return null;
+    }
+
+    void clear() {
+      counts.clear();
+      longBytes = 0;
     }
 
     private boolean has(Term term) {
@@ -223,6 +240,11 @@ final class ExpressionLimits {
     return some;
   }
 
+  private static long longBytesOf(ServerExpression expression) {
+    int bytes = ServerExpressionCodec.encode(expression).length;
+    return bytes > ServerExpressionCodec.MAX_BYTES ? bytes : 0;
+  }
+
   private static long countExpressions(List<Term> terms, Predicate<ServerExpression> test) {
     return terms.stream().map(Term::expression).distinct().filter(test).count();
   }
@@ -248,8 +270,8 @@ final class ExpressionLimits {
   private void follow(Set<String> labels) {
     if (!labels.equals(serverLabels)) {
       serverLabels = labels;
-      ofAll.counts.clear();
-      withQuestions.counts.clear();
+      ofAll.clear();
+      withQuestions.clear();
       byOwner.clear();
       queries.forEach(
           (owned, times) ->

@@ -21,7 +21,8 @@ record PrometheusRoutes(
   /** About two seconds of a worker, in which a request can test every series of a full history. */
   static final long MAX_STEPS = 20_000_000;
 
-  private static final int MAX_BODY_BYTES = 64 << 10;
+  /** This holds the longest query, even if half of its characters are escaped. */
+  private static final int MAX_BODY_BYTES = 256 << 10;
 
   void addBothWays(String path, BiFunction<ApiRequest, PrometheusForm, Future<Reply>> endpoint) {
     addGet(path, endpoint);

@@ -1,0 +1,34 @@
+package io.leeway.simulation.scenario;
+
+import static java.util.function.Function.identity;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.Status;
+import io.leeway.protocol.number.Range;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A dashboard's "All" lists every value of a label, in one regular expression. */
+class LongListsTest {
+  private final ExporterFleet fleet = new ExporterFleet(3);
+
+  @ParameterizedTest
+  @CsvSource({"=~, 33, 132", "=~, 1000, 4000", "!~, 1000, 800"})
+  void agentsSelectByAListOfAnyUsualLength(String operator, int listed, double sum) {
+    List<String> names =
+        IntStream.range(0, 1_200).mapToObj("origin-%04d.ams.example.net"::formatted).toList();
+    for (String zone : List.of("a", "b")) {
+      fleet.show(fleet.addServer(zone + 1, zone), "sessions", "server", names.stream().collect(toMap(identity(), name -> 2.0)));
+    }
+    String list = names.stream().limit(listed).map(name -> name.replace(".", "\\\\.")).collect(joining("|"));
+    fleet.put("all", "sum(sessions{server%s\"(%s)\"}) within 0".formatted(operator, list));
+    fleet.runBeats(5);
+
+    assertThat(fleet.latest("all").status()).isEqualTo(Status.BOUNDED);
+    assertThat(fleet.latest("all").range()).isEqualTo(Range.exactly(sum));
+  }
+}
