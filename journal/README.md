@@ -162,6 +162,7 @@ These explain today's design.
 | --- | --- |
 | [agent-daemon](agent-daemon.md) | Every value has a maximum age, so a dead input becomes unknown. |
 | [reading-what-prometheus-reads](reading-what-prometheus-reads.md) | A slow page costs freshness and not `up`, and what an exporter lacks while it reports a failure is unknown. |
+| [one-input-and-its-limits](one-input-and-its-limits.md) | A name that another input gives stays known, a lacking bucket is bounded by the next, and a large metric is held for each selector. |
 | [otlp-without-guesses](otlp-without-guesses.md) | An OTLP sender is one process that sends whole cumulative collections. Anything else is refused. |
 | [host-and-log-without-guesses](host-and-log-without-guesses.md) | A log counts only after a verified tail, a bridge's uplink stands for it, and leaked sockets are listed seldom. |
 | [failures-from-before-the-start](failures-from-before-the-start.md) | A collector that has never worked leaves unknown what it could own, and `connections` is the kernel's own count. |

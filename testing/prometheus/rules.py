@@ -12,8 +12,10 @@ from __future__ import annotations
 import json
 import subprocess
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from string import Template
+from typing import Protocol
 
 from alertmanager import Alertmanager, Page
 from compare import ROOT, start_agent
@@ -100,7 +102,14 @@ class Server:
         draft.rename(self.folder / "volume.prom")
 
 
-def start_prometheus(processes: Processes, servers: list[Server], alertmanager: str) -> None:
+class Scraped(Protocol):
+    labels: dict[str, str]
+    jobs: dict[str, int]
+
+
+def start_prometheus(processes: Processes, servers: Sequence[Scraped], alertmanager: str,
+                     rules: Path = RULES) -> str:
+    """Starts a Prometheus with a rule file, and returns its address."""
     (port,) = free_ports(1)
     targets = [{"targets": [f"127.0.0.1:{port}"], "labels": server.labels | {"job": job}}
                for server in servers for job, port in server.jobs.items()]
@@ -108,13 +117,14 @@ def start_prometheus(processes: Processes, servers: list[Server], alertmanager: 
     config.write_text(json.dumps({
         "global": {"scrape_interval": "1s", "evaluation_interval": "1s",
                    "external_labels": {"monitor": "prometheus"}},
-        "rule_files": [str(RULES)],
+        "rule_files": [str(rules)],
         "alerting": {"alertmanagers": [{"static_configs": [{"targets": [alertmanager]}]}]},
         "scrape_configs": [{"job_name": "all", "static_configs": targets}],
     }))
     processes.start(
         "prometheus", "prometheus", f"--config.file={config}", "--rules.alert.resend-delay=2s",
         f"--storage.tsdb.path={processes.folder}/tsdb", f"--web.listen-address=127.0.0.1:{port}")
+    return f"http://127.0.0.1:{port}"
 
 
 def await_exporters(cluster: Cluster, count: int) -> None:

@@ -41,6 +41,7 @@ final class Collector {
   private final Input input;
   private final Supplier<Agent> agent;
   private final StallDetector stalls;
+  private final LimitNotices limits;
   private final Duration interval;
   private final long intervalUs;
   private final long timeoutUs;
@@ -53,7 +54,8 @@ final class Collector {
   private volatile boolean working;
   private volatile long sampledAtUs;
 
-  private Collector(Input input, Supplier<Agent> agent, Sampling sampling, StallDetector stalls) {
+  private Collector(Input input, Supplier<Agent> agent, Sampling sampling, StallDetector stalls, LimitNotices limits) {
+    this.limits = limits;
     this.stalls = stalls;
     this.input = input;
     this.agent = agent;
@@ -66,8 +68,8 @@ final class Collector {
 
   /** The supplier gives the daemon's present agent, which a reload may replace. */
   static Collector start(
-      Input input, Supplier<Agent> agent, Sampling sampling, StallDetector stalls) {
-    Collector collector = new Collector(input, agent, sampling, stalls);
+      Input input, Supplier<Agent> agent, Sampling sampling, StallDetector stalls, LimitNotices limits) {
+    Collector collector = new Collector(input, agent, sampling, stalls, limits);
     if (input.timeout().isPresent()) {
       stalls.watchReadsOf(collector.timeoutUs);
     }
@@ -134,6 +136,7 @@ final class Collector {
     }
     input.publish(sample);
     noteFailing(!working);
+    limits.review(agent.get().series(), agent.get()::noteInput, sampledAtUs);
   }
 
   /** A URL's query stays on the server, since it may hold a secret. */

@@ -33,6 +33,7 @@ public final class Daemon implements AutoCloseable {
   private final List<Input> stopped = new ArrayList<>();
 
   private final Checkpointer checkpointer;
+  private final LimitNotices limits = new LimitNotices(Clock.SYSTEM.monotonicUs());
   private final SpareMemory spareMemory = SpareMemory.ofThisHeap();
   private final StallDetector stalls = new StallDetector(Clock.SYSTEM);
   private volatile DaemonConfig config;
@@ -152,7 +153,7 @@ public final class Daemon implements AutoCloseable {
     withSeries.forEach(input -> input.limitBytes(SeriesLimits.INPUT_BYTES / withSeries.size()));
     for (Input input : inputs) {
       input.borrowFrom(spareMemory);
-      collectors.add(Collector.start(input, () -> agent, config.sampling(), stalls));
+      collectors.add(Collector.start(input, () -> agent, config.sampling(), stalls, limits));
     }
     config.inputs().stream()
         .filter(input -> !input.metrics().isEmpty())

@@ -41,8 +41,8 @@ public final class FakeEndpoint implements AutoCloseable {
         exchange -> {
           lastTarget = exchange.getRequestURI().toString();
           lastHeaders = exchange.getRequestHeaders();
-          headers.forEach(exchange.getResponseHeaders()::set);
           onRequest.run();
+          headers.forEach(exchange.getResponseHeaders()::set);
           if (fault != Fault.HANG) {
             byte[] body = page;
             exchange.sendResponseHeaders(

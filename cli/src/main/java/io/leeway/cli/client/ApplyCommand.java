@@ -124,6 +124,9 @@ public final class ApplyCommand implements Callable<Integer> {
     } else {
       applyManifest(read(files.get(0)));
     }
+    if (!dryRun && !watch) {
+      LimitWarnings.tell(applied.keySet(), options.client(), options::remark);
+    }
     return watch && !dryRun ? watchApplied() : (isWhole ? Exit.OK : Exit.FAILED).code();
   }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * A page of text over HTTP. The JDK's older client serves, since it needs no threads of its own.
  */
 final class Page {
-  /** The text format comes first, since some exporters give other names in OpenMetrics. */
+  /** The text format comes first, for the reason that {@link FormatChoice} gives. */
   static final String CLASSIC_NAMES = "text/plain;version=0.0.4,text/plain;q=0.5,*/*;q=0.1";
 
   static final String UTF8_NAMES =
@@ -40,12 +40,14 @@ final class Page {
   private static final int DNS_NAME = 2;
 
   private final Endpoint endpoint;
-  private final String accept;
   private final String timeoutSeconds;
   private final byte[] buffer = new byte[16 << 10];
 
   /** The JDK reuses a connection only for the same factory. A failure has it made again. */
   private @Nullable SSLSocketFactory tls;
+
+  private String accept;
+  private boolean isOpenMetrics;
 
   /** Makes a page that is asked for with a certain {@code Accept} header. */
   Page(Endpoint endpoint, String accept) {
@@ -53,6 +55,15 @@ final class Page {
     this.accept = accept;
     this.timeoutSeconds =
         BigDecimal.valueOf(endpoint.timeout().toMillis(), 3).stripTrailingZeros().toPlainString();
+  }
+
+  void askWith(String acceptHeader) {
+    accept = acceptHeader;
+  }
+
+  /** Returns whether the last reply said that it was in OpenMetrics. */
+  boolean isOpenMetrics() {
+    return isOpenMetrics;
   }
 
   /** Passes on each line as it comes. They are the whole page only if this returns normally. */
@@ -96,7 +107,8 @@ final class Page {
           deadlineNs,
           lines.andThen(line -> hasEnded.set(line.strip().equals("# EOF"))),
           shortcut);
-      if (String.valueOf(connection.getContentType()).startsWith(OPEN_METRICS) && !hasEnded.get()) {
+      isOpenMetrics = String.valueOf(connection.getContentType()).startsWith(OPEN_METRICS);
+      if (isOpenMetrics && !hasEnded.get()) {
         throw new IOException("it was cut short");
       }
       return null;

@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import java.util.Set;
 import java.util.function.Predicate;
 import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.series.Labels;
@@ -25,6 +26,7 @@ final class PageParser {
   static final String UP = "up";
 
   private static final String TYPE = "TYPE";
+  private static final Set<String> COUNTING_TYPES = Set.of("counter", "histogram", "summary");
 
   /** What the latest line of a series said. A line without a timestamp has NaN for it. */
   static final class Sample {
@@ -82,6 +84,7 @@ final class PageParser {
   private boolean wanted;
   private boolean isSpare;
   private boolean isAmongSamples;
+  private boolean hasCounters;
   private boolean hasText;
   private boolean hasSample;
   private long parsedBytes;
@@ -194,6 +197,10 @@ final class PageParser {
     return isBlank;
   }
 
+  boolean hasCounters() {
+    return hasCounters;
+  }
+
   int linesOf(String name) {
     int[] count = lineCounts.get(name.hashCode());
     return count == null ? 0 : count[0];
@@ -215,9 +222,9 @@ final class PageParser {
     if (wordAt(comment, start).equals(TYPE) && typeAt > start) {
       String name = comment.substring(start + TYPE.length(), typeAt).strip();
       boolean isQuoted = name.length() > 1 && name.startsWith("\"") && name.endsWith("\"");
-      types.accept(
-          isQuoted ? name.substring(1, name.length() - 1) : name,
-          comment.substring(typeAt + 1).toLowerCase(Locale.ROOT));
+      String type = comment.substring(typeAt + 1).toLowerCase(Locale.ROOT);
+      hasCounters |= COUNTING_TYPES.contains(type);
+      types.accept(isQuoted ? name.substring(1, name.length() - 1) : name, type);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import java.net.SocketTimeoutException;
 import io.leeway.protocol.time.Clock;
 import static io.leeway.daemon.input.PageParser.UP;
 import static java.util.Objects.requireNonNull;
@@ -45,11 +46,14 @@ public final class PrometheusInput implements Input {
   private record Feeds(
       SeriesStore store, Feed up, UnknownMetrics unseen, UnknownMetrics failedParts) {}
 
+  private record Reading(Scrape.Builder builder, PageParser parser, TimeInterval when) {}
+
   private static final int READS_PER_RETRY = 60;
 
   private final List<?> settings;
   private final Endpoint endpoint;
   private final Page page;
+  private final FormatChoice format;
 
   /** What tells this page from others in a checkpoint. It is a digest, as a URL may be secret. */
   private final UUID identity;
@@ -100,7 +104,8 @@ public final class PrometheusInput implements Input {
     this.endpoint = endpoint;
     this.settings = List.of(endpoint, asksForUtf8Names, labels, expected, filter, gauges, rates, sampling);
     this.filter = filter;
-    this.page = new Page(endpoint, asksForUtf8Names ? Page.UTF8_NAMES : Page.CLASSIC_NAMES);
+    this.format = new FormatChoice(asksForUtf8Names);
+    this.page = new Page(endpoint, format.accept());
     String url = endpoint.url() + (filter.equals(SeriesFilter.NONE) ? "" : " " + filter);
     this.identity = digestOf(url, asksForUtf8Names, labels);
     this.exporter = digestOf(url, asksForUtf8Names);
@@ -202,15 +207,10 @@ public final class PrometheusInput implements Input {
     if (++reads % READS_PER_RETRY == 0) {
       leftOut = Set.of();
     }
-    Scrape.Builder builder =
-        new Scrape.Builder(this::wants, metric -> !leftOut.contains(metric), maxBytes + spare.leftTo(this))
-            .siftingFor(requireNonNull(feeds).up(), this::needsItself)
-            .givingUpFirst(this::isOnlyAskedAbout)
-            .sharedAmong(() -> requireNonNull(feeds).up().tokensByMetric());
-    PageParser parser =
-        parserOf(builder, lastSamples, sample.wallUs());
-    TimeInterval when = sample.time(() -> fetch(parser));
-
+    Reading reading = readPage(sample);
+    Scrape.Builder builder = reading.builder();
+    PageParser parser = reading.parser();
+    TimeInterval when = reading.when();
     lastReadTook = Duration.of(when.widthUs(), ChronoUnit.MICROS);
     Scrape published = health.judge(builder, parser::linesOf);
     spare.lend(this, builder.bytes() - maxBytes);
@@ -271,6 +271,30 @@ public final class PrometheusInput implements Input {
 
   private static UUID digestOf(Object... parts) {
     return UUID.nameUUIDFromBytes(List.of(parts).toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Reads the page, and at once again as text if a trial of OpenMetrics has come to nothing. */
+  private Reading readPage(InputSample sample) throws IOException {
+    Scrape.Builder builder =
+        new Scrape.Builder(this::wants, metric -> !leftOut.contains(metric), maxBytes + spare.leftTo(this))
+            .siftingFor(requireNonNull(feeds).up(), this::needsItself)
+            .givingUpFirst(this::isOnlyAskedAbout)
+            .sharedAmong(() -> requireNonNull(feeds).up().tokensByMetric());
+    PageParser parser = parserOf(builder, lastSamples, sample.wallUs());
+    boolean isTrial = format.isOnTrial();
+    page.askWith(format.accept());
+    try {
+      TimeInterval when = sample.time(() -> fetch(parser));
+      if (format.onPage(builder::names, parser.hasCounters(), page.isOpenMetrics())) {
+        return new Reading(builder, parser, when);
+      }
+    } catch (IOException e) {
+      format.onFailure();
+      if (!isTrial || e.getCause() instanceof SocketTimeoutException) {
+        throw e;
+      }
+    }
+    return readPage(sample);
   }
 
   private PageParser parserOf(Scrape.Builder builder, Map<String, PageParser.Sample> samples, long wallUs) {

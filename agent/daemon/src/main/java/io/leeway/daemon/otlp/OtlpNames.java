@@ -21,6 +21,8 @@ import java.util.stream.Collectors;
 final class OtlpNames {
   private static final Pattern SEPARATORS = Pattern.compile("[^a-zA-Z0-9:]+");
 
+  private static final Pattern NOT_OF_A_LABEL = Pattern.compile("[^a-zA-Z0-9_]");
+
   private static final Map<String, String> UNITS =
       Map.ofEntries(
           entry("d", "days"),
@@ -94,8 +96,11 @@ final class OtlpNames {
   }
 
   private static String labelOf(String key) {
-    boolean beginsWithDigit = !key.isEmpty() && Character.isDigit(key.charAt(0));
-    return PrometheusNames.of(beginsWithDigit ? "key_" + key : key).replace(':', '_');
+    String name = NOT_OF_A_LABEL.matcher(key).replaceAll("_");
+    if (name.isEmpty() || Character.isDigit(name.charAt(0))) {
+      return "key_" + name;
+    }
+    return name.startsWith("_") && !name.startsWith("__") ? "key" + name : name;
   }
 
   private static String text(AnyValue value) {
@@ -136,11 +141,11 @@ final class OtlpNames {
     };
   }
 
-  /** A unit in braces is only a remark, and one that the name already has is not repeated. */
+  /** A unit in braces is only a remark, and one that is a single word of the name is not repeated. */
   private static void addUnit(
       List<String> words, String prefix, String unit, Map<String, String> spelled) {
     String word = String.join("_", words(spelled.getOrDefault(unit, unit)));
-    if (!word.isEmpty() && !unit.contains("{") && !words.contains(word)) {
+    if (!word.isEmpty() && !unit.contains("{") && !unit.contains("}") && !words.contains(prefix + word)) {
       words.add(prefix + word);
     }
   }

@@ -101,6 +101,7 @@ final class Point {
     boolean keepsItsStart = data.hasStart() && data.startNs() == startNs;
     boolean movesItsStart = data.hasStart() && startNs > 0 && !keepsItsStart;
     boolean overlaps = movesItsStart && data.startNs() < timeNs - SLACK_NS;
+    boolean wasMisleading = wouldMislead();
     hasAppeared = !hasValue || lastCollection < collection - 1;
     wasAwaited = hasAppeared && awaitedUntilUs(collection - 1, missedAgainAtUs) > nowUs;
     // Some gauges start anew after every collection, which shows no restart.
@@ -120,7 +121,23 @@ final class Point {
       data.update().accept(this);
     }
     boolean isOfTwoProcesses = isSecondValue || overlaps || (isTotal && keepsItsStart && hasFallen);
-    return isOfTwoProcesses ? Refusal.SHARED_RESOURCE : problem;
+    if (isOfTwoProcesses || problem != null) {
+      return isOfTwoProcesses ? Refusal.SHARED_RESOURCE : problem;
+    }
+    // One such step starts the windows again. Several in a row would keep them empty for good.
+    boolean keepsMisleading = wasMisleading && wouldMislead();
+    return !keepsMisleading ? null : hasMovedCounts ? Refusal.MOVING_BUCKETS : Refusal.MOVING_START;
+  }
+
+  /** Returns whether its latest value is NaN, which a sender gives for what it could not read. */
+  boolean isNaN() {
+    Value value = values.get(Part.NUMBER);
+    return hasValue && value != null && Double.isNaN(value.number);
+  }
+
+  /** Returns whether its values alone would misstate the last step. */
+  private boolean wouldMislead() {
+    return hasMovedCounts || (isTotal && hasRestarted && seemsToGoOn);
   }
 
   String metric() {
@@ -186,6 +203,7 @@ final class Point {
     put(Part.COUNT, (double) data.getCount());
     put(Part.SUM, data.getSum());
     for (SummaryDataPoint.ValueAtQuantile at : data.getQuantileValuesList()) {
+      expect(0 <= at.getQuantile() && at.getQuantile() <= 1);
       put(new Part("", QUANTILE, Buckets.classic(at.getQuantile())), at.getValue());
     }
   }
@@ -193,7 +211,12 @@ final class Point {
   /** The totals of buckets with other bounds than before could not be compared with the old. */
   void take(HistogramDataPoint data) {
     List<Double> edges = data.getExplicitBoundsList();
-    expect(edges.isEmpty() || data.getBucketCountsCount() > edges.size());
+    List<Long> counts = data.getBucketCountsList();
+    expect(counts.size() == edges.size() + 1 || (counts.isEmpty() && edges.isEmpty()));
+    expect(edges.stream().noneMatch(edge -> edge.isNaN()));
+    if (problem == null && !counts.isEmpty()) {
+      expectToAddUp(counts.stream(), data.getCount());
+    }
     expect(bounds == null || bounds.equals(edges));
     bounds = edges;
     put(Part.COUNT, (double) data.getCount());
@@ -217,6 +240,16 @@ final class Point {
     if (!ExponentialCounts.isValid(data)) {
       problem = Refusal.MALFORMED;
       return;
+    }
+    // An observation that is not finite is counted in no bucket, and shows in the sum.
+    if (Double.isFinite(data.getSum())) {
+      expectToAddUp(
+          Stream.of(
+                  data.getNegative().getBucketCountsList(),
+                  List.of(data.getZeroCount()),
+                  data.getPositive().getBucketCountsList())
+              .flatMap(List::stream),
+          data.getCount());
     }
     put(Part.COUNT, (double) data.getCount());
     put(Part.SUM, data.hasSum() ? data.getSum() : Double.NaN);
@@ -248,7 +281,7 @@ final class Point {
 
   /** Adds its series. The windows start again if the values alone would misstate the last step. */
   void collect(Scrape.Builder scrape) {
-    if (hasMovedCounts || (isTotal && hasRestarted && seemsToGoOn)) {
+    if (wouldMislead()) {
       SenderSeries.markUnknown(metric, Unknown.WINDOW_FILLING, scrape);
     } else {
       values.forEach((part, value) -> collect(part, value, scrape));
@@ -289,6 +322,12 @@ final class Point {
     if (!makesSense) {
       problem = Refusal.MALFORMED;
     }
+  }
+
+  /** A count is unsigned, so one that reads as negative is far too large. */
+  private void expectToAddUp(Stream<Long> buckets, long count) {
+    long left = buckets.reduce(count, (rest, one) -> rest < 0 || one < 0 ? -1 : rest - one);
+    problem = left == 0 ? problem : Refusal.MISCOUNTED;
   }
 
   private void addToBucket(String bucket, double count) {

@@ -14,6 +14,15 @@ enum Refusal {
       Unknown.TOO_MANY_SERIES,
       "it has too many series, or too long labels: drop attributes with a view"),
   MALFORMED(Unknown.MALFORMED, "a data point lacks a time or a value, or its buckets are wrong"),
+  MISCOUNTED(
+      Unknown.MALFORMED,
+      "its buckets do not add up to its count: give each bucket only its own observations"),
+  MOVING_START(
+      Unknown.MALFORMED,
+      "its start time moves at each export though its total goes on: keep the start time until the total is reset, or leave it out"),
+  MOVING_BUCKETS(
+      Unknown.MALFORMED, "its buckets fall at each export though its count does not: send cumulative buckets"),
+  NOT_A_NUMBER(Unknown.INPUT_FAILED, "a value is NaN: leave out a data point that has no value"),
   NOT_CURRENT(
       Unknown.INPUT_FAILED, "it is dated over five minutes from now: check its sender's clock"),
   OUT_OF_ORDER(

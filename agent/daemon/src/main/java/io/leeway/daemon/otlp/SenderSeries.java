@@ -97,7 +97,7 @@ final class SenderSeries {
     }
     refused.forEach((name, it) -> markUnknown(name, it.refusal().reason(), scrape));
     points.reportRefused(scrape);
-    Changes changes = collect(scrape, nowUs);
+    Changes changes = collect(scrape, receipt, nowUs);
     lastTimeUs = collection.timeUs();
     return changes;
   }
@@ -133,7 +133,8 @@ final class SenderSeries {
       return Refusal.TOO_MANY_SERIES;
     }
     Refusal refusal = point.take(data, collections, collection.arrival().atUs());
-    if (refusal == null) {
+    // A point that keeps misleading stays, so that the next step shows whether it still does.
+    if (refusal == null || refusal == Refusal.MOVING_START || refusal == Refusal.MOVING_BUCKETS) {
       points.reweigh(name, labels);
     } else {
       points.remove(name, labels);
@@ -149,7 +150,7 @@ final class SenderSeries {
         : data.labels().from(Labels.of("otel_scope_name", metric.scope()));
   }
 
-  private Changes collect(Scrape.Builder scrape, long nowUs) {
+  private Changes collect(Scrape.Builder scrape, Receipt receipt, long nowUs) {
     Map<String, Long> shrunk = new HashMap<>();
     Set<String> regained = new HashSet<>();
     boolean hasRestarted = false;
@@ -158,6 +159,9 @@ final class SenderSeries {
       pointBytes += point.bytes();
       if (point.hasValue() && point.lastCollection() == collections) {
         point.collect(scrape);
+        if (point.isNaN() && !refused.containsKey(point.metric())) {
+          receipt.refuse(Refusal.NOT_A_NUMBER, point.metric(), 1);
+        }
         if (point.mayBeOlderThan(lastTimeUs)) {
           point.names().forEach(scrape::mayRevealOldCounters);
         }

@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import io.leeway.agent.series.PassedLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
@@ -48,6 +49,20 @@ class LargePageTest {
         .map(server::read)
         .containsExactly("1.0", "100.0", "10.0", "", "TOO_MANY_SERIES");
     assertThat(reader.problem()).startsWith("status is unknown").contains("limit of 8 MiB");
+  }
+
+  @Test
+  void theAgentTellsWhichLimitEachExpressionIsOver() {
+    input.limitBytes(20 << 20);
+    ServerExpression byServer =
+        Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("status", is("state", "DOWN")), "server");
+    ServerExpression longWindow =
+        WindowCall.of(WindowCall.Function.DERIV, SeriesSelector.of("status", new LabelMatcher("state", Kind.MATCHES, "UP|MAINT")), Duration.ofHours(1));
+    server.want(byServer, longWindow, sum("status"));
+    read(statusOf(15_000));
+
+    assertThat(server.store.passedLimits())
+        .isEqualTo(Map.of(PassedLimit.GROUPS, byServer, PassedLimit.WINDOWS, longWindow, PassedLimit.SERIES, sum("status")));
   }
 
   @Test

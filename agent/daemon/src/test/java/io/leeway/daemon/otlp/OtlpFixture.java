@@ -160,9 +160,9 @@ abstract class OtlpFixture {
   static String exponential(int timeS, int scale, int offset, String counts) {
     return """
         {'name':'wait','exponentialHistogram':{'aggregationTemporality':2,'dataPoints':[
-          {'timeUnixNano':'%d000000000','scale':%d,'positive':{'offset':%d,'bucketCounts':[%s]}}]}}
+          {'count':%d,'timeUnixNano':'%d000000000','scale':%d,'positive':{'offset':%d,'bucketCounts':[%s]}}]}}
         """
-        .formatted(timeS, scale, offset, counts);
+        .formatted(Pattern.compile("\\d+").matcher(counts).results().mapToLong(it -> Long.parseLong(it.group())).sum(), timeS, scale, offset, counts);
   }
 
   static MetricsData parse(String sender, String... metrics) throws IOException {

@@ -52,6 +52,57 @@ class OtlpRefusalsTest extends OtlpFixture {
   }
 
   @Test
+  void aTotalWhoseStartMovesAtEachExportIsRefusedUntilItsStartStays() throws IOException {
+    for (int timeS = 100; timeS <= 200; timeS += 5) {
+      pushAfter(5, "a", startedAt(timeS - 5, counter(CUMULATIVE, timeS, 10 * timeS)));
+      if (timeS >= 110) {
+        assertThat(probe.read(RATE)).isEqualTo("MALFORMED");
+        assertRefused(1, "hits_total is refused", "start time moves");
+      }
+    }
+    for (int timeS = 205; timeS <= 300; timeS += 5) {
+      pushAfter(5, "a", startedAt(195, counter(CUMULATIVE, timeS, 10 * timeS)));
+    }
+    assertThat(probe.read(RATE)).isEqualTo("10.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      value = {
+        "histogram; 'explicitBounds':[1,10],'bucketCounts':[5,9,10]; do not add up",
+        "histogram; 'explicitBounds':[1,10],'bucketCounts':[1,1,1]; do not add up",
+        "histogram; 'explicitBounds':[1],'bucketCounts':[5,4,1]; buckets are wrong",
+        "exponentialHistogram; 'positive':{'bucketCounts':[5,9,10]}; do not add up",
+        "exponentialHistogram; 'zeroCount':1,'positive':{'bucketCounts':[10]}; do not add up"
+      })
+  void aHistogramWhoseBucketsAreNotItsCountIsRefused(String kind, String buckets, String advice)
+      throws IOException {
+    probe.want("wait_count");
+    for (int timeS = 100; timeS <= 200; timeS += 5) {
+      pushAfter(
+          5,
+          "a",
+          "{'name':'wait','%s':{'aggregationTemporality':2,'dataPoints':[{'timeUnixNano':'%d000000000','count':10,%s}]}}"
+              .formatted(kind, timeS, buckets));
+    }
+    assertThat(probe.read("wait_count")).isEqualTo("MALFORMED");
+    assertRefused(1, "wait is refused", advice);
+  }
+
+  @Test
+  void aValueThatIsNaNIsNamedAndCostsOnlyItsOwnCollection() throws IOException {
+    for (int timeS = 100; timeS <= 200; timeS += 5) {
+      pushAfter(5, "a", gauge(timeS, "x", 7).replace(":7}", timeS == 195 ? ":'NaN'}" : ":7}"));
+      if (timeS == 195) {
+        assertRefused(1, "depth is refused", "NaN");
+      }
+    }
+    assertThat(probe.read(DEPTH)).isEqualTo("7.0");
+  }
+
+  @Test
   void aMetricThatItsSdkHasCutIsUnknown() throws IOException {
     String overflow = "'attributes':[{'key':'otel.metric.overflow','value':{'boolValue':true}}]";
     for (int timeS = 100; timeS <= 150; timeS += 5) {

@@ -1,5 +1,7 @@
 package io.leeway.daemon.otlp;
 
+import io.opentelemetry.proto.common.v1.KeyValue;
+import io.opentelemetry.proto.common.v1.AnyValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Feed;
@@ -32,6 +34,7 @@ class OtlpTest extends OtlpFixture {
         "http.server.request.duration, s, 'histogram':{}, http_server_request_duration_seconds",
         "net.io, By, 'sum':{'isMonotonic':true}, net_io_bytes_total",
         "jobs_total, {job}, 'sum':{'isMonotonic':true}, jobs_total",
+        "hits.per.second, {hit}/s, 'gauge':{}, hits_per_second_per_second",
         "cpu.utilization, 1, 'gauge':{}, cpu_utilization_ratio",
         "2xx--bytes, By/s, 'sum':{}, _2xx_bytes_per_second"
       })
@@ -40,6 +43,15 @@ class OtlpTest extends OtlpFixture {
     MetricsData request = parse("a", "{'name':'%s','unit':'%s',%s}".formatted(name, unit, data));
     assertThat(OtlpNames.of(request.getResourceMetrics(0).getScopeMetrics(0).getMetrics(0)))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"_shard, key_shard", ".shard, key_shard", "__own, __own", "5xx, key_5xx", "a..b:c, a__b_c", "a\uD83D\uDE00b, a_b"})
+  void soAreLabels(String key, String label) {
+    KeyValue attribute =
+        KeyValue.newBuilder().setKey(key).setValue(AnyValue.newBuilder().setStringValue("v")).build();
+
+    assertThat(OtlpNames.of(List.of(attribute)).toMap()).containsOnlyKeys(label);
   }
 
   @Test

@@ -21,6 +21,9 @@ final class Demand {
   /** The number of the token that it is charged to. */
   volatile int token;
 
+  /** Whether it was suspended when it last had its turn. */
+  volatile boolean isSuspended;
+
   Demand(ServerExpression expression, Clock clock) {
     this.expression = expression;
     this.hash = expression.hashCode();

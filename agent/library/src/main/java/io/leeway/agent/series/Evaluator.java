@@ -1,5 +1,8 @@
 package io.leeway.agent.series;
 
+import java.util.EnumMap;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.NameSeries;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.Clock;
@@ -179,6 +182,18 @@ final class Evaluator {
       }
     }
     return selectors;
+  }
+
+  /** Returns the oldest expression that is over each limit, and waits for no evaluation. */
+  Map<PassedLimit, ServerExpression> passedLimits() {
+    Map<PassedLimit, ServerExpression> passed = new EnumMap<>(PassedLimit.class);
+    for (Demand demand : requested.demands) {
+      // A list of names that is too long is no fault, since it is then asked for in parts.
+      PassedLimit.of(demand.log().latestProblem(), demand.isSuspended)
+          .filter(limit -> demand.metrics().stream().noneMatch(it -> it.startsWith(NameSeries.PREFIX)))
+          .ifPresent(limit -> passed.putIfAbsent(limit, demand.expression()));
+    }
+    return passed;
   }
 
   /** Notes that the server's id is new, and takes no lock to do so. */

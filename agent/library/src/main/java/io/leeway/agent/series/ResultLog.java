@@ -85,6 +85,11 @@ final class ResultLog {
     append(new Result(clock.monotonicUs(), Long.MAX_VALUE, problem, NO_KEYS, NO_ENDS, null, null));
   }
 
+  /** Returns why its newest result is unknown, or null if it is not. */
+  synchronized @Nullable Unknown latestProblem() {
+    return results.isEmpty() ? null : newest().problem;
+  }
+
   /** Takes its later results from a tape, whose first frame repeats its newest. */
   synchronized void goOnIn(Tape.Part part) {
     leaveTape();

@@ -173,12 +173,14 @@ final class Root {
     hasHadAValue = false;
     suspendedUntilUs = untilUs;
     awaitsInput = orUntilInput;
+    demand.isSuspended = true;
     log.addUnknown(reason);
   }
 
   void resumeIfDue(Graph graph, long nowUs, boolean isOfGauges) {
     if (isSuspended() && (nowUs >= suspendedUntilUs || (awaitsInput && !isOfGauges))) {
       nodes = graph.nodesOf(expression).toArray(Node[]::new);
+      demand.isSuspended = false;
     }
   }
 

@@ -225,6 +225,14 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       return sieve == null ? gathered.containsKey(metric) : sieve.holdsLast();
     }
 
+    /** Returns the metrics that it has been told of. */
+    public Set<String> names() {
+      Set<String> names = new HashSet<>(gathered.keySet());
+      names.addAll(sieves.keySet());
+      names.addAll(unknown.keySet());
+      return names;
+    }
+
     /** Returns about how much memory the series of the wanted metrics take. */
     public long bytes() {
       return seriesBytes;

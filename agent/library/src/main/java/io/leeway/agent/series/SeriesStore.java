@@ -129,6 +129,11 @@ public final class SeriesStore {
             });
   }
 
+  /** Returns an expression for each limit that some are over. Any thread may call. */
+  public Map<PassedLimit, ServerExpression> passedLimits() {
+    return evaluator.passedLimits();
+  }
+
   public InputNotes notes() {
     return notes;
   }

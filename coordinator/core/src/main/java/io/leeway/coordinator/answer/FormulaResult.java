@@ -392,7 +392,7 @@ final class FormulaResult {
     } else if (lacksMembers) {
       return Reason.NO_MEMBERS;
     } else if (!isUndefined && (reported == null || isShown(reported) == Truth.FALSE)) {
-      return Reason.NO_SERIES;
+      return coverage.missing().whyNoSeries();
     } else if (coverage.isComplete() && mergesGroups()) {
       return Reason.AMBIGUOUS_SERIES;
     }

@@ -1192,7 +1192,7 @@ components:
         hi: {$ref: "#/components/schemas/End"}
         failing_inputs:
           type: array
-          description: The inputs that its agent has lately been unable to read in full, as far as they are known.
+          description: The inputs that its agent has lately been unable to read in full, and the limits that it is over, as far as they are known.
           items: {type: string}
 
     Ranking:

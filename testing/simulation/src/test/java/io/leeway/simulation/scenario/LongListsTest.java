@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
@@ -25,10 +26,11 @@ class LongListsTest {
       fleet.show(fleet.addServer(zone + 1, zone), "sessions", "server", names.stream().collect(toMap(identity(), name -> 2.0)));
     }
     String list = names.stream().limit(listed).map(name -> name.replace(".", "\\\\.")).collect(joining("|"));
-    fleet.put("all", "sum(sessions{server%s\"(%s)\"}) within 0".formatted(operator, list));
+    fleet.put("all", "sum(sessions{server%s\"(%s)\"}) within 0.1".formatted(operator, list));
     fleet.runBeats(5);
 
     assertThat(fleet.latest("all").status()).isEqualTo(Status.BOUNDED);
-    assertThat(fleet.latest("all").range()).isEqualTo(Range.exactly(sum));
+    Range range = requireNonNull(fleet.latest("all").range());
+    assertThat(sum).isBetween(range.lo(), range.hi());
   }
 }

@@ -1,0 +1,52 @@
+# One input's trouble is its own, and limits apply to what queries select
+
+**The problem.** With real HAProxy, Varnish and the node exporter, three kinds of page that Prometheus sends were lost. A missing folder of text files
+made every metric of the server unknown. One idle route left every latency quantile at [0, 30000]. An HAProxy with 1,344 slots was `over_limit` for a rule
+that selects 42 series. A dashboard's "All" was refused at 33 names, and some OTLP senders were never used and never told.
+
+## Whose metric is it?
+
+An input that has never shown a healthy page may have any metric. These were weighed by argument.
+
+| option | cost |
+| --- | --- |
+| It may have any name, as before. | One harmless error blinds the server. |
+| It has only what it has given, as in Prometheus. | A backup's age in an unreadable text file would pass for no series, and its alert would be clear. |
+| It has any name that no other input gives. | Of two copies of one exporter, the one that never answered would silently leave a bounded sum. |
+| **The same, unless it has given the name, lists it, or is of the other's kind.** | Two copies with different jobs, of which one has never answered, are added up as Prometheus does. |
+
+Inputs are of one kind if they have one `job`, or share the metric that reports the failure. Nothing gives way until an input's first read has ended,
+or each start of the agent would bound a sum of the quickest input alone. A selector's own labels need no rule: one that names the troubled job does not follow the healthy input.
+
+A flag of failure must be a gauge by its `# TYPE`, and never over 1. The names of the flags about collecting are still a convention that the agent knows, since nothing else on a page says what a flag is.
+
+## A bucket that a histogram lacks
+
+It lies between zero and the next bucket above. The bucket below would be a closer bound for the real count, but Prometheus adds zero there, and the interval must hold Prometheus's number.
+Taking a lacking lower bucket to be exactly zero is right for nginx-lua-prometheus, and wrong for a histogram that merely starts higher. A page does not tell them apart.
+
+Mending the agent alone would have passed the reproduction, and failed as soon as the idle route was on another server. A zone's sum cannot bound it either: the next bucket that
+all servers have holds the busy ones' requests too. So a relay goes through its servers' readings again, but only when their buckets differ. Between zones only a first bucket is divided,
+since its two remainders are in cells of their own. Other gaps between zones still give the span of the edges that all share.
+
+## Limits
+
+| option | why not, or why |
+| --- | --- |
+| Raise 5,000 to 50,000. | A page of 10,000 slots has 700,000 series, and each wanted metric would be held whole. |
+| Hold the union of what selectors find. | One panel that selects everything would take the alert's series with it, and each small selector would be charged for the union. |
+| **Hold what each selector finds, once a metric is too large.** | Each stands or falls alone. Series that two selectors share are charged twice, and nothing of a sifted metric is recorded. |
+
+A selector that arrives during a read finds no list of its own, and is not evaluated until the next. It never takes another's list for the whole.
+Equal shares of 24 MiB left three inputs 8 MiB each, which is two selectors of 10,000 series, so pages may borrow a sixth of the heap.
+
+A list of values is a lookup, so it is exempt from the limit of 1,000 characters, and its expression is sent in pieces. Sending digests of the values would have kept to one datagram only up to
+about a hundred values, and could select a wrong series. The name of a passed limit travels with the names of failing inputs, so no text is added to the path of answers.
+
+## Names and formats
+
+A total whose start moves at each export may be a right total, or deltas under the wrong temporality that happen to rise. So it is refused, and not used.
+
+Prometheus 3 gives `le` one spelling in every metric whose type is a histogram, so it would not find `le=~"00.100"` either. That was read in its parser and not run, and nothing was changed.
+
+Always asking for OpenMetrics, as Prometheus does, would rename some counters under stored queries. So a page with counters is tried once, and keeps OpenMetrics only if that adds `_created` and loses no name.
