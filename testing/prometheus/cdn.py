@@ -30,7 +30,7 @@ from rules import await_exporters, start_prometheus
 EXAMPLE = ROOT / "examples/cdn"
 SLOTS_BY_SITE = {"ams": 1100, "lon": 4}
 REQUESTS_PER_S = 100
-REFRESHES = 5
+REFRESHING_S = 75
 
 # Of each twenty requests, fourteen are hits and six go to the origin, where one fails.
 PATHS = [f"/asset/{n}" for n in range(14)] + ["/api/cart"] * 4 + ["/api/gone", "/api/broken"]
@@ -110,7 +110,9 @@ class Edge:
         self.varnish = self.start(
             "varnishd", "-F", "-j", "none", "-n", f"{self.folder}/varnish", "-T", "none",
             "-a", f"127.0.0.1:{self.varnish_port}", "-f", f"{self.folder}/cache.vcl",
-            "-s", "malloc,16m", "-p", "thread_pool_min=10")
+            "-s", "malloc,16m", "-p", "thread_pool_min=10",
+            # A thread that keeps one busy connection would hold its counts back.
+            "-p", "timeout_linger=0", "-p", "thread_stats_rate=1")
         counters = ["varnishstat", "-1", "-t", "60", "-n", f"{self.folder}/varnish"]
         subprocess.run(counters, check=True, stdout=subprocess.DEVNULL)
 
@@ -131,12 +133,15 @@ def compare_panels(cluster: Cluster, prometheus: str) -> None:
     problems = {one.replace("$server", all): "" for one in written for all in (".*", f"({listed})")}
     count = len(problems)
     with ThreadPoolExecutor(count) as panels:
-        for _ in range(REFRESHES):
+        # A window over a large metric begins to fill only when it is first asked for.
+        deadline_s = time.monotonic() + REFRESHING_S
+        while time.monotonic() < deadline_s:
             found = zip(problems, panels.map(Pair(cluster.url, prometheus).difference, problems))
             problems = {request: problem for request, problem in found if problem}
             print(f"{count - len(problems)} of {count} requests have agreed", flush=True)
             if not problems:
                 return
+            time.sleep(2)
     raise AssertionError("".join(f"\n{one[:200]}\n  {why[:500]}" for one, why in problems.items()))
 
 

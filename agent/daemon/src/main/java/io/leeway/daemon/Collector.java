@@ -54,7 +54,12 @@ final class Collector {
   private volatile boolean working;
   private volatile long sampledAtUs;
 
-  private Collector(Input input, Supplier<Agent> agent, Sampling sampling, StallDetector stalls, LimitNotices limits) {
+  private Collector(
+      Input input,
+      Supplier<Agent> agent,
+      Sampling sampling,
+      StallDetector stalls,
+      LimitNotices limits) {
     this.limits = limits;
     this.stalls = stalls;
     this.input = input;
@@ -68,7 +73,11 @@ final class Collector {
 
   /** The supplier gives the daemon's present agent, which a reload may replace. */
   static Collector start(
-      Input input, Supplier<Agent> agent, Sampling sampling, StallDetector stalls, LimitNotices limits) {
+      Input input,
+      Supplier<Agent> agent,
+      Sampling sampling,
+      StallDetector stalls,
+      LimitNotices limits) {
     Collector collector = new Collector(input, agent, sampling, stalls, limits);
     if (input.timeout().isPresent()) {
       stalls.watchReadsOf(collector.timeoutUs);

@@ -1,11 +1,11 @@
 package io.leeway.daemon;
 
-import io.leeway.daemon.input.SpareMemory;
 import io.leeway.agent.Agent;
 import io.leeway.agent.SourceConfig;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.daemon.config.DaemonConfig;
 import io.leeway.daemon.input.Input;
+import io.leeway.daemon.input.SpareMemory;
 import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.time.Duration;

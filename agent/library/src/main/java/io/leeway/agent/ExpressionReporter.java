@@ -1,12 +1,12 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.agent.series.ClockSlips;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
 import io.leeway.agent.series.Sheet;
 import io.leeway.agent.series.Streaks;
 import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.Streak;
 import io.leeway.protocol.datagram.StreakRequest;

@@ -1,11 +1,11 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;

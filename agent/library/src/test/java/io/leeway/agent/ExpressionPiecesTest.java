@@ -18,7 +18,8 @@ class ExpressionPiecesTest {
   private static final String LIST =
       IntStream.range(0, 1_000).mapToObj(i -> "origin-" + i).collect(joining("|", "(", ")"));
   private static final EncodedExpression LONG =
-      EncodedExpression.of(SeriesSelector.of("m", new LabelMatcher("server", LabelMatcher.Kind.MATCHES, LIST)));
+      EncodedExpression.of(
+          SeriesSelector.of("m", new LabelMatcher("server", LabelMatcher.Kind.MATCHES, LIST)));
 
   private final List<ExpressionPiece> sent = ExpressionPiece.split("s".repeat(100), 1, LONG, 7);
   private final ExpressionPieces pieces = new ExpressionPieces();
@@ -26,7 +27,9 @@ class ExpressionPiecesTest {
   @Test
   void aSecondSendingFillsInWhatTheFirstLost() {
     assertThat(sent).allMatch(piece -> Datagram.WIRE.encode(piece).length <= Datagram.MAX_BYTES);
-    sent.stream().filter(piece -> piece.index() != 3).forEach(piece -> assertThat(pieces.take(piece)).isEmpty());
+    sent.stream()
+        .filter(piece -> piece.index() != 3)
+        .forEach(piece -> assertThat(pieces.take(piece)).isEmpty());
 
     assertThat(pieces.take(sent.get(5))).isEmpty();
     assertThat(pieces.take(sent.get(3)).orElseThrow().added())
@@ -37,7 +40,10 @@ class ExpressionPiecesTest {
   void piecesThatDoNotMakeTheirExpressionAreNotObeyed() {
     sent.stream().skip(1).forEach(pieces::take);
 
-    assertThat(pieces.take(new ExpressionPiece("s", 1, LONG.id(), 7, 0, sent.size(), Bytes.of(new byte[1_000]))))
+    assertThat(
+            pieces.take(
+                new ExpressionPiece(
+                    "s", 1, LONG.id(), 7, 0, sent.size(), Bytes.of(new byte[1_000]))))
         .isEmpty();
   }
 }

@@ -34,7 +34,8 @@ final class LimitWarnings {
     List<String> open = new ArrayList<>(queries.stream().limit(MOST_QUERIES).toList());
     try {
       while (true) {
-        open.removeIf(id -> isSettled(id, Duration.ofNanos(System.nanoTime() - beganNs), client, remark));
+        open.removeIf(
+            id -> isSettled(id, Duration.ofNanos(System.nanoTime() - beganNs), client, remark));
         if (open.isEmpty()) {
           return;
         }
@@ -45,13 +46,16 @@ final class LimitWarnings {
     }
   }
 
-  private static boolean isSettled(String id, Duration waited, LeewayClient client, Consumer<String> remark) {
+  private static boolean isSettled(
+      String id, Duration waited, LeewayClient client, Consumer<String> remark) {
     String reason = String.valueOf(client.answer(id).reason());
     if (!reason.equals(OVER_LIMIT)) {
       return !TOO_EARLY.contains(reason) || waited.compareTo(FOR_AN_ANSWER) > 0;
     }
     List<MissingMembers.Source> over =
-        client.listMissing(id).sources().stream().filter(it -> it.reason().equals(OVER_LIMIT)).toList();
+        client.listMissing(id).sources().stream()
+            .filter(it -> it.reason().equals(OVER_LIMIT))
+            .toList();
     List<String> limits =
         over.stream()
             .flatMap(source -> source.failingInputs().stream())

@@ -1,13 +1,12 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.model.formula.ServersBuckets;
-import java.util.function.ObjIntConsumer;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.UnknownSources;
 import io.leeway.model.formula.CellWriter;
 import io.leeway.model.formula.HistogramCells;
+import io.leeway.model.formula.ServersBuckets;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.KeyedSummary;
@@ -28,6 +27,7 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.model.keyed.Narrowing;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.Key;
 import it.unimi.dsi.fastutil.HashCommon;

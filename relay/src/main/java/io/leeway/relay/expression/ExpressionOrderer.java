@@ -2,7 +2,6 @@ package io.leeway.relay.expression;
 
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
-import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.relay.evidence.Columns;

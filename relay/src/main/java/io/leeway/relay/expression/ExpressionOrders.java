@@ -1,9 +1,8 @@
 package io.leeway.relay.expression;
 
-import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.protocol.datagram.Datagram;
-import java.util.stream.Stream;
 import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.relay.evidence.Columns;
@@ -13,10 +12,14 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Works out the orders that take an agent from the expressions it has to those of the plan. */
 final class ExpressionOrders {
-  /** Holds the longest expression that is sent whole, and leaves room in a datagram for the order's other fields. */
+  /**
+   * Holds the longest expression that is sent whole, and leaves room in a datagram for the order's
+   * other fields.
+   */
   private static final int BYTES_PER_ORDER = ServerExpressionCodec.MAX_BYTES + 200;
 
   /** An addition also has its length and its token. */
@@ -88,7 +91,8 @@ final class ExpressionOrders {
   private void add(EncodedExpression expression) {
     if (expression.length() > ServerExpressionCodec.MAX_BYTES) {
       pieces.addAll(
-          ExpressionPiece.split(agent.source(), agent.incarnation(), expression, tokenOf(expression.id())));
+          ExpressionPiece.split(
+              agent.source(), agent.incarnation(), expression, tokenOf(expression.id())));
       return;
     }
     withRoomFor(BYTES_BESIDE_AN_EXPRESSION + expression.length())

@@ -1,8 +1,5 @@
 package io.leeway.daemon.config;
 
-import java.util.TreeMap;
-import java.util.Set;
-import io.leeway.daemon.input.SeriesFilter;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Function.identity;
 
@@ -15,6 +12,7 @@ import io.leeway.daemon.input.Input;
 import io.leeway.daemon.input.NginxInput;
 import io.leeway.daemon.input.PrometheusInput;
 import io.leeway.daemon.input.Sampling;
+import io.leeway.daemon.input.SeriesFilter;
 import io.leeway.daemon.input.SeriesName;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.daemon.input.StatsdInput;
@@ -35,6 +33,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
@@ -230,7 +230,8 @@ public final class ConfigFile {
       Map<String, String> patterns = new TreeMap<>();
       for (String label : rule.keys()) {
         if (RELABELLING_KEYS.contains(label)) {
-          throw rule.mistake(label, "write a rule as { LABEL = \"PATTERN\" }, and not as in Prometheus");
+          throw rule.mistake(
+              label, "write a rule as { LABEL = \"PATTERN\" }, and not as in Prometheus");
         }
         patterns.put(label, rule.required(label, SeriesFilter::checkPattern));
       }

@@ -1,7 +1,7 @@
 package io.leeway.daemon.input;
 
-import java.util.function.Supplier;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Chooses the format in which a page is asked for. Many exporters say only in OpenMetrics when each

@@ -29,7 +29,9 @@ final class PageLimits {
                       if (family.problem() != null) {
                         problems.add(
                             "%s is unknown, because %s"
-                                .formatted(shortened(metric + tests.text()), explain(family.problem(), maxBytes)));
+                                .formatted(
+                                    shortened(metric + tests.text()),
+                                    explain(family.problem(), maxBytes)));
                       }
                     }));
     return problems.stream().sorted().limit(MOST_NAMED).toList();
@@ -53,20 +55,28 @@ final class PageLimits {
             Locale.ROOT,
             "%d of its metrics are over the limit of %,d series that are recorded (%s). Of those it"
                 + " holds only what queries select, in up to %d MiB. Beyond that, %s.",
-            large.size(), SeriesLimits.SERIES_PER_METRIC, String.join(", ", largest), maxBytes >> 20, ADVICE));
+            large.size(),
+            SeriesLimits.SERIES_PER_METRIC,
+            String.join(", ", largest),
+            maxBytes >> 20,
+            ADVICE));
   }
 
   private static String explain(Unknown problem, long maxBytes) {
     return switch (problem) {
       case TOO_MANY_SERIES ->
-          "the series that queries select are over the page's limit of %d MiB: %s".formatted(maxBytes >> 20, ADVICE);
+          "the series that queries select are over the page's limit of %d MiB: %s"
+              .formatted(maxBytes >> 20, ADVICE);
       case KEY_TOO_LARGE ->
-          "a series is over the limit of %d characters of labels".formatted(SeriesLimits.LABEL_CHARACTERS);
+          "a series is over the limit of %d characters of labels"
+              .formatted(SeriesLimits.LABEL_CHARACTERS);
       default -> problem.explanation();
     };
   }
 
   private static String shortened(String selector) {
-    return selector.length() <= LONGEST_SELECTOR ? selector : selector.substring(0, LONGEST_SELECTOR) + "...";
+    return selector.length() <= LONGEST_SELECTOR
+        ? selector
+        : selector.substring(0, LONGEST_SELECTOR) + "...";
   }
 }

@@ -1,7 +1,5 @@
 package io.leeway.daemon.input;
 
-import java.net.SocketTimeoutException;
-import io.leeway.protocol.time.Clock;
 import static io.leeway.daemon.input.PageParser.UP;
 import static java.util.Objects.requireNonNull;
 
@@ -16,8 +14,10 @@ import io.leeway.agent.series.Scrape.Family;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,7 +102,8 @@ public final class PrometheusInput implements Input {
       Map<String, SeriesName> rates,
       Sampling sampling) {
     this.endpoint = endpoint;
-    this.settings = List.of(endpoint, asksForUtf8Names, labels, expected, filter, gauges, rates, sampling);
+    this.settings =
+        List.of(endpoint, asksForUtf8Names, labels, expected, filter, gauges, rates, sampling);
     this.filter = filter;
     this.format = new FormatChoice(asksForUtf8Names);
     this.page = new Page(endpoint, format.accept());
@@ -195,9 +196,17 @@ public final class PrometheusInput implements Input {
     PageParser parser = parserOf(builder, new HashMap<>(), Clock.SYSTEM.wallUs());
     fetch(parser);
     Map<String, Integer> series = new HashMap<>();
-    health.judge(builder, parser::linesOf).metrics().keySet().forEach(it -> series.put(it, parser.linesOf(it)));
+    health
+        .judge(builder, parser::linesOf)
+        .metrics()
+        .keySet()
+        .forEach(it -> series.put(it, parser.linesOf(it)));
     List<String> remarks = new ArrayList<>();
-    health.problem().ifPresent(problem -> remarks.add(problem + ". The metrics that may have come from there are unknown."));
+    health
+        .problem()
+        .ifPresent(
+            problem ->
+                remarks.add(problem + ". The metrics that may have come from there are unknown."));
     remarks.addAll(PageLimits.largeAmong(series, maxBytes + SpareMemory.ofThisHeap().leftTo(this)));
     return remarks;
   }
@@ -233,7 +242,9 @@ public final class PrometheusInput implements Input {
                 if (family.problem() != null && !family.isWithheld()) {
                   leftOut.add(metric);
                 }
-              } else if (family.problem() != null && family.problem() != Unknown.NOT_EVALUATED && !scrape.isSifted(metric)) {
+              } else if (family.problem() != null
+                  && family.problem() != Unknown.NOT_EVALUATED
+                  && !scrape.isSifted(metric)) {
                 problems.add(metric + " is unknown, because " + family.problem().explanation());
               }
             });
@@ -276,7 +287,8 @@ public final class PrometheusInput implements Input {
   /** Reads the page, and at once again as text if a trial of OpenMetrics has come to nothing. */
   private Reading readPage(InputSample sample) throws IOException {
     Scrape.Builder builder =
-        new Scrape.Builder(this::wants, metric -> !leftOut.contains(metric), maxBytes + spare.leftTo(this))
+        new Scrape.Builder(
+                this::wants, metric -> !leftOut.contains(metric), maxBytes + spare.leftTo(this))
             .siftingFor(requireNonNull(feeds).up(), this::needsItself)
             .givingUpFirst(this::isOnlyAskedAbout)
             .sharedAmong(() -> requireNonNull(feeds).up().tokensByMetric());
@@ -297,8 +309,11 @@ public final class PrometheusInput implements Input {
     return readPage(sample);
   }
 
-  private PageParser parserOf(Scrape.Builder builder, Map<String, PageParser.Sample> samples, long wallUs) {
-    return new PageParser(builder, samples, wallUs).tellingTypesTo(health::onType).leavingOut(filter);
+  private PageParser parserOf(
+      Scrape.Builder builder, Map<String, PageParser.Sample> samples, long wallUs) {
+    return new PageParser(builder, samples, wallUs)
+        .tellingTypesTo(health::onType)
+        .leavingOut(filter);
   }
 
   private void fetch(PageParser parser) throws IOException {

@@ -58,7 +58,8 @@ public final class SeriesFilter {
     }
     List<Rule> drop = dropped.stream().filter(rule -> rule.name().test(metric)).toList();
     List<Rule> keep = kept.stream().filter(rule -> rule.name().test(metric)).toList();
-    if (drop.stream().anyMatch(rule -> rule.tests().isEmpty()) || (keep.isEmpty() && !kept.isEmpty())) {
+    if (drop.stream().anyMatch(rule -> rule.tests().isEmpty())
+        || (keep.isEmpty() && !kept.isEmpty())) {
       return null;
     }
     return labels ->

@@ -141,11 +141,16 @@ final class OtlpNames {
     };
   }
 
-  /** A unit in braces is only a remark, and one that is a single word of the name is not repeated. */
+  /**
+   * A unit in braces is only a remark, and one that is a single word of the name is not repeated.
+   */
   private static void addUnit(
       List<String> words, String prefix, String unit, Map<String, String> spelled) {
     String word = String.join("_", words(spelled.getOrDefault(unit, unit)));
-    if (!word.isEmpty() && !unit.contains("{") && !unit.contains("}") && !words.contains(prefix + word)) {
+    if (!word.isEmpty()
+        && !unit.contains("{")
+        && !unit.contains("}")
+        && !words.contains(prefix + word)) {
       words.add(prefix + word);
     }
   }

@@ -21,7 +21,8 @@ enum Refusal {
       Unknown.MALFORMED,
       "its start time moves at each export though its total goes on: keep the start time until the total is reset, or leave it out"),
   MOVING_BUCKETS(
-      Unknown.MALFORMED, "its buckets fall at each export though its count does not: send cumulative buckets"),
+      Unknown.MALFORMED,
+      "its buckets fall at each export though its count does not: send cumulative buckets"),
   NOT_A_NUMBER(Unknown.INPUT_FAILED, "a value is NaN: leave out a data point that has no value"),
   NOT_CURRENT(
       Unknown.INPUT_FAILED, "it is dated over five minutes from now: check its sender's clock"),

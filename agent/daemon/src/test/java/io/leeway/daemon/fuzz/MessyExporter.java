@@ -1,6 +1,5 @@
 package io.leeway.daemon.fuzz;
 
-import io.leeway.daemon.input.SeriesFilter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
@@ -13,6 +12,7 @@ import io.leeway.daemon.input.Endpoint;
 import io.leeway.daemon.input.InputSample;
 import io.leeway.daemon.input.PrometheusInput;
 import io.leeway.daemon.input.Sampling;
+import io.leeway.daemon.input.SeriesFilter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,7 +67,7 @@ final class MessyExporter implements MessyInput {
             false,
             Labels.of(origin),
             MetricNames.ANY,
- SeriesFilter.NONE,
+            SeriesFilter.NONE,
             Map.of(),
             Map.of(),
             Sampling.DEFAULT);

@@ -577,7 +577,7 @@ class ExporterHealthTest {
         false,
         Labels.NONE,
         new MetricNames(List.of(patterns)),
- SeriesFilter.NONE,
+        SeriesFilter.NONE,
         Map.of("parts", SeriesName.parse("part")),
         Map.of(),
         Sampling.DEFAULT);

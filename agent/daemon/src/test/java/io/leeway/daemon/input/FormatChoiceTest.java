@@ -22,7 +22,14 @@ class FormatChoiceTest {
   private final Reader reader =
       new Reader(
           new PrometheusInput(
-              Endpoint.of(endpoint.url()), false, Labels.NONE, MetricNames.ANY, SeriesFilter.NONE, Map.of(), Map.of(), Sampling.DEFAULT));
+              Endpoint.of(endpoint.url()),
+              false,
+              Labels.NONE,
+              MetricNames.ANY,
+              SeriesFilter.NONE,
+              Map.of(),
+              Map.of(),
+              Sampling.DEFAULT));
 
   @AfterEach
   void close() {
@@ -31,11 +38,15 @@ class FormatChoiceTest {
 
   @Test
   void openMetricsIsKeptIfItAloneSaysWhenCountersWereCreated() {
-    WindowCall rate = WindowCall.of(WindowCall.Function.RATE, SeriesSelector.of("hits_total"), Duration.ofSeconds(10));
+    WindowCall rate =
+        WindowCall.of(
+            WindowCall.Function.RATE, SeriesSelector.of("hits_total"), Duration.ofSeconds(10));
     reader.series.want(rate, SeriesSelector.of("hits_created"));
     for (int second = 0; second < 11; second++) {
       String total = "hits_total " + (900 + 5 * second) + "\n";
-      read("# TYPE hits_total counter\n" + total, "# TYPE hits counter\n" + total + "hits_created 77\n");
+      read(
+          "# TYPE hits_total counter\n" + total,
+          "# TYPE hits counter\n" + total + "hits_created 77\n");
     }
 
     assertThat(reader.series.read("hits_created")).isEqualTo("77.0");
@@ -57,8 +68,10 @@ class FormatChoiceTest {
   private void read(String text, String openMetrics) {
     endpoint.onRequest(
         () -> {
-          boolean isAsked = endpoint.lastHeader("Accept").startsWith("application/openmetrics-text");
-          endpoint.addHeader("Content-Type", isAsked ? "application/openmetrics-text" : "text/plain");
+          boolean isAsked =
+              endpoint.lastHeader("Accept").startsWith("application/openmetrics-text");
+          endpoint.addHeader(
+              "Content-Type", isAsked ? "application/openmetrics-text" : "text/plain");
           endpoint.serve(isAsked ? openMetrics + "# EOF\n" : text);
           if (isAsked && openMetrics.equals(FAILURE)) {
             endpoint.fail();

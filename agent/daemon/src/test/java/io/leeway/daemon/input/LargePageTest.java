@@ -1,10 +1,10 @@
 package io.leeway.daemon.input;
 
-import io.leeway.agent.series.PassedLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.MetricNames;
+import io.leeway.agent.series.PassedLimit;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.daemon.FakeEndpoint;
 import io.leeway.protocol.expression.Aggregation;
@@ -55,14 +55,25 @@ class LargePageTest {
   void theAgentTellsWhichLimitEachExpressionIsOver() {
     input.limitBytes(20 << 20);
     ServerExpression byServer =
-        Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("status", is("state", "DOWN")), "server");
+        Aggregation.of(
+            Aggregation.Function.SUM, SeriesSelector.of("status", is("state", "DOWN")), "server");
     ServerExpression longWindow =
-        WindowCall.of(WindowCall.Function.DERIV, SeriesSelector.of("status", new LabelMatcher("state", Kind.MATCHES, "UP|MAINT")), Duration.ofHours(1));
+        WindowCall.of(
+            WindowCall.Function.DERIV,
+            SeriesSelector.of("status", new LabelMatcher("state", Kind.MATCHES, "UP|MAINT")),
+            Duration.ofHours(1));
     server.want(byServer, longWindow, sum("status"));
     read(statusOf(15_000));
 
     assertThat(server.store.passedLimits())
-        .isEqualTo(Map.of(PassedLimit.GROUPS, byServer, PassedLimit.WINDOWS, longWindow, PassedLimit.SERIES, sum("status")));
+        .isEqualTo(
+            Map.of(
+                PassedLimit.GROUPS,
+                byServer,
+                PassedLimit.WINDOWS,
+                longWindow,
+                PassedLimit.SERIES,
+                sum("status")));
   }
 
   @Test
@@ -84,7 +95,8 @@ class LargePageTest {
   @Test
   void aQuestionGivesWayToAStandingQueryThatHoldsMore() {
     input.limitBytes(3 << 20);
-    ServerExpression asked = sum("status", is("state", "UP"), new LabelMatcher("proxy", Kind.MATCHES, "p[1-4]."));
+    ServerExpression asked =
+        sum("status", is("state", "UP"), new LabelMatcher("proxy", Kind.MATCHES, "p[1-4]."));
     server.store.setExpressions(List.of(DOWN, asked), List.of(asked));
     read(statusOf(7_000));
 
@@ -113,7 +125,12 @@ class LargePageTest {
     List<ServerExpression> sums =
         IntStream.range(0, 30).mapToObj(i -> sum("m" + i, is("server", "s7"))).toList();
     server.want(sums.toArray(ServerExpression[]::new));
-    read(String.join("", IntStream.range(0, 30).mapToObj(i -> linesOf(2_000, "m" + i + "{server=\"s%d\"} 3")).toList()));
+    read(
+        String.join(
+            "",
+            IntStream.range(0, 30)
+                .mapToObj(i -> linesOf(2_000, "m" + i + "{server=\"s%d\"} 3"))
+                .toList()));
 
     assertThat(sums).map(server::read).containsOnly("3.0");
   }
@@ -165,11 +182,14 @@ class LargePageTest {
     input =
         inputOf(
             new SeriesFilter(
-                List.of(Map.of("__name__", "stat.*", "state", "UP|MAINT"), Map.of("__name__", "go_threads")),
+                List.of(
+                    Map.of("__name__", "stat.*", "state", "UP|MAINT"),
+                    Map.of("__name__", "go_threads")),
                 List.of(Map.of("proxy", "p[01]"), Map.of("__name__", "go_.*"))));
     reader = new Reader(input);
     server = reader.series;
-    ServerExpression count = Aggregation.of(Aggregation.Function.COUNT, SeriesSelector.of("status"));
+    ServerExpression count =
+        Aggregation.of(Aggregation.Function.COUNT, SeriesSelector.of("status"));
     server.want(count, sum("go_threads"), sum("go_routines"), sum("other"));
     for (int second = 0; second < 2; second++) {
       read(statusOf(300) + "go_threads 4\ngo_routines 9\nother 1\n");
@@ -184,7 +204,8 @@ class LargePageTest {
     endpoint.serve("node_textfile_scrape_error 1\n" + statusOf(1_344));
 
     assertThat(String.join("\n", input.check()))
-        .contains("failure in node_textfile_scrape_error", "limit of 5,000 series", "status has 6,720");
+        .contains(
+            "failure in node_textfile_scrape_error", "limit of 5,000 series", "status has 6,720");
   }
 
   /** The slot 342 is down, and the others are up. Each proxy has a hundred. */
@@ -192,7 +213,8 @@ class LargePageTest {
     StringBuilder page = new StringBuilder();
     for (int slot = 0; slot < slots; slot++) {
       for (String state : STATES) {
-        page.append("status{proxy=\"p" + slot / 100 + "\",server=\"s" + slot + "\",state=\"" + state);
+        page.append(
+            "status{proxy=\"p" + slot / 100 + "\",server=\"s" + slot + "\",state=\"" + state);
         page.append(state.equals(slot == 342 ? "DOWN" : "UP") ? "\"} 1\n" : "\"} 0\n");
       }
     }
@@ -200,7 +222,8 @@ class LargePageTest {
   }
 
   private static String linesOf(int count, String form) {
-    return String.join("", IntStream.range(0, count).mapToObj(i -> form.replace("%d", "" + i) + "\n").toList());
+    return String.join(
+        "", IntStream.range(0, count).mapToObj(i -> form.replace("%d", "" + i) + "\n").toList());
   }
 
   private void read(String page) {
@@ -218,11 +241,19 @@ class LargePageTest {
 
   private static ServerExpression rate(SeriesSelector counters) {
     return Aggregation.of(
-        Aggregation.Function.SUM, WindowCall.of(WindowCall.Function.RATE, counters, Duration.ofSeconds(10)));
+        Aggregation.Function.SUM,
+        WindowCall.of(WindowCall.Function.RATE, counters, Duration.ofSeconds(10)));
   }
 
   private PrometheusInput inputOf(SeriesFilter filter) {
     return new PrometheusInput(
-        Endpoint.of(endpoint.url()), false, Labels.of("job", "lb"), MetricNames.ANY, filter, Map.of(), Map.of(), Sampling.DEFAULT);
+        Endpoint.of(endpoint.url()),
+        false,
+        Labels.of("job", "lb"),
+        MetricNames.ANY,
+        filter,
+        Map.of(),
+        Map.of(),
+        Sampling.DEFAULT);
   }
 }

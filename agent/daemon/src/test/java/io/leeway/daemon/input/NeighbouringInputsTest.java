@@ -154,7 +154,7 @@ class NeighbouringInputsTest {
             false,
             Labels.of("job", job),
             new MetricNames(List.of(listed)),
- SeriesFilter.NONE,
+            SeriesFilter.NONE,
             Map.of(),
             Map.of(),
             Sampling.DEFAULT),

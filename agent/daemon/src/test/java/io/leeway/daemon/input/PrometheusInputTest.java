@@ -40,7 +40,7 @@ class PrometheusInputTest {
               false,
               Labels.of("job", "web"),
               MetricNames.ANY,
- SeriesFilter.NONE,
+              SeriesFilter.NONE,
               Map.of("queued", SeriesName.parse("jobs{state=\"queued\"}")),
               Map.of("served", SeriesName.parse("served_total")),
               Sampling.DEFAULT),

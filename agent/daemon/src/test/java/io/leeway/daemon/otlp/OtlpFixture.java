@@ -162,7 +162,16 @@ abstract class OtlpFixture {
         {'name':'wait','exponentialHistogram':{'aggregationTemporality':2,'dataPoints':[
           {'count':%d,'timeUnixNano':'%d000000000','scale':%d,'positive':{'offset':%d,'bucketCounts':[%s]}}]}}
         """
-        .formatted(Pattern.compile("\\d+").matcher(counts).results().mapToLong(it -> Long.parseLong(it.group())).sum(), timeS, scale, offset, counts);
+        .formatted(
+            Pattern.compile("\\d+")
+                .matcher(counts)
+                .results()
+                .mapToLong(it -> Long.parseLong(it.group()))
+                .sum(),
+            timeS,
+            scale,
+            offset,
+            counts);
   }
 
   static MetricsData parse(String sender, String... metrics) throws IOException {

@@ -1,7 +1,5 @@
 package io.leeway.daemon.otlp;
 
-import io.opentelemetry.proto.common.v1.KeyValue;
-import io.opentelemetry.proto.common.v1.AnyValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Feed;
@@ -15,6 +13,8 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.time.Clock;
+import io.opentelemetry.proto.common.v1.AnyValue;
+import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -46,10 +46,20 @@ class OtlpTest extends OtlpFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"_shard, key_shard", ".shard, key_shard", "__own, __own", "5xx, key_5xx", "a..b:c, a__b_c", "a\uD83D\uDE00b, a_b"})
+  @CsvSource({
+    "_shard, key_shard",
+    ".shard, key_shard",
+    "__own, __own",
+    "5xx, key_5xx",
+    "a..b:c, a__b_c",
+    "a\uD83D\uDE00b, a_b"
+  })
   void soAreLabels(String key, String label) {
     KeyValue attribute =
-        KeyValue.newBuilder().setKey(key).setValue(AnyValue.newBuilder().setStringValue("v")).build();
+        KeyValue.newBuilder()
+            .setKey(key)
+            .setValue(AnyValue.newBuilder().setStringValue("v"))
+            .build();
 
     assertThat(OtlpNames.of(List.of(attribute)).toMap()).containsOnlyKeys(label);
   }

@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import org.jspecify.annotations.Nullable;
 import static io.leeway.protocol.expression.NumericLabels.EDGE;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code sum by (...)} and its like. A group in which no series is present is absent, and one with
@@ -83,8 +83,10 @@ final class AggregationNode extends Node {
     }
     boolean hasBuckets =
         function == Aggregation.Function.SUM
-            && Arrays.stream(buckets == null ? added : series).anyMatch(it -> !it.get(EDGE).isEmpty());
-    buckets = hasBuckets ? new BucketSums(series, grouped, groupOf, operand instanceof AboveNode) : null;
+            && Arrays.stream(buckets == null ? added : series)
+                .anyMatch(it -> !it.get(EDGE).isEmpty());
+    buckets =
+        hasBuckets ? new BucketSums(series, grouped, groupOf, operand instanceof AboveNode) : null;
   }
 
   @Override

@@ -43,7 +43,8 @@ final class BucketSums {
     this.addends = addends;
     this.groupOf = groupOf;
     this.areAbove = areAbove;
-    this.edges = Arrays.stream(groups).mapToDouble(it -> NumericLabels.parse(it.get(EDGE))).toArray();
+    this.edges =
+        Arrays.stream(groups).mapToDouble(it -> NumericLabels.parse(it.get(EDGE))).toArray();
     this.sums = byHistogram(groups);
   }
 
@@ -59,7 +60,8 @@ final class BucketSums {
     for (int sum = 0; sum < sums.size(); sum++) {
       int[] groups = sums.get(sum);
       int most = Arrays.stream(groups).map(group -> counts[group]).max().orElse(0);
-      int[] partial = Arrays.stream(groups).filter(it -> counts[it] > 0 && counts[it] < most).toArray();
+      int[] partial =
+          Arrays.stream(groups).filter(it -> counts[it] > 0 && counts[it] < most).toArray();
       if (partial.length == 0) {
         continue;
       }
@@ -79,7 +81,8 @@ final class BucketSums {
 
   private LackingBuckets lackingIn(int sum, Values operand) {
     LackingBuckets lacking =
-        new LackingBuckets(Arrays.stream(sums.get(sum)).mapToDouble(it -> edges[it]).toArray(), areAbove);
+        new LackingBuckets(
+            Arrays.stream(sums.get(sum)).mapToDouble(it -> edges[it]).toArray(), areAbove);
     for (int[] histogram : addedIn(sum)) {
       boolean isPresent = false;
       for (int series : histogram) {

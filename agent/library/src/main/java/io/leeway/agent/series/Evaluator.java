@@ -1,9 +1,8 @@
 package io.leeway.agent.series;
 
-import java.util.EnumMap;
-import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.NameSeries;
 import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -178,7 +178,8 @@ final class Evaluator {
             .filter(SeriesSelector.class::isInstance)
             .map(SeriesSelector.class::cast)
             .filter(it -> it.metric().equals(metric) && SeriesTests.mayFindAny(it, origin))
-            .forEach(it -> selectors.merge(SeriesTests.of(it, origin), isStanding, Boolean::logicalOr));
+            .forEach(
+                it -> selectors.merge(SeriesTests.of(it, origin), isStanding, Boolean::logicalOr));
       }
     }
     return selectors;
@@ -190,7 +191,8 @@ final class Evaluator {
     for (Demand demand : requested.demands) {
       // A list of names that is too long is no fault, since it is then asked for in parts.
       PassedLimit.of(demand.log().latestProblem(), demand.isSuspended)
-          .filter(limit -> demand.metrics().stream().noneMatch(it -> it.startsWith(NameSeries.PREFIX)))
+          .filter(
+              limit -> demand.metrics().stream().noneMatch(it -> it.startsWith(NameSeries.PREFIX)))
           .ifPresent(limit -> passed.putIfAbsent(limit, demand.expression()));
     }
     return passed;

@@ -101,7 +101,7 @@ final class NamesNode extends Node {
   }
 
   private Labels seriesOf(String word) {
-    String part = Integer.toString(Math.floorMod(word.hashCode(), NameSeries.PARTS));
+    String part = NameSeries.partOf(word);
     return Labels.of(NameSeries.WORD, word, NameSeries.PART, part).from(selection.server());
   }
 }

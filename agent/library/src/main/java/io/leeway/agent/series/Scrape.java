@@ -1,11 +1,7 @@
 package io.leeway.agent.series;
 
-import java.util.function.Function;
-import java.util.Optional;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,7 +9,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -27,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  * @param mayBeOld the metrics in which a series that the scrape before lacked may not be new
  * @param selections what each selector finds in the metrics that are too large to be listed whole
  */
-public record Scrape(Map<String, Family> metrics, Family others, Set<String> mayBeOld, Map<String, Map<SeriesTests, Family>> selections) {
+public record Scrape(
+    Map<String, Family> metrics,
+    Family others,
+    Set<String> mayBeOld,
+    Map<String, Map<SeriesTests, Family>> selections) {
   public static final Scrape EMPTY = new Scrape(Map.of());
 
   /**
@@ -138,7 +140,8 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
   /** Returns what one selector of a sifted metric sees. One that came too late has no value yet. */
   Scrape seenBy(String metric, SeriesTests tests, String creationMetric) {
     Family found = selections.getOrDefault(metric, Map.of()).getOrDefault(tests, Family.SKIPPED);
-    return new Scrape(Map.of(metric, found, creationMetric, family(creationMetric)), others, mayBeOld);
+    return new Scrape(
+        Map.of(metric, found, creationMetric, family(creationMetric)), others, mayBeOld);
   }
 
   /** Returns whether the input may have dropped samples of metrics that it cannot name. */
@@ -292,7 +295,9 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       keepAtMost(2 * SeriesLimits.SERIES_PER_INPUT);
     }
 
-    /** Sifts a whole metric if it can, and otherwise gives up the metric or one of its selectors. */
+    /**
+     * Sifts a whole metric if it can, and otherwise gives up the metric or one of its selectors.
+     */
     private void shrink(String metric) {
       Gathered whole = gathered.get(metric);
       Sieve sieve = sieves.get(metric);
@@ -460,7 +465,8 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
      * Returns the largest metric of the token that holds most. One that several need is judged by
      * the most modest of them. A metric that can still be sifted comes before all.
      */
-    private String metricToGiveUp(ToLongFunction<Gathered> sizeOf, ToLongFunction<Sieve> sizeOfSifted) {
+    private String metricToGiveUp(
+        ToLongFunction<Gathered> sizeOf, ToLongFunction<Sieve> sizeOfSifted) {
       Map<String, Set<Integer>> tokens = tokensByMetric.get();
       Map<String, Long> sizes = new LinkedHashMap<>();
       Map<Integer, Long> held = new HashMap<>();
@@ -483,7 +489,8 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
                   .orElse(it.getValue());
       return Collections.max(
               sizes.entrySet(),
-              Comparator.comparing((Map.Entry<String, Long> it) -> gathered.containsKey(it.getKey()))
+              Comparator.comparing(
+                      (Map.Entry<String, Long> it) -> gathered.containsKey(it.getKey()))
                   .thenComparing(it -> isHeldForQuestions(it.getKey()))
                   .thenComparingLong(heldByItsToken)
                   .thenComparingLong(Map.Entry::getValue))

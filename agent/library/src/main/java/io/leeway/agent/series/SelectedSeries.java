@@ -374,7 +374,8 @@ final class SelectedSeries {
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
   private boolean takeNext(Scrape all, ScrapeContext scrape, boolean isNewest) {
     isSifted = all.isSifted(metric);
-    Scrape samples = isSifted ? all.seenBy(metric, selection.testsIn(feed.config()), creationMetric) : all;
+    Scrape samples =
+        isSifted ? all.seenBy(metric, selection.testsIn(feed.config()), creationMetric) : all;
     Family family = samples.family(metric);
     if (family.isWithheld()) {
       if (isBrokenByLossBefore(scrape)) {

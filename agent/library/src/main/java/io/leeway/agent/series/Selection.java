@@ -3,6 +3,7 @@ package io.leeway.agent.series;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.NameSeries;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
@@ -209,8 +210,15 @@ record Selection(
     for (LabelMatcher matcher : selector.tests()) {
       Predicate<String> test = matcher.compile(budget::spend);
       Map<String, Boolean> outcomes = new HashMap<>();
-      matches = matches.and(it -> outcomes.computeIfAbsent(it.get(matcher.label()), test::test));
+      matches =
+          matches.and(it -> outcomes.computeIfAbsent(valueOf(matcher.label(), it), test::test));
     }
     return matches;
+  }
+
+  private static String valueOf(String label, Labels series) {
+    return label.startsWith(NameSeries.PART_OF)
+        ? NameSeries.partOf(series.get(label.substring(NameSeries.PART_OF.length())))
+        : series.get(label);
   }
 }

@@ -35,6 +35,8 @@ public record SeriesTests(List<LabelMatcher> matchers, Labels origin) {
 
   /** Returns them as they follow a metric's name in a query. */
   public String text() {
-    return matchers.isEmpty() ? "" : matchers.stream().map(LabelMatcher::text).collect(joining(", ", "{", "}"));
+    return matchers.isEmpty()
+        ? ""
+        : matchers.stream().map(LabelMatcher::text).collect(joining(", ", "{", "}"));
   }
 }

@@ -143,7 +143,9 @@ final class Sieve {
   Map<SeriesTests, Family> toFamilies() {
     Map<SeriesTests, Family> families = new HashMap<>();
     shares.forEach(
-        it -> families.put(it.tests, it.problem == null ? it.found.toFamily() : Family.unknown(it.problem)));
+        it ->
+            families.put(
+                it.tests, it.problem == null ? it.found.toFamily() : Family.unknown(it.problem)));
     return families;
   }
 

@@ -1,7 +1,5 @@
 package io.leeway.model.formula;
 
-import java.util.BitSet;
-import java.util.Arrays;
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.keyed.Key;
@@ -9,6 +7,8 @@ import io.leeway.protocol.number.Range;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,7 +50,8 @@ final class CellSum {
     places.add(place);
     cells.add(cell);
     sums.add(value.lo(), value.hi());
-    isClassic |= !CellKeys.isBeforeAll(cell) && CellKeys.interpolation(cell) == Interpolation.LINEAR;
+    isClassic |=
+        !CellKeys.isBeforeAll(cell) && CellKeys.interpolation(cell) == Interpolation.LINEAR;
   }
 
   IntList places() {
@@ -71,7 +72,10 @@ final class CellSum {
       Key cell = cells.get(index);
       if (!CellKeys.isBeforeAll(cell) && divided[index] < 0) {
         buckets.add(
-            CellKeys.lower(cell), CellKeys.upper(cell), CellKeys.interpolation(cell), certain.get(index));
+            CellKeys.lower(cell),
+            CellKeys.upper(cell),
+            CellKeys.interpolation(cell),
+            certain.get(index));
       }
     }
     buckets.mergeInto(histogram);
@@ -80,7 +84,8 @@ final class CellSum {
       int first = firstEdgeFrom(CellKeys.upper(cells.get(index)), histogram);
       int end = firstEdgeFrom(CellKeys.until(cells.get(index)), histogram);
       meter.charge(end - first);
-      Range inside = CellKeys.isBeforeAll(cells.get(index)) ? insideFirstBucket(index, divided) : null;
+      Range inside =
+          CellKeys.isBeforeAll(cells.get(index)) ? insideFirstBucket(index, divided) : null;
       for (int edge = first; edge < end; edge++) {
         if (edge > 0 && inside != null) {
           remainders.plus(edge, inside.lo(), inside.hi());
@@ -129,10 +134,13 @@ final class CellSum {
       meter.charge(cells.size());
       boolean isAnothersEdge =
           edge >= leftOutFrom
-              || cells.stream().anyMatch(it -> CellKeys.upper(it) == edge && CellKeys.lower(it) > 0);
+              || cells.stream()
+                  .anyMatch(it -> CellKeys.upper(it) == edge && CellKeys.lower(it) > 0);
       for (int index = 0; isAnothersEdge && index < cells.size(); index++) {
         Key cell = cells.get(index);
-        if (CellKeys.lower(cell) == 0 && CellKeys.upper(cell) == edge && CellKeys.interpolation(cell) == Interpolation.LINEAR) {
+        if (CellKeys.lower(cell) == 0
+            && CellKeys.upper(cell) == edge
+            && CellKeys.interpolation(cell) == Interpolation.LINEAR) {
           divided[index] = before;
         }
       }

@@ -1,26 +1,26 @@
 package io.leeway.model.formula;
 
-import org.jspecify.annotations.Nullable;
-import io.leeway.protocol.expression.LackingBuckets;
-import java.util.Set;
-import java.util.HashSet;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.doubles.DoubleList;
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.model.formula.BucketCounts.Kind;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Call;
+import io.leeway.protocol.expression.LackingBuckets;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns sums of buckets into {@link HistogramCells}. One writer serves subject after subject, and
@@ -51,7 +51,14 @@ public final class CellWriter {
    * @param each what each server has added, or null if that is no longer known
    */
   public void write(
-      Rows buckets, int row, Aggregation sum, double q, Range window, int servers, @Nullable ServersBuckets each, Rows into) {
+      Rows buckets,
+      int row,
+      Aggregation sum,
+      double q,
+      Range window,
+      int servers,
+      @Nullable ServersBuckets each,
+      Rows into) {
     List<String> by = sum.by().labels();
     int index = by.indexOf(HistogramQuantile.bucketLabel(by));
     if (buckets.rest(row) != Rows.ABSENT || index < 0) {

@@ -1,12 +1,10 @@
 package io.leeway.model.query;
 
-import io.leeway.protocol.expression.Regex;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
-import java.util.HashSet;
+import io.leeway.protocol.expression.Regex;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles regular expressions, within a limit on their cost. RE2 takes time in proportion to the

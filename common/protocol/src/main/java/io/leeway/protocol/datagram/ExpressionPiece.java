@@ -37,7 +37,8 @@ public record ExpressionPiece(
             index -> {
               int end = Math.min(whole.length, (index + 1) * BYTES);
               Bytes piece = Bytes.of(Arrays.copyOfRange(whole, index * BYTES, end));
-              return new ExpressionPiece(source, incarnation, expression.id(), token, index, count, piece);
+              return new ExpressionPiece(
+                  source, incarnation, expression.id(), token, index, count, piece);
             })
         .toList();
   }

@@ -25,12 +25,23 @@ public final class NameSeries {
   public static final int PARTS = 16;
 
   /**
+   * A label's name follows this, in a label that a selector may test of any series. It holds the
+   * {@linkplain #partOf part} of that label's value.
+   */
+  public static final String PART_OF = PREFIX + "part_of_";
+
+  /**
    * The pattern of the names that are usually left to recording rules. Only this spelling may be
    * answered with {@link NameDigests}, since earlier releases use another and cannot read those.
    */
   public static final String WITH_A_COLON = "[^:]*:.*";
 
   private NameSeries() {}
+
+  /** Returns the number of the part that a name or a value is in. */
+  public static String partOf(String word) {
+    return Integer.toString(Math.floorMod(word.hashCode(), PARTS));
+  }
 
   /** Returns the question that has a group for each of these metrics that some server has. */
   public static String questionOf(List<String> metrics) {

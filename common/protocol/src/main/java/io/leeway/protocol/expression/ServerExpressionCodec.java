@@ -1,13 +1,13 @@
 package io.leeway.protocol.expression;
 
-import java.util.stream.Stream;
-import java.nio.charset.StandardCharsets;
 import io.leeway.protocol.expression.Matching.Cardinality;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.stream.Stream;
 
 /**
  * The wire form of a server expression: a length, and then each part as one byte for its kind and
@@ -47,25 +47,29 @@ public final class ServerExpressionCodec {
     WireWriter out = new WireWriter();
     writePart(expression, out);
     byte[] bytes = out.toBytes();
-    Texts.require(fits(expression, bytes.length) && expression.parts().size() <= MAX_PARTS, TOO_LARGE);
+    Texts.require(
+        fits(expression, bytes.length) && expression.parts().size() <= MAX_PARTS, TOO_LARGE);
     return bytes;
   }
 
   /** Throws only {@link MalformedMessageException}. */
   public static ServerExpression decode(byte[] bytes) {
     WireReader.require(bytes.length <= MAX_BYTES_WITH_LISTS, "an expression is too long");
-    ServerExpression expression = WireReader.decode(ByteBuffer.wrap(bytes), new ServerExpressionCodec()::readPart);
+    ServerExpression expression =
+        WireReader.decode(ByteBuffer.wrap(bytes), new ServerExpressionCodec()::readPart);
     WireReader.require(fits(expression, bytes.length), "an expression is too long");
     return expression;
   }
 
   private static boolean fits(ServerExpression expression, int bytes) {
-    return bytes <= MAX_BYTES || (bytes <= MAX_BYTES_WITH_LISTS && bytes - bytesOfLists(expression) <= MAX_BYTES);
+    return bytes <= MAX_BYTES
+        || (bytes <= MAX_BYTES_WITH_LISTS && bytes - bytesOfLists(expression) <= MAX_BYTES);
   }
 
   private static int bytesOfLists(ServerExpression expression) {
     return expression.parts().stream()
-        .flatMap(part -> part instanceof SeriesSelector it ? it.matchers().stream() : Stream.empty())
+        .flatMap(
+            part -> part instanceof SeriesSelector it ? it.matchers().stream() : Stream.empty())
         .filter(LabelMatcher::isAList)
         .mapToInt(list -> list.value().getBytes(StandardCharsets.UTF_8).length)
         .sum();

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.admission;
 
-import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
@@ -13,6 +12,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.keyed.EncodedReadings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -70,8 +70,14 @@ final class ExpressionLimits {
     @Nullable String problemWith(List<Term> terms, Roster roster, Share share, WorkMeter meter) {
       List<Term> added = terms.stream().filter(term -> !has(term)).toList();
       long moreBytes =
-          added.stream().map(Term::expression).distinct().filter(this::isUnused).mapToLong(ExpressionLimits::longBytesOf).sum();
-      if (moreBytes > 0 && longBytes + moreBytes > (long) share.inAll() * ServerExpressionCodec.MAX_BYTES) {
+          added.stream()
+              .map(Term::expression)
+              .distinct()
+              .filter(this::isUnused)
+              .mapToLong(ExpressionLimits::longBytesOf)
+              .sum();
+      if (moreBytes > 0
+          && longBytes + moreBytes > (long) share.inAll() * ServerExpressionCodec.MAX_BYTES) {
         return "the queries%s already send agents %d kB of long lists; write .* for a list of all values"
             .formatted(share.whose(), longBytes / 1_000);
       }

@@ -219,7 +219,8 @@ public final class AnswerAssembler {
           coverage.members() == 0 ? Reason.NO_MEMBERS : coverage.missing().reason(), coverage);
     }
     Reason ofUnlisted = coverage.isComplete() ? unlisted.reason() : null;
-    return Result.unavailable(ofUnlisted == null ? coverage.missing().whyNoSeries() : ofUnlisted, coverage);
+    return Result.unavailable(
+        ofUnlisted == null ? coverage.missing().whyNoSeries() : ofUnlisted, coverage);
   }
 
   private static Coverage coverageOf(List<Part> parts) {

@@ -276,7 +276,9 @@ public final class MissingMembers {
     return count > 0 && parts.list(0).stream().anyMatch(part -> part.reason().isLasting());
   }
 
-  /** Returns why a value has no series. A member that is lastingly missing is known to have some. */
+  /**
+   * Returns why a value has no series. A member that is lastingly missing is known to have some.
+   */
   Reason whyNoSeries() {
     return isAnyLasting() ? reason() : Reason.NO_SERIES;
   }

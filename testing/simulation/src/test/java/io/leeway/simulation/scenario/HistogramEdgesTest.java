@@ -1,12 +1,11 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.agent.series.Scrape;
-import io.leeway.agent.series.Labels;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.instrument.Buckets;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
@@ -22,6 +21,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Quantiles of histograms whose rank falls on or beside an unusual bucket. */
@@ -85,7 +85,8 @@ class HistogramEdgesTest {
       double requests = 100.0 * beat;
       double slow = 1 + slowPerBeat * beat;
       Map<Labels, Double> busy = new HashMap<>();
-      shares.forEach((le, share) -> busy.put(Labels.of("route", "shop", "le", le), requests * share));
+      shares.forEach(
+          (le, share) -> busy.put(Labels.of("route", "shop", "le", le), requests * share));
       Map<Labels, Double> quiet = other.equals(server) ? busy : new HashMap<>();
       quiet.put(Labels.of("route", "export", "le", "30000"), slow);
       quiet.put(Labels.of("route", "export", "le", "+Inf"), slow);
@@ -95,7 +96,8 @@ class HistogramEdgesTest {
       // Prometheus counts the slow requests in no lower bucket, and they may have been in any.
       for (int below = 0; beat >= 15 && below <= slowPerBeat; below++) {
         double rank = q * (10_000 + slowPerBeat) - below;
-        double truth = q > 0.5 ? 250 + 250 * (rank - 8_000) / 1_800 : 25 + 25 * (rank - 1_000) / 2_000;
+        double truth =
+            q > 0.5 ? 250 + 250 * (rank - 8_000) / 1_800 : 25 + 25 * (rank - 1_000) / 2_000;
         Range range = requireNonNull(fleet.latest("q").range());
         assertThat(fleet.latest("q").status()).isEqualTo(Status.BOUNDED);
         assertThat(truth).isBetween(range.lo() - 1e-9, range.hi() + 1e-9);

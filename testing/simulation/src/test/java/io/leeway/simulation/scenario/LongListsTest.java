@@ -23,9 +23,14 @@ class LongListsTest {
     List<String> names =
         IntStream.range(0, 1_200).mapToObj("origin-%04d.ams.example.net"::formatted).toList();
     for (String zone : List.of("a", "b")) {
-      fleet.show(fleet.addServer(zone + 1, zone), "sessions", "server", names.stream().collect(toMap(identity(), name -> 2.0)));
+      fleet.show(
+          fleet.addServer(zone + 1, zone),
+          "sessions",
+          "server",
+          names.stream().collect(toMap(identity(), name -> 2.0)));
     }
-    String list = names.stream().limit(listed).map(name -> name.replace(".", "\\\\.")).collect(joining("|"));
+    String list =
+        names.stream().limit(listed).map(name -> name.replace(".", "\\\\.")).collect(joining("|"));
     fleet.put("all", "sum(sessions{server%s\"(%s)\"}) within 0.1".formatted(operator, list));
     fleet.runBeats(5);
 

@@ -14,9 +14,18 @@ class OverLimitTest {
   private final ExporterFleet fleet = new ExporterFleet(3);
 
   @ParameterizedTest
-  @ValueSource(strings = {"sum(m) within 5%", "sum by (k) (m) within 5%", "max(m) > 3", "m > 3", "topk(2, m) within 5%"})
+  @ValueSource(
+      strings = {
+        "sum(m) within 5%",
+        "sum by (k) (m) within 5%",
+        "max(m) > 3",
+        "m > 3",
+        "topk(2, m) within 5%"
+      })
   void anAnswerSaysThatTheOnlyServerWithItsMetricIsOverALimit(String query) {
-    fleet.show(fleet.addServer("a1", "a"), new Scrape.Builder(any -> true).unknown("m", Unknown.TOO_MANY_SERIES).build());
+    fleet.show(
+        fleet.addServer("a1", "a"),
+        new Scrape.Builder(any -> true).unknown("m", Unknown.TOO_MANY_SERIES).build());
     fleet.show(fleet.addServer("b1", "b"), "other", "k", Map.of("x", 1.0));
     fleet.put("q", query);
     fleet.runBeats(4);

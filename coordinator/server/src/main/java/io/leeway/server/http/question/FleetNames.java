@@ -70,9 +70,9 @@ public final class FleetNames {
 
   /** Asks every selected server. If they have too many values, those of the roster are given. */
   public Future<Words> valuesOf(ApiRequest request, String label, String series) {
-    return asker
-        .ask(request, "group by (%s) (%s)".formatted(Texts.name(label), series), false)
-        .map(answered -> wordsOf(answered.answer(), label))
+    return new ValuesInParts(
+            label, series, text -> asker.ask(request, text, false).map(it -> it.answer()))
+        .ask()
         .recover(failure -> valuesInRoster(request, label, series, failure));
   }
 
@@ -174,12 +174,15 @@ public final class FleetNames {
   }
 
   private static boolean isTooLong(Answer answer) {
-    return answer.reason() == Reason.TOO_MANY_GROUPS
-        || answer.result().coverage().missing().parts().stream()
-            .anyMatch(part -> part.reason() == Reason.OVER_LIMIT);
+    return answer.reason() == Reason.TOO_MANY_GROUPS || hasAServerOverALimit(answer);
   }
 
-  private static Words wordsOf(Answer answer, String label) {
+  static boolean hasAServerOverALimit(Answer answer) {
+    return answer.result().coverage().missing().parts().stream()
+        .anyMatch(part -> part.reason() == Reason.OVER_LIMIT);
+  }
+
+  static Words wordsOf(Answer answer, String label) {
     return Words.of(
         answer.groups().stream()
             .filter(group -> group.result().reason() != Reason.NO_SERIES)
