@@ -18,6 +18,9 @@ An input that has never shown a healthy page may have any metric. These were wei
 Inputs are of one kind if they have one `job`, or share the metric that reports the failure. Nothing gives way until an input's first read has ended,
 or each start of the agent would bound a sum of the quickest input alone. A selector's own labels need no rule: one that names the troubled job does not follow the healthy input.
 
+The first version passed its tests and the reproduction, and still lost a page beside real servers. A rule file's windows may be partial, and the empty window of the input that had
+given way counted as one that was still filling. Only the comparison with Prometheus in `testing/prometheus/cdn.py` showed it.
+
 A flag of failure must be a gauge by its `# TYPE`, and never over 1. The names of the flags about collecting are still a convention that the agent knows, since nothing else on a page says what a flag is.
 
 ## A bucket that a histogram lacks

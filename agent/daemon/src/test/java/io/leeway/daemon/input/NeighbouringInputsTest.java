@@ -23,6 +23,8 @@ class NeighbouringInputsTest {
   private static final String NO_ANSWER = "no answer";
   private static final WindowCall RATE =
       WindowCall.of(WindowCall.Function.RATE, SeriesSelector.of("sent"), Duration.ofSeconds(20));
+  private static final WindowCall RATE_OF_A_RULE =
+      WindowCall.of(RATE.function(), RATE.selector().allowingPartial(), RATE.window());
 
   private final FakeEndpoint healthyPage = new FakeEndpoint();
   private final FakeEndpoint troubledPage = new FakeEndpoint();
@@ -48,10 +50,12 @@ class NeighbouringInputsTest {
       })
   void theHealthyInputKeepsItsValuesAndWindowsDuringTheTroubleAndAfterIt(String trouble) {
     Reader troubled = readerOf(troubledPage, "other", "*");
-    server.want(SeriesSelector.of("sessions"), SeriesSelector.of("backup_age"), RATE);
+    server.want(
+        SeriesSelector.of("sessions"), SeriesSelector.of("backup_age"), RATE, RATE_OF_A_RULE);
     readBoth(25, troubled, trouble);
     assertThat(server.read("sessions")).isEqualTo("[job, proxy]=7.0");
     assertThat(server.read(RATE)).isEqualTo("[job, proxy]=10.0");
+    assertThat(server.read(RATE_OF_A_RULE)).isEqualTo("[job, proxy]=10.0");
     assertThat(server.read("backup_age")).isEqualTo("INPUT_UNREAD");
 
     readBoth(1, troubled, "backup_age 5");

@@ -351,6 +351,10 @@ public final class Feed implements AutoCloseable {
     return new Loss(whole.metrics().except(spared), whole.labels(), whole.kind());
   }
 
+  boolean hasAClaim() {
+    return claim != null;
+  }
+
   /** Returns whether its {@link Claim} gives way to an open feed that has had the metric. */
   boolean leavesTo(Feed other, String metric) {
     Claim own = claim;

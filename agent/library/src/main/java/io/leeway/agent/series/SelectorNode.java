@@ -185,7 +185,8 @@ final class SelectorNode extends Node {
     boolean mayLack = reachesALoss(lost, nowUs);
     boolean isHeard = isMetricHeard();
     for (FeedPart selected : byFeed) {
-      mayLack |= selected.window().lacksSamples(lost, nowUs, isHeard);
+      mayLack |=
+          !leavesItToAnother(selected) && selected.window().lacksSamples(lost, nowUs, isHeard);
     }
     changed |= mayLack != mayLackSamples;
     mayLackSamples = mayLack;
@@ -342,17 +343,21 @@ final class SelectorNode extends Node {
 
   /** Returns whether a feed may have the metric, and does not leave it to another. */
   private boolean bearsOnIt(FeedPart part) {
-    if (!part.window().isRelevant()) {
+    return part.window().isRelevant() && !leavesItToAnother(part);
+  }
+
+  private boolean leavesItToAnother(FeedPart part) {
+    if (!part.feed().hasAClaim()) {
       return false;
     }
     for (FeedPart other : byFeed) {
       // A gauge is followed whatever the selector's labels, so it counts only if it is selected.
       if (part.feed().leavesTo(other.feed(), selection.metric())
           && !(other.feed().isOfGauges() && other.series().length == 0)) {
-        return false;
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
   private boolean isMetricHeard() {

@@ -1,6 +1,7 @@
 package io.leeway.server.http.question;
 
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.model.query.Matcher;
 import io.leeway.protocol.expression.NameSeries;
 import io.leeway.protocol.expression.Texts;
 import io.vertx.core.Future;
@@ -70,7 +71,8 @@ final class ValuesInParts {
             .filter(part -> part < first || part >= first + count)
             .mapToObj(Integer::toString)
             .collect(Collectors.joining("|"));
-    String test = Texts.name(NameSeries.PART_OF + label) + "!~" + Texts.quoted(others);
+    String test =
+        new Matcher(NameSeries.PART_OF + label, Matcher.Operator.MISMATCHES, others).toString();
     String open =
         series.endsWith("}") ? series.substring(0, series.length() - 1).strip() : series + "{";
     return open + (open.endsWith("{") || open.endsWith(",") ? "" : ", ") + test + "}";
