@@ -101,8 +101,6 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage(
             "..coordinator.evidence..", "..coordinator.answer..", "..coordinator.evaluation..")
-        .and()
-        .haveNameNotMatching(".*\\.RestingHolders(\\$.*)?")
         .should()
         .dependOnClassesThat()
         .belongToAnyOf(Page.class, Pages.class)

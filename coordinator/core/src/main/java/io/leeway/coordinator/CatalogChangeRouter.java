@@ -61,8 +61,6 @@ record CatalogChangeRouter(
     } else if (command instanceof PageChange.Write write) {
       pages.onWritten(write);
       write.rows().forEach(row -> sharing.answered().onPageWritten(row.query()));
-    } else if (command instanceof PageChange.ExplainAbsence absence) {
-      pages.absences().onExplained(absence.query());
     } else if (!(command instanceof Refuse
         || command instanceof PageChange
         || command instanceof RecordRead
@@ -131,11 +129,6 @@ record CatalogChangeRouter(
     StandingQuery query = replica.catalog().queryOrQuestion(id);
     LiveQuery known = registry.query(id);
     alerts.onQueryChanged(id);
-    if (known != null) {
-      pages
-          .absences()
-          .onQueryChanged(id, known.standing().query(), query == null ? null : query.query());
-    }
     if (query != null) {
       if (known != null && !known.standing().query().meansTheSameAs(query.query())) {
         latestAnswers.withdraw(query);

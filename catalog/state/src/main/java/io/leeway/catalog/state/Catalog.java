@@ -533,7 +533,7 @@ public final class Catalog {
     readInstants.write(out);
     pages.write(out);
     fleet.runs().writeRestored(draft);
-    pages.writeAbsences(draft.now());
+    draft.now().list(List.<PageChange.ExplainAbsence>of(), PageChange.ExplainAbsence::write);
     draft.now().texts(settings.passingLabels());
     profiles.write(draft);
     return draft;
@@ -568,7 +568,8 @@ public final class Catalog {
       catalog.fleet.runs().readRestored(in);
     }
     if (in.hasRemaining()) {
-      catalog.pages.readAbsences(in);
+      // Version 11 recorded here whose maintenance explained each alert, which profiles now tell.
+      in.list(PageChange.ExplainAbsence::read);
     }
     if (in.hasRemaining()) {
       catalog.settings = catalog.settings.withPassingLabels(in.texts());

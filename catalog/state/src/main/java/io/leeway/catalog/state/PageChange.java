@@ -78,11 +78,7 @@ public sealed interface PageChange extends Command {
     }
   }
 
-  /**
-   * An alert lost its data as a server's maintenance began.
-   *
-   * @param server empty once that no longer explains it
-   */
+  /** Logs of version 11 have this. It no longer has any effect, since profiles tell the same. */
   record ExplainAbsence(String query, String server) implements PageChange {
     @Override
     public void write(WireWriter out) {

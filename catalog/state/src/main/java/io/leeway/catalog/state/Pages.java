@@ -47,7 +47,6 @@ public final class Pages {
   private final Map<Excused, SharedList> lists = new HashMap<>();
   private final PageEnds ends = new PageEnds();
   private List<ClusterLabels> clusterLabels = List.of();
-  private final SortedMap<String, String> plannedAbsences = new TreeMap<>();
   private long bytes;
   private long bytesOfLists;
   private long lastVersion;
@@ -69,17 +68,6 @@ public final class Pages {
 
   public List<ClusterLabels> clusterLabels() {
     return clusterLabels;
-  }
-
-  /** Returns a copy of the servers whose maintenance explains alerts' lack of data, by alert. */
-  public Map<String, String> plannedAbsences() {
-    return Map.copyOf(plannedAbsences);
-  }
-
-  /** Returns the server, if any, that those give for one alert. */
-  public Set<String> plannedAbsenceOf(String query) {
-    String server = plannedAbsences.get(query);
-    return server == null ? Set.of() : Set.of(server);
   }
 
   public PageEnds ends() {
@@ -114,9 +102,6 @@ public final class Pages {
       ends.begin(begun, stampUs);
     } else if (change instanceof PageChange.SettlePost settled) {
       ends.settle(settled);
-    } else if (change instanceof PageChange.ExplainAbsence absence
-        && queries.containsKey(absence.query())) {
-      explain(absence);
     } else if (change instanceof PageChange.UseLabels used) {
       clusterLabels = ClusterLabels.afterStart(clusterLabels, used.labels(), stampUs);
     } else if (change instanceof PageChange.Restore saved
@@ -139,10 +124,6 @@ public final class Pages {
       int version,
       long stampUs,
       long beatUs) {
-    if (plannedAbsences.containsKey(id)
-        && (old == null || next == null || !old.query().meansTheSameAs(next.query()))) {
-      plannedAbsences.remove(id);
-    }
     for (Page row : List.copyOf(of(id).values())) {
       String owner = requireNonNull(byQuery.get(id)).owner;
       remove(id, row);
@@ -199,19 +180,6 @@ public final class Pages {
     ends.read(in);
     // A snapshot of version 9 ends here.
     clusterLabels = in.hasRemaining() ? in.list(ClusterLabels::read) : List.of();
-  }
-
-  void writeAbsences(WireWriter out) {
-    out.list(plannedAbsences.entrySet(), (one, to) -> to.text(one.getKey()).text(one.getValue()));
-  }
-
-  void readAbsences(WireReader in) {
-    in.list(PageChange.ExplainAbsence::read).forEach(this::explain);
-  }
-
-  private void explain(PageChange.ExplainAbsence absence) {
-    plannedAbsences.compute(
-        absence.query(), (same, old) -> absence.server().isEmpty() ? null : absence.server());
   }
 
   private void forEachCurrent(

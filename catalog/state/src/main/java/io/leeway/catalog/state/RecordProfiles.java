@@ -37,14 +37,14 @@ public record RecordProfiles(List<Profile> profiles, List<Change> changes, boole
   }
 
   /** A {@link ProfileRecord} that gives only the key of each profile. */
-  public record ByKeys(long listed, List<Former> former, long restingSinceUs) {
+  public record ByKeys(long listed, List<Former> former, ProfileRecord.@Nullable Rest rest) {
     public record Former(long key, long untilUs) {}
 
     static ByKeys of(ProfileRecord record) {
       return new ByKeys(
           record.listed().key(),
           record.former().stream().map(it -> new Former(it.profile().key(), it.untilUs())).toList(),
-          record.restingSinceUs());
+          record.rest());
     }
 
     /** Returns null if a key is not known. Its writer then sends the profile with its next try. */
@@ -58,19 +58,19 @@ public record RecordProfiles(List<Profile> profiles, List<Change> changes, boole
         found.add(new ProfileRecord.Former(profile, old.untilUs()));
       }
       Profile profile = byKey.apply(listed);
-      return profile == null ? null : new ProfileRecord(profile, found, restingSinceUs);
+      return profile == null ? null : new ProfileRecord(profile, found, rest);
     }
 
     private void write(WireWriter out) {
       out.fixed64(listed).list(former, (old, o) -> o.fixed64(old.key()).signed(old.untilUs()));
-      out.signed(restingSinceUs);
+      out.optional(rest, ProfileRecord.Rest::write);
     }
 
     private static ByKeys read(WireReader in) {
       return new ByKeys(
           in.fixed64(),
           in.list(ProfileRecord.MAX_FORMER, i -> new Former(i.fixed64(), i.signed())),
-          in.signed());
+          in.optional(ProfileRecord.Rest::read));
     }
   }
 

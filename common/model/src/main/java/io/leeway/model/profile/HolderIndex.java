@@ -1,5 +1,6 @@
 package io.leeway.model.profile;
 
+import java.util.stream.Stream;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Zone;
@@ -18,7 +19,7 @@ final class HolderIndex {
   /** One-off questions can seek any number of series, so the results are dropped at this many. */
   private static final int MOST_KEPT = 10_000;
 
-  private record Kind(List<Profile> profiles, MemberMetrics gauges) {}
+  private record Kind(List<Profile> profiles, List<Profile> former, MemberMetrics gauges) {}
 
   private final Zone zone;
   private final Map<Kind, BitSet> byKind = new HashMap<>();
@@ -31,12 +32,12 @@ final class HolderIndex {
     for (int position = 0; position < zone.slots(); position++) {
       Member member = zone.occupant(position);
       if (member != null) {
-        Kind kind = new Kind(profilesOf(member, profiles), member.metrics());
+        Kind kind = new Kind(profilesOf(member, profiles), formerOf(member, profiles), member.metrics());
         byKind.computeIfAbsent(kind, first -> new BitSet()).set(position);
       }
     }
     for (Kind kind : byKind.keySet()) {
-      kind.profiles().stream()
+      Stream.concat(kind.profiles().stream(), kind.former().stream())
           .flatMap(it -> it.jobs().stream())
           .forEach(job -> labels.addAll(job.labels().keySet()));
     }
@@ -61,7 +62,7 @@ final class HolderIndex {
   }
 
   private Holding search(SoughtSeries sought) {
-    Holding found = new Holding(new BitSet(), new BitSet());
+    Holding found = new Holding(new BitSet(), new BitSet(), new BitSet());
     byKind.forEach(
         (kind, positions) -> {
           List<String> gauges = kind.gauges().names();
@@ -69,16 +70,23 @@ final class HolderIndex {
             found.holders().or(positions);
           } else if (!kind.profiles().get(0).isListed()) {
             found.unprofiled().or(positions);
+          } else if (kind.former().stream().anyMatch(it -> sought.mayBeIn(it, gauges::contains))) {
+            found.former().or(positions);
           }
         });
     return found;
+  }
+
+  private static List<Profile> formerOf(Member member, ZoneProfiles profiles) {
+    ProfileRecord known = profiles.of(member.id());
+    return known == null ? List.of() : known.profiles().skip(1).toList();
   }
 
   /** An agent with no inputs sends no profile, since the roster already lists its gauges. */
   private static List<Profile> profilesOf(Member member, ZoneProfiles profiles) {
     ProfileRecord known = profiles.of(member.id());
     if (known != null) {
-      return known.profiles().toList();
+      return known.profiles().filter(it -> it.equals(known.listed()) || known.listed().hasUnreadJobOf(it)).toList();
     }
     boolean mayHaveAny = member.metrics().inputs() || member.metrics().open();
     return List.of(mayHaveAny ? Profile.UNLISTED : Profile.EMPTY);

@@ -1,5 +1,6 @@
 package io.leeway.model.profile;
 
+import org.jspecify.annotations.Nullable;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -13,9 +14,9 @@ import java.util.stream.Stream;
  *
  * @param listed the profile that its agent last sent
  * @param former its recent profiles that had names which that one lacks, oldest first
- * @param restingSinceUs the first beat of its present maintenance, or {@link #NEVER}
+ * @param rest how its present maintenance began, or null if it is in service
  */
-public record ProfileRecord(Profile listed, List<Former> former, long restingSinceUs) {
+public record ProfileRecord(Profile listed, List<Former> former, @Nullable Rest rest) {
   public static final long NEVER = Long.MAX_VALUE;
 
   /** Beyond this many, the two oldest are joined. */
@@ -24,12 +25,23 @@ public record ProfileRecord(Profile listed, List<Former> former, long restingSin
   /** A profile, and a time just after the first beat for which its server had another. */
   public record Former(Profile profile, long untilUs) {}
 
+  /** The first beat of a server's maintenance, and whether the server was silent by then. */
+  public record Rest(long sinceUs, boolean wasSilent) {
+    public void write(WireWriter out) {
+      out.signed(sinceUs).flag(wasSilent);
+    }
+
+    public static Rest read(WireReader in) {
+      return new Rest(in.signed(), in.flag());
+    }
+  }
+
   public ProfileRecord {
     former = List.copyOf(former);
   }
 
   public static ProfileRecord of(Profile listed) {
-    return new ProfileRecord(listed, List.of(), NEVER);
+    return new ProfileRecord(listed, List.of(), null);
   }
 
   /** Returns the listed profile, and then the former ones. */
@@ -49,16 +61,16 @@ public record ProfileRecord(Profile listed, List<Former> former, long restingSin
       Profile both = kept.remove(0).profile().union(kept.get(0).profile());
       kept.set(0, new Former(both, kept.get(0).untilUs()));
     }
-    return new ProfileRecord(next, kept, restingSinceUs);
+    return new ProfileRecord(next, kept, rest);
   }
 
   public ProfileRecord forgetting(Predicate<Former> isOld) {
     return new ProfileRecord(
-        listed, former.stream().filter(isOld.negate()).toList(), restingSinceUs);
+        listed, former.stream().filter(isOld.negate()).toList(), rest);
   }
 
-  public ProfileRecord restingSince(long beatUs) {
-    return new ProfileRecord(listed, former, beatUs);
+  public ProfileRecord with(@Nullable Rest next) {
+    return new ProfileRecord(listed, former, next);
   }
 
   /**
@@ -79,13 +91,13 @@ public record ProfileRecord(Profile listed, List<Former> former, long restingSin
   public void write(WireWriter out) {
     out.shared(listed, Profile::write)
         .list(former, (old, o) -> o.shared(old.profile(), Profile::write).signed(old.untilUs()))
-        .optional(restingSinceUs == NEVER ? null : restingSinceUs, (at, o) -> o.signed(at));
+        .optional(rest, Rest::write);
   }
 
   public static ProfileRecord read(WireReader in) {
     return new ProfileRecord(
         in.shared(Profile.class, Profile::read),
         in.list(MAX_FORMER, i -> new Former(i.shared(Profile.class, Profile::read), i.signed())),
-        in.flag() ? in.signed() : NEVER);
+        in.optional(Rest::read));
   }
 }

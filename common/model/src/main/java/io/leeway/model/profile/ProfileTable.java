@@ -67,7 +67,7 @@ public final class ProfileTable {
         record.former().stream()
             .map(old -> new ProfileRecord.Former(add(old.profile()), old.untilUs()))
             .toList(),
-        record.restingSinceUs());
+        record.rest());
   }
 
   /** Undoes the adding of a record. It does nothing for null. */

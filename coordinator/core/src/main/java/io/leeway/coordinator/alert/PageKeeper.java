@@ -60,7 +60,6 @@ public final class PageKeeper implements AnsweredQueries.Pages {
 
   private final CatalogReplica replica;
   private final Recalls recalls;
-  private final AbsenceRecords absences;
   private final GapInquiries gaps;
   private final SeriesTurns turns;
   private final ReplayInquiries replays;
@@ -86,7 +85,6 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       FailureListener failures) {
     this.replica = replica;
     this.recalls = new Recalls(self, links);
-    this.absences = new AbsenceRecords(replica);
     this.gaps = new GapInquiries(self, links);
     this.turns = new SeriesTurns(self, links);
     this.replays = new ReplayInquiries(self, links, failures);
@@ -175,11 +173,6 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   public void onReplaced() {
     byQuery.clear();
     due.clear();
-    absences.onReplaced();
-  }
-
-  public AbsenceRecords absences() {
-    return absences;
   }
 
   public PastValues pastValues() {

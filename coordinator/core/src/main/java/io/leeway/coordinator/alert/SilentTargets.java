@@ -2,6 +2,12 @@ package io.leeway.coordinator.alert;
 
 import static java.util.Objects.requireNonNull;
 
+import org.jspecify.annotations.Nullable;
+import io.leeway.protocol.profile.Job;
+import io.leeway.model.query.Matcher;
+import io.leeway.model.profile.SoughtSeries;
+import io.leeway.model.profile.ProfileView;
+import io.leeway.model.profile.ProfileRecord;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers;
@@ -52,7 +58,7 @@ final class SilentTargets {
     this.recalls = recalls;
   }
 
-  Found find(Query query, Answer answer, Map<Labels, Page> rows) {
+  Found find(Query query, Answer answer, Map<Labels, Page> rows, ProfileView profiles) {
     MissingMembers missing = answer.result().coverage().missing();
     Map<String, Zone> silent = Silence.silentAmong(missing);
     forgetAllBut(missing);
@@ -78,8 +84,11 @@ final class SilentTargets {
           recalls.find(answer.query(), answer.timestampUs(), zone.number(), item);
       long waitedUs =
           answer.timestampUs() - askedSinceUs.merge(id, answer.timestampUs(), Math::min);
+      List<Labels> jobs = jobsOf(zone.member(zone.positionOf(id)), profiles.of(zone).of(id), term);
       if (last != null && last.count() > 0) {
         byServer.put(id, last.values().stream().map(up -> labelsOf(term, id, up.key())).toList());
+      } else if ((last != null || waitedUs > AnswerTimes.RECALL_US) && jobs != null) {
+        byServer.put(id, jobs);
       } else if (waitedUs > AnswerTimes.RECALL_US && withRows.contains(id)) {
         byServer.put(id, List.of());
       } else if (waitedUs > AnswerTimes.RECALL_US
@@ -115,6 +124,24 @@ final class SilentTargets {
             .collect(Collectors.toSet());
     byServer.keySet().retainAll(unheard);
     askedSinceUs.keySet().retainAll(unheard);
+  }
+
+  /** Returns the targets that a server's profile names, or null if it cannot tell them all. */
+  private static @Nullable List<Labels> jobsOf(
+      Member server, @Nullable ProfileRecord record, Term term) {
+    if (record == null || !record.listed().isListed()) {
+      return null;
+    }
+    SoughtSeries up = SoughtSeries.of(term);
+    List<Job> jobs = record.listed().jobs().stream().filter(up::mayBeIn).toList();
+    List<String> tested =
+        Stream.concat(Stream.of(Job.LABEL), term.selector().matchers().stream().map(Matcher::label))
+            .toList();
+    return jobs.stream().allMatch(job -> job.labels().keySet().containsAll(server.lacking(tested)))
+        ? jobs.stream()
+            .map(job -> labelsOf(term, server.id(), term.keyOnServerOf(Labels.of(job.labels()))))
+            .toList()
+        : null;
   }
 
   /** Returns whether the server's own labels pass every test, whichever targets it had. */

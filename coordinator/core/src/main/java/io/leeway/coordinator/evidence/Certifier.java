@@ -688,16 +688,12 @@ public final class Certifier {
               new Holders.Sources(
                   queryId, silence, view.pastValues(), restingServers(), this::allServers));
       Query tolerant = isDiluted || lack.isOfAll() ? asked.withoutTolerance() : asked;
-      RestingHolders resting = group.groupQuery().resting();
+      ExcusedAbsence absence = group.groupQuery().absence();
       List<TermResult> doubted =
-          resting == null
+          absence == null
               ? terms
-              : resting.doubted(
-                  expression,
-                  terms,
-                  answeredBy,
-                  lack.terms().stream().anyMatch(term -> !terms.get(term).isBlank()),
-                  new RestingHolders.Records(queryId, group.terms(), picksOf(group, asked), view));
+              : absence.doubted(
+                  expression, terms, answeredBy, view.profiles(), timetable, index -> false);
       Evaluation evaluation = Evaluation.of(tolerant, doubted, members, agree, meter);
       if (!isDiluted && lack.sparesOtherTerms(expression, terms)) {
         evaluation =

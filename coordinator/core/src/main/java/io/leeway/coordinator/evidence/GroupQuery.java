@@ -23,7 +23,7 @@ public final class GroupQuery {
   private @Nullable Query whole;
   private @Nullable Query asked;
   private int widest = -1;
-  private @Nullable RestingHolders resting;
+  private @Nullable ExcusedAbsence absence;
   private @Nullable Map<Integer, Unjudged> unjudgedByTerm;
   private Holders ownHolders = new Holders(null);
   private @Nullable Holders holdersWithLoans;
@@ -48,7 +48,7 @@ public final class GroupQuery {
         boolean testsAbsence =
             query.alert() != null
                 && expression.parts().stream().anyMatch(Formula.Absent.class::isInstance);
-        resting = testsAbsence ? new RestingHolders() : null;
+        absence = testsAbsence ? new ExcusedAbsence() : null;
         ownHolders = new Holders(null);
         holdersWithLoans = null;
       }
@@ -88,8 +88,8 @@ public final class GroupQuery {
   }
 
   /** Returns null unless the query is an alert with an {@code absent}. */
-  @Nullable RestingHolders resting() {
-    return resting;
+  @Nullable ExcusedAbsence absence() {
+    return absence;
   }
 
   Holders ownHolders() {

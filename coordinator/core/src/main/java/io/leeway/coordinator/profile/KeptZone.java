@@ -1,5 +1,7 @@
 package io.leeway.coordinator.profile;
 
+import io.leeway.model.profile.ProfileRecord.Rest;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.link.HeardProfiles;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.ProfileTable;
@@ -23,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * heard in service without it for {@link CatalogTimes#FORGOTTEN_NAME_US}.
  */
 final class KeptZone {
-  /** A zone that starts has its agents' first profiles over several beats. */
-  private static final int WRITES_AT_ONCE = 3;
+  /** A start or a deploy changes profiles for several beats, and others should know of it soon. */
+  private static final int WRITES_AT_ONCE = 10;
 
   /** A zone's distinct profiles may take this much memory, and more for each of its servers. */
   private static final long ROOM_BYTES = 256_000;
@@ -95,11 +97,18 @@ final class KeptZone {
    *
    * @param counting the version of the zone for a beat, which may be behind the latest
    */
-  void followRoster(Zone latest, Zone counting, long beatUs) {
+  void followRoster(Zone latest, Zone counting, long beatUs, Predicate<String> isHeard) {
     if (counting.version() == followedVersion) {
       return;
     }
     followedVersion = counting.version();
+    for (String server : counting.maintenance().keySet()) {
+      // An agent with only gauges sends no profile, but its maintenance needs a date too.
+      MemberMetrics metrics = counting.member(counting.positionOf(server)).metrics();
+      if (recordOf(server) == null && !metrics.inputs() && !metrics.open()) {
+        change(server, ProfileRecord.of(Profile.EMPTY));
+      }
+    }
     current()
         .byServer()
         .forEach(
@@ -107,9 +116,10 @@ final class KeptZone {
               if (latest.positionOf(server) < 0 && counting.positionOf(server) < 0) {
                 change(server, null);
               } else if (counting.maintenance().containsKey(server)) {
-                change(server, record.restingSince(Math.min(beatUs, record.restingSinceUs())));
+                Rest begun = new Rest(beatUs, !isHeard.test(server));
+                change(server, record.with(Objects.requireNonNullElse(record.rest(), begun)));
               } else if (!latest.maintenance().containsKey(server)) {
-                change(server, record.restingSince(ProfileRecord.NEVER));
+                change(server, record.with(null));
               }
             });
   }

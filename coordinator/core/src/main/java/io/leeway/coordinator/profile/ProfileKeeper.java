@@ -73,7 +73,7 @@ public final class ProfileKeeper implements ProfileView {
         continue;
       }
       KeptZone kept = keep(zone, nowUs);
-      kept.followRoster(zone, counting.versionOf(zone), beatUs);
+      kept.followRoster(zone, counting.versionOf(zone), beatUs, server -> wasHeard.test(zone, server));
       kept.age(
           catalog.settings().timetable().beatUs(),
           server -> !zone.maintenance().containsKey(server) && wasHeard.test(zone, server));

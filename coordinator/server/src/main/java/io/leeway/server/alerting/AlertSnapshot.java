@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import io.leeway.model.profile.RestingHolders;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.Page;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param isShared whether there are other alerts at all
  * @param rankings the queries that {@link ServerRankings} has registered, by their own ids
  * @param unheardZones the names of the zones of which the last beat had no digest
- * @param plannedAbsences by alert, the server whose maintenance is recorded to have taken its data
+ * @param resting for each alert that lacks data, its terms' holders that are in maintenance
  */
 public record AlertSnapshot(
     String coordinator,
@@ -48,7 +49,7 @@ public record AlertSnapshot(
     Roster roster,
     Set<String> unheardZones,
     List<ClusterLabels> clusterLabels,
-    Map<String, String> plannedAbsences) {
+    Map<String, List<RestingHolders>> resting) {
 
   /** A query, its latest answer and its active pages. */
   public record Entry(StandingQuery query, Answer answer, List<Page> pages) {
@@ -94,7 +95,22 @@ public record AlertSnapshot(
         catalog.rosters().latest(),
         api.unheardZones(),
         catalog.pages().clusterLabels(),
-        catalog.pages().plannedAbsences());
+        restingHoldersOf(alerts, catalog));
+  }
+
+  private static Map<String, List<RestingHolders>> restingHoldersOf(
+      Map<String, Entry> alerts, Catalog catalog) {
+    Map<String, List<RestingHolders>> resting = new HashMap<>();
+    if (!catalog.fleet().maintenance().windows().isEmpty()) {
+      Roster roster = catalog.rosters().latest();
+      alerts.forEach(
+          (id, alert) ->
+              resting.put(
+                  id,
+                  MaintenanceExcuses.of(
+                      alert.query().query(), alert.answer(), roster, catalog.profiles())));
+    }
+    return resting;
   }
 
   /** Returns the ids of the alerts that have pages, or are not clear. */

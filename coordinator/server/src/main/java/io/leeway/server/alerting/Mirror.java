@@ -243,11 +243,6 @@ final class Mirror {
     ends.forEach(end -> endsSeenAt.put(end.page().version(), now));
   }
 
-  /** Takes the snapshot that {@link #due} was last given. */
-  List<PageChange.ExplainAbsence> absencesToRecord(AlertSnapshot snapshot) {
-    return ownAlerts.absencesToRecord(snapshot);
-  }
-
   /** Returns an id for a post of ends, by which any coordinator can tell where it went. */
   long idOfPost(long random) {
     return (random & ~BITS_OF_RECEIVER) | (receiver.hashCode() & BITS_OF_RECEIVER);

@@ -113,7 +113,6 @@ final class Notifier implements AutoCloseable {
     BooleanSupplier isCurrent = lifetimeFromNow();
     boolean isInReach = true;
     boolean isAnyDue = !mirror.due(seen, true).isEmpty();
-    mirror.absencesToRecord(seen).forEach(coordinator::submit);
     if (isAnyDue) {
       triedAt = seen.now();
       isInReach = sendActive(coordinator);

@@ -4,6 +4,7 @@ import static io.leeway.server.alerting.AlertmanagerAlert.NAME_LABEL;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.leeway.model.profile.RestingHolders;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
@@ -45,7 +46,6 @@ final class OwnAlerts {
 
   private final AlertMessages messages;
   private final Duration unknownAfter;
-  private final PlannedAbsences planned = new PlannedAbsences();
   private final OverlookedServers overlooked = new OverlookedServers();
   private Map<String, Undecided> undecided = Map.of();
   private Map<String, Dark> darkZones = Map.of();
@@ -70,7 +70,6 @@ final class OwnAlerts {
     Instant now = snapshot.now();
     followTrouble(snapshot);
     followZones(snapshot);
-    planned.follow(snapshot);
     overlooked.follow(snapshot);
     List<AlertmanagerAlert> alerts = new ArrayList<>();
     darkZones.values().stream()
@@ -167,7 +166,8 @@ final class OwnAlerts {
       Undecided last =
           undecided.getOrDefault(alert.query().id(), new Undecided(now, Reason.TOO_WIDE, now, now));
       Undecided current = last.after(causes, isOverdue(last.dueAt(query), now), now);
-      current = planned.explain(alert, current) ? current.excusedUntil(now) : current;
+      List<RestingHolders> resting = snapshot.resting().getOrDefault(alert.query().id(), List.of());
+      current = MaintenanceExcuses.explain(alert, current, resting) ? current.excusedUntil(now) : current;
       next.put(alert.query().id(), current);
       if (isOverdue(current.dueAt(query), now)
           && (current.cause() != Reason.VALUE_UNKNOWN || !lacksExporter)
@@ -183,10 +183,6 @@ final class OwnAlerts {
     long forUs = requireNonNull(alert.query().query().alert()).forUs();
     return overlooked.longestSpellOf(alert).compareTo(unknownAfter.plus(forUs, ChronoUnit.MICROS))
         > 0;
-  }
-
-  List<PageChange.ExplainAbsence> absencesToRecord(AlertSnapshot latest) {
-    return planned.changes(latest);
   }
 
   private boolean isOverdue(Instant due, Instant now) {

@@ -2,6 +2,9 @@ package io.leeway.server.alerting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.model.profile.ProfileRecord;
+import io.leeway.model.profile.RestingHolders;
+import java.util.stream.Collectors;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
@@ -40,10 +43,9 @@ class OwnAlertsTest {
 
   private OwnAlerts ownAlerts =
       new OwnAlerts(new AlertMessages(Map.of(), () -> ""), Duration.ofMinutes(1));
-  private final Map<String, String> absences = new HashMap<>();
+  private List<RestingHolders> resting = List.of();
   private int second;
   private @Nullable String problem;
-  private Roster roster = Roster.EMPTY;
 
   @Test
   void fortyAlertsWithOneCauseAreOneAlertThoughABeatHasAnother() {
@@ -185,51 +187,46 @@ class OwnAlertsTest {
 
   @Test
   void anAlertWhoseOnlyServerIsInMaintenanceIsNoAlertUntilThatEnds() {
-    List<Member> servers = List.of(new Member("web", new TreeMap<>()));
     raisedWhile(Map.of(), 1);
-    roster = Roster.EMPTY.withZone(1, 0, "ams", servers, Map.of("web", Long.MAX_VALUE));
+    restAHolder(/* isTheLast= */ false);
     assertThat(raisedWhileUnknown(Reason.NO_SERIES, 900)).isEmpty();
 
-    roster = roster.withZone(2, 0, "ams", servers, Map.of());
+    resting = List.of();
     assertThat(raisedWhileUnknown(Reason.NO_SERIES, 170)).isEmpty();
     assertThat(raisedWhileUnknown(Reason.NO_SERIES, 20)).hasSize(1);
 
-    roster = roster.withZone(3, 0, "ams", servers, Map.of("web", Long.MAX_VALUE));
+    restAHolder(/* isTheLast= */ false);
     assertThat(raisedWhileUnknown(Reason.NO_SERIES, 1)).hasSize(1);
   }
 
   @ParameterizedTest
   @CsvSource({"120, 0", "60, 1", "200, 1"})
   void aMaintenanceExcusesAnAlertThatBecomesUnknownAsItsWaitEnds(int secondsClear, int alerts) {
-    List<Member> servers = List.of(new Member("web", new TreeMap<>()));
     raisedWhile(Map.of(), 1);
-    roster = Roster.EMPTY.withZone(1, 0, "ams", servers, Map.of("web", Long.MAX_VALUE));
+    restAHolder(/* isTheLast= */ false);
     raisedWhile(Map.of(), secondsClear);
 
     assertThat(raisedWhileUnknown(Reason.NO_SERIES, 300)).hasSize(alerts);
-    assertThat(absences.isEmpty()).isEqualTo(alerts > 0);
   }
 
   @Test
   void aMaintenanceThatTookAnAlertsDataStillExcusesItAfterARestart() {
-    List<Member> servers = List.of(new Member("web", new TreeMap<>()));
     raisedWhile(Map.of(), 1);
-    roster = Roster.EMPTY.withZone(1, 0, "ams", servers, Map.of("web", Long.MAX_VALUE));
+    restAHolder(/* isTheLast= */ true);
     raisedWhileUnknown(Reason.NO_SERIES, 60);
 
     ownAlerts = new OwnAlerts(new AlertMessages(Map.of(), () -> ""), Duration.ofMinutes(1));
     assertThat(raisedWhileUnknown(Reason.NO_SERIES, 200)).isEmpty();
 
-    roster = roster.withZone(2, 0, "ams", servers, Map.of());
+    resting = List.of();
     assertThat(raisedWhileUnknown(Reason.NO_SERIES, 200)).hasSize(1);
-    assertThat(absences).isEmpty();
   }
 
   @ParameterizedTest
   @CsvSource({"NO_SERIES, 1", "TOO_WIDE, 1", "NO_MEMBERS, 0"})
   void aMaintenanceOlderThanTheCoordinatorExcusesOnlyALackOfMembers(Reason reason, int alerts) {
-    List<Member> servers = List.of(new Member("web", new TreeMap<>()));
-    roster = Roster.EMPTY.withZone(1, 0, "ams", servers, Map.of("web", Long.MAX_VALUE));
+    restAHolder(/* isTheLast= */ false);
+    second += 3_600;
 
     assertThat(raisedWhileUnknown(reason, 200)).hasSize(alerts);
   }
@@ -319,6 +316,15 @@ class OwnAlertsTest {
         .withAlert(AlertDecision.UNKNOWN);
   }
 
+  /** Starts a holder's maintenance. Unless it is the last, a server in service has the metric too. */
+  private void restAHolder(boolean isTheLast) {
+    RestingHolders.Holder holder =
+        new RestingHolders.Holder(
+            new ProfileRecord.Rest(second * 1_000_000L, false), ProfileRecord.NEVER);
+    resting =
+        List.of(new RestingHolders(List.of(holder), isTheLast ? Long.MIN_VALUE : ProfileRecord.NEVER));
+  }
+
   private static Map<String, AlertSnapshot.Entry> fortyWith(Result result) {
     Map<String, AlertSnapshot.Entry> alerts = new HashMap<>();
     for (int index = 0; index < 40; index++) {
@@ -344,13 +350,11 @@ class OwnAlertsTest {
               false,
               Map.of(),
               List.of(),
-              roster,
+              Roster.EMPTY,
               Set.of(SILENT.zone().name()),
               List.of(),
-              Map.copyOf(absences));
+              alerts.keySet().stream().collect(Collectors.toMap(id -> id, id -> resting)));
       ownAlerts.after(snapshot).forEach(alert -> raised.add(alert.labels()));
-      ownAlerts.absencesToRecord(snapshot).forEach(one -> absences.put(one.query(), one.server()));
-      absences.values().removeIf(String::isEmpty);
     }
     return raised;
   }

@@ -521,7 +521,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2344: without an Alertmanager, only memory has a record of the holder")
   void aSilentHoldersAbsentStaysUnknownThroughARestartOfRelaysAndCoordinators() {
     assertAbsentIsUnknownAfter("rest a\nbeat 4\ncut a\nrestart-relays\nrestart");
   }
@@ -532,7 +531,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2351: only the relay that saw the series go knows whose they were")
   void anAbsentIsUnknownInAMaintenanceThatFollowsItsSeriesAndARestartOfRelays() {
     assertAbsentIsUnknownAfter("page a other=1\nbeat 2\nrestart-relays\nrest a");
   }
@@ -543,7 +541,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2531: a relay knows only the names of the metrics that it never asked for")
   void anAbsentIsUnknownIfItsSelectorIsEditedInMaintenance() {
     run(
         "edited selector",
@@ -617,7 +614,6 @@ class QueryScriptsTest {
         """
         rest a
         beat 3
-        explained gone a
         page a other=1
         restart-relays
         beat 4
@@ -635,11 +631,9 @@ class QueryScriptsTest {
             beat 8
             rest a
             beat 3
-            explained db a
             query db absent(db_up) for 1s
             page b db_up=1
             beat 4
-            unexplained db
             page b other=1
             beat 4
             restart
@@ -649,7 +643,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2734: a backup has no record of the holder")
   void anAbsentIsUnknownIfItIsPutAgainAsByARestoreAfterARestartOfRelays() {
     run(
         "restored",
@@ -686,7 +679,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2760: no relay knows that another server had the series later")
   void anAbsentFiresIfItsLastHolderLostItsSeriesDuringARestartOfRelaysAndCoordinators() {
     assertAbsentFiresBesideARestingHolder("page b other=1\nrestart-relays\nrestart");
   }
@@ -703,9 +695,8 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2762: the catalog records any one server of the window")
   void anAbsentFiresIfItsHolderIsRetiredFromASharedWindowAfterARestart() {
-    assertAbsentFiresInASharedWindowAfter("explained db b\nrestart\nbeat 10\nretire a");
+    assertAbsentFiresInASharedWindowAfter("restart\nbeat 10\nretire a");
   }
 
   @Test
@@ -726,6 +717,27 @@ class QueryScriptsTest {
             beat 14
             expect db: unknown
             pages none
+            """);
+  }
+
+  @Test
+  void anAbsentOfALabelIsUnknownWhileTheServerThatLastReportedItIsInMaintenance() {
+    run(
+        "labels",
+        threeServers("free{disk=data}=1 free{disk=root}=1", "free{disk=log}=1 free{disk=root}=1")
+            + """
+            query data absent(free{disk="data"})
+            query log absent(free{disk="log"})
+            beat 8
+            rest a
+            beat 4
+            restart
+            beat 12
+            expect data: unknown
+            pages none
+            page b free{disk=root}=1
+            beat 4
+            pages log
             """);
   }
 

@@ -54,8 +54,6 @@ final class Script {
       case "fail" -> arguments.forEach(cluster::failExporter);
       case "rest" ->
           cluster.submit(new FleetChange.StartMaintenance("rest", arguments, null, REST_US, ""));
-      case "explained" -> cluster.submit(new PageChange.ExplainAbsence(words[1], words[2]));
-      case "unexplained" -> cluster.submit(new PageChange.ExplainAbsence(words[1], ""));
       case "mend" -> arguments.forEach(cluster::mend);
       case "restore" -> arguments.forEach(cluster::restore);
       case "converted" -> arguments.forEach(cluster::convertPage);

@@ -1,0 +1,97 @@
+package io.leeway.model.profile;
+
+import io.leeway.model.profile.ProfileRecord.Rest;
+import io.leeway.protocol.profile.Profile;
+import org.jspecify.annotations.Nullable;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The servers in maintenance that may have had a term's series, by their profiles.
+ *
+ * @param listedInServiceUntilUs when a member in service last listed the term's metrics. It is
+ *     {@link ProfileRecord#NEVER} if one still does, so that only labels or values can tell
+ */
+public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) {
+  public static final RestingHolders NONE = new RestingHolders(List.of(), Long.MIN_VALUE);
+
+  private static final Rest JUST_BEGUN = new Rest(ProfileRecord.NEVER, false);
+
+  /**
+   * One of those servers.
+   *
+   * @param rest how its maintenance began, which is never if that is yet to be recorded
+   * @param listedUntilUs when it stopped listing the metrics, which may be never
+   */
+  public record Holder(Rest rest, long listedUntilUs) {
+    /** Returns when it stopped giving the series to queries, if it ever gave them. */
+    public long heldUntilUs() {
+      return Math.min(rest.sinceUs(), listedUntilUs);
+    }
+  }
+
+  /** It looks at the servers in service only if some holder is in maintenance. */
+  public static RestingHolders of(Term term, SoughtSeries sought, Roster roster, ProfileView view) {
+    List<Holder> holders = new ArrayList<>(0);
+    for (Zone zone : roster.zones()) {
+      for (String id : zone.maintenance().keySet()) {
+        Member member = zone.member(zone.positionOf(id));
+        if (member.isMemberOf(term)) {
+          ProfileRecord record = view.of(zone).of(id);
+          long untilUs = listedUntilUs(sought, member, record);
+          if (untilUs != Long.MIN_VALUE) {
+            Rest rest = record == null ? null : record.rest();
+            holders.add(new Holder(rest == null ? JUST_BEGUN : rest, untilUs));
+          }
+        }
+      }
+    }
+    return holders.isEmpty()
+        ? NONE
+        : new RestingHolders(holders, listedInServiceUntilUs(term, sought, roster, view));
+  }
+
+  /**
+   * Returns whether one of them was the last server to list the metrics. One that was already
+   * silent may have lost them at any time, so it counts only if no server in service has had them.
+   *
+   * @param seenUs a beat at which some server is known to have had the series
+   */
+  public boolean includeTheLastSince(long seenUs) {
+    long rivalUs = Math.max(seenUs, listedInServiceUntilUs);
+    return holders.stream().filter(holder -> !holder.rest().wasSilent() || listedInServiceUntilUs == Long.MIN_VALUE).anyMatch(holder -> holder.heldUntilUs() > rivalUs);
+  }
+
+  private static long listedInServiceUntilUs(
+      Term term, SoughtSeries sought, Roster roster, ProfileView view) {
+    long latestUs = Long.MIN_VALUE;
+    for (Zone zone : roster.zones()) {
+      ZoneProfiles profiles = view.of(zone);
+      Holding holding = profiles.holdersOf(sought, zone);
+      if (holding.holders().isEmpty() && holding.former().isEmpty()) {
+        continue;
+      }
+      BitSet members = zone.findMembers(term);
+      if (members.intersects(holding.holders())) {
+        return ProfileRecord.NEVER;
+      }
+      members.and(holding.former());
+      for (Member member : members.stream().mapToObj(zone::member).toList()) {
+        latestUs = Math.max(latestUs, listedUntilUs(sought, member, profiles.of(member.id())));
+      }
+    }
+    return latestUs;
+  }
+
+  private static long listedUntilUs(
+      SoughtSeries sought, Member member, @Nullable ProfileRecord record) {
+    List<String> gauges = member.metrics().names();
+    return (record == null ? ProfileRecord.of(Profile.EMPTY) : record)
+        .listedUntilUs(profile -> sought.mayBeIn(profile, gauges::contains));
+  }
+}
