@@ -280,17 +280,4 @@ public final class Roster {
         .forEach(zone -> numbers.set(zone.number()));
     return numbers;
   }
-
-  /** Returns the ids of the servers in maintenance that any of some terms would have as members. */
-  public Set<String> inMaintenance(List<Term> terms) {
-    Set<String> ids = new HashSet<>();
-    for (Zone zone : zones()) {
-      for (String id : zone.maintenance().keySet()) {
-        if (terms.stream().anyMatch(zone.member(zone.positionOf(id))::isMemberOf)) {
-          ids.add(id);
-        }
-      }
-    }
-    return ids;
-  }
 }

@@ -2,6 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
@@ -693,7 +694,7 @@ public final class Certifier {
           absence == null
               ? terms
               : absence.doubted(
-                  expression, terms, answeredBy, view.profiles(), timetable, index -> false);
+                  expression, terms, answeredBy, view.profiles(), timetable, index -> wasInALastReport(asked, group, index));
       Evaluation evaluation = Evaluation.of(tolerant, doubted, members, agree, meter);
       if (!isDiluted && lack.sparesOtherTerms(expression, terms)) {
         evaluation =
@@ -729,6 +730,13 @@ public final class Certifier {
         }
       }
       return asked.alert() == null ? evaluation : evaluation.with(silence.get());
+    }
+
+    /** Returns whether a server that is now in maintenance last reported a term's series. */
+    private boolean wasInALastReport(Query asked, Group group, int term) {
+      KeyedSummary last = results.inMaintenance(group.terms().get(term));
+      Pick pick = picksOf(group, asked).get(asked.expression().terms().get(term));
+      return pick == null ? last.size() > 0 : last.get(pick.key()) != null;
     }
 
     private static Silence ownSilence(
