@@ -50,7 +50,7 @@ final class ProfileCollector {
   private final ProfileTable known = new ProfileTable();
   private final Set<String> untold = new LinkedHashSet<>();
   private long bytesInParts;
-  private long dueAtUs = Long.MAX_VALUE;
+  private long nextBatchAtUs = Long.MIN_VALUE;
 
   ProfileCollector(SourceTable sources, long heapBytes) {
     this.sources = sources;
@@ -125,16 +125,14 @@ final class ProfileCollector {
 
   /** Sends what is due, and returns when to be called again. The relay must have a session. */
   long poll(long nowUs, Consumer<Frame> owner) {
-    if (!untold.isEmpty()) {
-      dueAtUs = Math.min(dueAtUs, nowUs + ReportTimes.ROSTER_BATCH_US);
+    if (!untold.isEmpty() && nowUs >= nextBatchAtUs && flush(owner)) {
+      nextBatchAtUs = nowUs + ReportTimes.ROSTER_BATCH_US;
     }
-    if (nowUs >= dueAtUs) {
-      flush(owner);
-    }
-    return dueAtUs;
+    return untold.isEmpty() ? Long.MAX_VALUE : nextBatchAtUs;
   }
 
-  private void flush(Consumer<Frame> owner) {
+  /** Returns whether it sent anything. A server that is not enrolled waits for a new roster. */
+  private boolean flush(Consumer<Frame> owner) {
     List<HeardProfiles.OfServer> news = new ArrayList<>();
     for (String id : untold) {
       SourceState source = sources.find(id);
@@ -145,11 +143,11 @@ final class ProfileCollector {
       }
     }
     untold.clear();
-    dueAtUs = Long.MAX_VALUE;
     for (int from = 0; from < news.size(); from += HeardProfiles.MAX_SERVERS) {
       int until = Math.min(news.size(), from + HeardProfiles.MAX_SERVERS);
       owner.accept(new HeardProfiles(news.subList(from, until)));
     }
+    return !news.isEmpty();
   }
 
   private Heard heardOf(String source, long incarnation) {

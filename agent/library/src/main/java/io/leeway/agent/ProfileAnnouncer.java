@@ -32,6 +32,7 @@ final class ProfileAnnouncer {
   private int nextPart;
   private int credit = MOST_CREDIT;
   private int beatsUnanswered;
+  private boolean maySendBetweenBeats;
 
   ProfileAnnouncer(String source) {
     this.source = source;
@@ -47,14 +48,25 @@ final class ProfileAnnouncer {
     credit = Math.min(MOST_CREDIT, credit + 1);
     if (takeAsNews(present) || !relay.equals(told) || run != incarnation) {
       told = relay;
-      profile = present;
       incarnation = run;
-      serial++;
-      nextPart = 0;
-      beatsUnanswered = 0;
+      begin(present);
     }
+    maySendBetweenBeats = true;
     int tries = beatsUnanswered++;
     return tries < QUICK_TRIES || tries % BEATS_PER_SLOW_TRY == 0 ? next() : null;
+  }
+
+  /**
+   * Returns the part, if any, to send at once. A new name must reach the catalog before the next
+   * beat, or a reader of a recorded name would leave its series out.
+   */
+  @Nullable ProfilePart onChange(Profile present) {
+    if (!maySendBetweenBeats || profile == null || profile.includesAll(present)) {
+      return null;
+    }
+    maySendBetweenBeats = false;
+    begin(present);
+    return next();
   }
 
   /** Returns the part, if any, that answers a request of the present relay. */
@@ -69,6 +81,13 @@ final class ProfileAnnouncer {
     nextPart = request.index();
     beatsUnanswered = 0;
     return next();
+  }
+
+  private void begin(Profile present) {
+    profile = present;
+    serial++;
+    nextPart = 0;
+    beatsUnanswered = 0;
   }
 
   private boolean takeAsNews(Profile present) {

@@ -152,7 +152,7 @@ public final class Source implements StateMachine {
             ? new SeriesStore(clock, config.id(), config.labels())
             : predecessor.series;
     series.relabel(config.labels());
-    series.whenAnInputIsAdded(wakeUp);
+    series.whenInputsChange(wakeUp);
     this.incarnation = random.nextLong();
     this.offsetUs = random.nextLong(ReportTimes.SPREAD_US);
     this.lookAheadUs =
@@ -333,6 +333,9 @@ public final class Source implements StateMachine {
     }
     long reportAtUs = Math.min(pollBeat(now), pollReportRequest(now));
     nameFailingInputs(now.monotonicUs());
+    if (series.hasOtherNames()) {
+      sendIfAny(announcer.onChange(series.profile()));
+    }
     long sampleAtUs = gaugeSeries.poll(now.monotonicUs(), beatPhase);
     long workAtUs = Math.min(Math.min(reportAtUs, sampleAtUs), pollFilters(now));
     return Math.min(workAtUs, time.nextReadAtUs());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import io.leeway.model.query.RecordedName;
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.client.LeewayException;
@@ -69,12 +70,12 @@ final class RulePlan {
             renamings,
             (name, file) -> fileNames.contains(file) && (prunes || ruleNames.contains(name)));
     Set<String> exported = exportedBefore(registered);
-    facts.noteWatched(registered);
+    Set<String> followed = followedByTheCluster(registered);
     this.translator =
         new RuleTranslator(
             Stream.concat(own.stream(), others.rules().keySet().stream()),
             others.unknownRecords(),
-            name -> exported.contains(name) || facts.isExported(name),
+            name -> exported.contains(name) || (!followed.contains(name) && facts.isExported(name)),
             facts::isDeclared);
     own.forEach(this::translate);
     warnings.addAll(translator.warnings());
@@ -200,6 +201,15 @@ final class RulePlan {
     return warnings;
   }
 
+  /** A reader with a fallback needs no edit, which would end its pages, when servers give a name. */
+  private static Set<String> followedByTheCluster(List<Query> registered) {
+    return registered.stream()
+        .filter(query -> !fileOf(query).isEmpty() && query.query().contains(" else ("))
+        .flatMap(query -> io.leeway.model.query.Query.parseStored(query.query()).recorded().stream())
+        .map(RecordedName::metric)
+        .collect(toSet());
+  }
+
   /** A name stays exported once a reader has taken it so, though its servers may be down today. */
   private static Set<String> exportedBefore(List<Query> registered) {
     Set<String> names = new HashSet<>();
@@ -300,7 +310,7 @@ final class RulePlan {
       entries.put(
           rule,
           new Manifest.Entry(
-              io.leeway.model.query.Query.parse(old.query()).withRecorded(next.query().recorded()),
+              io.leeway.model.query.Query.parse(old.query()).withRecorded(next.query().recorded()).withFallback(next.query().fallback()),
               next.metadata()));
     }
   }

@@ -51,6 +51,10 @@ final class RuleTranslator {
   private static final Pattern READS_VALUE = Pattern.compile("\\{\\{[^}]*(\\$value|\\.Value)\\b");
 
   private final RecordedRules recorded;
+
+  /** The same rules, as they are read once servers give series of every recorded name. */
+  private final RecordedRules shadowed;
+
   private final Predicate<String> isExported;
   private final Map<String, String> recordedElsewhere;
   private final Map<String, List<Rule>> recordsByName;
@@ -67,6 +71,7 @@ final class RuleTranslator {
       Predicate<String> isDeclared) {
     this.isExported = isExported;
     this.recorded = new RecordedRules(isExported, isDeclared);
+    this.shadowed = new RecordedRules(any -> true, isDeclared);
     this.recordedElsewhere = recordedElsewhere;
     // The order makes a reader's text the same, whichever files are applied together.
     this.recordsByName =
@@ -74,8 +79,10 @@ final class RuleTranslator {
             .filter(rule -> !rule.isAlert())
             .sorted(comparing(rule -> rule.labels() + canonical(rule.expression())))
             .collect(groupingBy(Rule::name));
-    recordsByName.forEach(
-        (name, some) -> some.forEach(rule -> recorded.add(name, rule.expression(), rule.labels())));
+    for (Rule rule : recordsByName.values().stream().flatMap(List::stream).toList()) {
+      recorded.add(rule.name(), rule.expression(), rule.labels());
+      shadowed.add(rule.name(), rule.expression(), rule.labels());
+    }
   }
 
   /** Returns the names that a rule reads, by itself or through recording rules. */
@@ -111,9 +118,11 @@ final class RuleTranslator {
       }
     }
     try {
-      return new Manifest.Entry(
+      Query query =
           (rule.isAlert() ? alertOf(rule) : recordOf(rule))
-              .withRecorded(recorded.watchedBy(rule.expression())),
+              .withRecorded(recorded.recordedNamesOf(rule.expression()));
+      return new Manifest.Entry(
+          query.recorded().isEmpty() ? query : withFallback(query, rule),
           withSource(metadataOf(rule), sourceOf(rule).toJson()));
     } catch (QuerySyntaxException e) {
       // The column is of a text that the user has not seen.
@@ -125,6 +134,20 @@ final class RuleTranslator {
   Manifest.Entry standInFor(Rule record, String query) {
     return new Manifest.Entry(
         Query.parse(query), withSource(metadataOf(record), sourceOf(record).toJson()));
+  }
+
+  /** A reader whose fallback cannot run has none, and stops while servers give its names. */
+  private Query withFallback(Query query, Rule rule) {
+    try {
+      Syntax both =
+          shadowed.writtenOut(
+              rule.expression(), rule.isAlert() ? Collections.emptySortedMap() : rule.labels());
+      boolean wouldPage = !rule.isAlert() && Query.parse(both + " within 1").alert() != null;
+      String text = wouldPage ? "(" + both + ") * 1" : both.toString();
+      return Query.parse(query.withFallback(new Query.Fallback(text, null)).toString());
+    } catch (QuerySyntaxException refused) {
+      return query;
+    }
   }
 
   private Query alertOf(Rule rule) {

@@ -9,7 +9,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leeway.cli.client.StubCoordinator.Reply;
 import io.leeway.cli.client.StubCoordinator.Run;
-import io.leeway.protocol.expression.NameDigests;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -50,7 +49,6 @@ class ApplyRulesTest {
   ApplyRulesTest() throws IOException {
     coordinator.review(this::keepQueries);
     exportersGive();
-    aServerBeyondTheSampleGives();
     coordinator.reply(
         "GET /v1/metrics",
         200,
@@ -339,38 +337,6 @@ class ApplyRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ambiguous_series, sum(load or busy)", "source_silent, sum(load) > 3"})
-  void aReaderThatADeadServersSeriesHaveStoppedComesToReadThem(String reason, String expected)
-      throws IOException {
-    String file = file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: sum(busy) > 3}");
-    apply(file);
-    answerWithoutAServer(Map.of("Busy", reason));
-
-    apply(file);
-
-    assertThat(textOf("Busy")).startsWith(expected);
-  }
-
-  @Test
-  void aStoppedReadersOtherNamesAreNotTakenForADeadServers() throws IOException {
-    String file =
-        file(
-            "a.yml",
-            "{record: busy, expr: load}",
-            "{record: 'a:busy', expr: t}",
-            "{alert: Hot, expr: 'a:busy > 90'}",
-            "{alert: Busy, expr: 'sum(busy) > sum(a:busy)'}");
-    apply(file);
-    String hot = textOf("Hot");
-    answerWithoutAServer(Map.of("Busy", "ambiguous_series", "Hot", "source_silent"));
-
-    apply(file);
-
-    assertThat(textOf("Hot")).isEqualTo(hot);
-    assertThat(textOf("Busy")).startsWith("sum(load or busy) > sum(t)");
-  }
-
-  @ParameterizedTest
   @CsvSource(
       delimiter = ';',
       textBlock =
@@ -397,70 +363,24 @@ class ApplyRulesTest {
     assertThat(!textOf("Busy").equals(before)).isEqualTo(isRead);
   }
 
-  private void answerWithoutAServer(Map<String, String> reasonsByQuery) {
-    coordinator.reply(
-        "POST /v1/ask",
-        200,
-        """
-        {"answer":{"status":"unavailable","expires_us":900000000,"members":9,"missing":1}}
-        """);
-    StringBuilder events =
-        new StringBuilder("event: heartbeat\ndata: {\"now_us\":1100000,\"healthy\":true}\n\n");
-    reasonsByQuery.forEach(
-        (query, reason) ->
-            events.append(
-                """
-        event: answer
-        data: {"query":"%s","status":"unavailable","timestamp_us":1000000,"expires_us":900000000,"reason":"%s"}
-
-        """
-                    .formatted(query, reason)));
-    coordinator.reply("POST /v1/watch", 200, events.toString());
-  }
-
-  @Test
-  void aQuestionOfRecordedNamesMayTakeAsLongAsADeadServerMakesIt() throws IOException {
-    String file = file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: sum(busy) > 3}");
-    apply(file);
-    aServerBeyondTheSampleGives("busy");
-    long readyNs = System.nanoTime() + Duration.ofSeconds(7).toNanos();
-    coordinator.review(
-        (request, prepared) ->
-            request.equals("POST /v1/ask") && System.nanoTime() < readyNs
-                ? new Reply(503, "{}")
-                : keepQueries(request, prepared));
-
-    assertThat(apply(file).err()).doesNotContain("cannot tell");
-    assertThat(textOf("Busy")).startsWith("sum(load or busy)");
-  }
-
-  @Test
-  void readersSeeTheSeriesOfAServerThatGivesOnlyDigestsOfItsNames() throws IOException {
-    coordinator.reply("PUT /v1/queries/job%3Ab", 200, "{}");
-    apply(
-        file(
-            "a.yml",
-            "{record: 'a:busy', expr: load}",
-            "{alert: Busy, expr: 'sum(a:busy) > 3'}",
-            "{record: 'job:b', expr: load}",
-            "{alert: Hot, expr: 'sum(job:b) > 3'}"));
-
-    aServerBeyondTheSampleGives(NameDigests.wordsOf(List.of("a:busy", "job:c")).get(0));
-    apply(dir.resolve("a.yml").toString());
-
-    assertThat(textOf("Busy")).startsWith("sum(load or a:busy)");
-    assertThat(textOf("Hot")).endsWith(" recorded (job:b)");
-  }
-
   @Test
   void readersOfARecordedNameWouldSeeSeriesThatComeLater() throws IOException {
     apply(file("a.yml", "{record: busy, expr: load}", "{alert: Busy, expr: sum(busy) > 3}"));
+    assertThat(textOf("Busy")).endsWith(" recorded (busy) else (sum(load or busy) > 3)");
+
+    exportersGive("busy");
+    assertThat(apply(dir.resolve("a.yml").toString()).out()).isEqualTo("Nothing to change.\n");
+  }
+
+  @Test
+  void aReaderWhoseFallbackCannotRunHasNone() throws IOException {
+    apply(
+        file(
+            "a.yml",
+            "{record: busy, expr: 'sum by (le) (rate(t_bucket[1m]))'}",
+            "{alert: Busy, expr: 'histogram_quantile(0.9, busy) > 3'}"));
+
     assertThat(textOf("Busy")).endsWith(" recorded (busy)");
-
-    aServerBeyondTheSampleGives("busy");
-    apply(dir.resolve("a.yml").toString());
-
-    assertThat(textOf("Busy")).startsWith("sum(load or busy)").doesNotContain("recorded");
   }
 
   @ParameterizedTest
@@ -473,19 +393,18 @@ class ApplyRulesTest {
           load           ; busy{site="a"} ; load{site="a"} > 3 ; busy{site="a"}
           load           ; busy{id="a"}   ; load{id="a"} > 3   ; busy{id="a"}
           """)
-  void aReaderKeepsItsOwnMembersAndWatchesWhatItWouldRead(
+  void aReaderKeepsItsOwnMembersAndNamesWhatItWouldRead(
       String recorded, String reader, String start, String watched) throws IOException {
     apply(
         file(
             "a.yml",
             "{record: busy, expr: '" + recorded + "'}",
             "{alert: Busy, expr: '" + reader + " > 3'}"));
-    assertThat(textOf("Busy")).startsWith(start).endsWith(" recorded (" + watched + ")");
+    assertThat(textOf("Busy")).startsWith(start).contains(" recorded (" + watched + ") else (");
   }
 
   @Test
-  @ExpectedToFail("Bug 2232: one question has room for only 16 names with no colon")
-  void oneQuestionCoversManyRecordedNamesWithNoColon() throws IOException {
+  void noQuestionIsAskedOfRecordedNames() throws IOException {
     List<String> rules = new ArrayList<>();
     for (int index = 0; index < 17; index++) {
       rules.add("{record: r%d, expr: load}".formatted(index));
@@ -498,18 +417,8 @@ class ApplyRulesTest {
 
     apply(file);
 
-    assertThat(coordinator.received.get("POST /v1/ask")).contains("r0", "r9", "r16");
-  }
-
-  @Test
-  void oneQuestionCoversAllRecordedNamesWithAColon() throws IOException {
-    apply(file("a.yml", "{record: 'a:busy', expr: load}", "{alert: Busy, expr: 'a:busy > 3'}"));
-    aServerBeyondTheSampleGives("a:busy");
-
-    apply(dir.resolve("a.yml").toString());
-
-    assertThat(coordinator.received.get("POST /v1/ask")).contains("[^:]*:.*");
-    assertThat(textOf("Busy")).startsWith("(load or a:busy) > 3");
+    assertThat(coordinator.received).doesNotContainKey("POST /v1/ask");
+    assertThat(textOf("A16")).endsWith(" else ((load or r16) > 3)");
   }
 
   @Test
@@ -543,7 +452,7 @@ class ApplyRulesTest {
     registered.computeIfPresent(
         "Hot", (id, query) -> ((ObjectNode) query).put("query", earlier + clauses));
     apply(rules);
-    assertThat(textOf("Hot")).isEqualTo(earlier + clauses + " recorded (busy)");
+    assertThat(textOf("Hot")).startsWith(earlier + clauses + " recorded (busy)");
 
     assertThat(apply(rules).out()).isEqualTo("Nothing to change.\n");
 
@@ -888,19 +797,6 @@ class ApplyRulesTest {
                     && coordinator.received.getOrDefault(request, "").contains("\"query\":\"topk")
                 ? new Reply(400, "{\"error\":{\"code\":\"invalid\",\"message\":\"no\"}}")
                 : keepQueries(request, prepared));
-  }
-
-  private void aServerBeyondTheSampleGives(String... metrics) {
-    List<?> groups =
-        Stream.of(metrics).map(name -> Map.of("labels", Map.of("__leeway_word", name))).toList();
-    coordinator.reply(
-        "POST /v1/ask",
-        200,
-        JSON.valueToTree(
-                Map.of(
-                    "answer",
-                    Map.of("status", "bounded", "expires_us", 1L << 50, "groups", groups)))
-            .toString());
   }
 
   private void exportersGive(String... metrics) {

@@ -32,6 +32,7 @@ public final class Feed implements AutoCloseable {
   private final boolean isOfGauges;
 
   private final FeedJobs jobs = new FeedJobs();
+  private volatile Runnable namesListener = () -> {};
   private volatile Labels profileLabels;
   private volatile @Nullable MetricNames awaitedMetrics;
 
@@ -120,10 +121,16 @@ public final class Feed implements AutoCloseable {
     publish(scrape, earliestUs, doubtUs, Long.MAX_VALUE);
   }
 
+  @SuppressWarnings("ReferenceEquality") // The sets of names are replaced only when they change.
   private void publish(Scrape scrape, long earliestUs, long doubtUs, long readAtUs) {
     ScrapeContext context =
         new ScrapeContext(this, earliestUs, doubtUs, evaluator.wallUs(), maxAgeUs, false);
+    Set<String> had = metrics;
+    Set<String> lacked = goneMetrics;
     evaluator.publish(this, scrape, context, readAtUs);
+    if (had != metrics || lacked != goneMetrics) {
+      namesListener.run();
+    }
   }
 
   /**
@@ -495,6 +502,10 @@ public final class Feed implements AutoCloseable {
 
   @Nullable MetricNames awaitedMetrics() {
     return awaitedMetrics;
+  }
+
+  void whenNamesChange(Runnable listener) {
+    namesListener = listener;
   }
 
   FeedJobs jobs() {

@@ -1,7 +1,6 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.LabelMatcher;
-import io.leeway.protocol.expression.NameDigests;
 import io.leeway.protocol.expression.NameSeries;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -13,12 +12,6 @@ import java.util.TreeSet;
 /** A selector of one of the {@link NameSeries}, whose series are made from what the feeds have. */
 final class NamesNode extends Node {
   private static final long REFRESH_US = 5_000_000;
-  private static final LabelMatcher WITH_A_COLON =
-      new LabelMatcher(NameSeries.WORD, LabelMatcher.Kind.MATCHES, NameSeries.WITH_A_COLON);
-
-  // A report that spans a change of the list has room for the names of both.
-  private static final int MOST_NAMES = ExpressionReading.MAX_KEYS / 2;
-  private static final int MOST_CHARACTERS = EncodedReadings.MAX_BYTES / 2;
 
   private final Selection selection;
   private final Graph graph;
@@ -44,10 +37,6 @@ final class NamesNode extends Node {
             .filter(labels -> !labels.areTooLong())
             .filter(selection.compile())
             .toList();
-    if (isTooLongToWatch(listed)) {
-      List<String> names = listed.stream().map(labels -> labels.get(NameSeries.WORD)).toList();
-      listed = NameDigests.wordsOf(names).stream().map(this::seriesOf).toList();
-    }
     setSeries(listed.toArray(Labels[]::new));
     for (int i = 0; i < series.length; i++) {
       values.set(i, 1, 1);
@@ -64,14 +53,6 @@ final class NamesNode extends Node {
   void endEvaluation() {
     super.endEvaluation();
     changed = graph.nowUs() >= refreshAtUs;
-  }
-
-  /** Any other list can be asked for in parts. That of names with a colon must fit one report. */
-  private boolean isTooLongToWatch(List<Labels> listed) {
-    return selection.metric().equals(NameSeries.METRICS)
-        && selection.selector().matchers().equals(List.of(WITH_A_COLON))
-        && (listed.size() > MOST_NAMES
-            || listed.stream().mapToInt(labels -> labels.toKey().length()).sum() > MOST_CHARACTERS);
   }
 
   private void addWordsOf(Feed feed, Set<String> words) {

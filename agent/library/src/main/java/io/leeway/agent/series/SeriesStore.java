@@ -65,6 +65,7 @@ public final class SeriesStore {
   private IdentityHashMap<ServerExpression, Demand> demands = new IdentityHashMap<>(0);
 
   private volatile boolean hasInputs;
+  private volatile boolean hasOtherNames;
   private volatile boolean recordsGauges;
   private volatile long gaugeIntervalUs = Long.MAX_VALUE;
   private volatile Runnable inputListener = () -> {};
@@ -81,7 +82,13 @@ public final class SeriesStore {
   public Feed addFeed(FeedConfig config) {
     hasInputs = true;
     inputListener.run();
-    return add(new Feed(evaluator, config, false));
+    Feed feed = new Feed(evaluator, config, false);
+    feed.whenNamesChange(
+        () -> {
+          hasOtherNames = true;
+          inputListener.run();
+        });
+    return add(feed);
   }
 
   /**
@@ -107,8 +114,14 @@ public final class SeriesStore {
     return metrics;
   }
 
+  /** Returns whether an input has gained or lost a metric since the last {@link #profile}. */
+  public boolean hasOtherNames() {
+    return hasOtherNames;
+  }
+
   /** Returns the metrics that each job had when it was last read. It never waits. */
   public Profile profile() {
+    hasOtherNames = false;
     return profiles.of(evaluator.feeds(), server);
   }
 
@@ -243,8 +256,8 @@ public final class SeriesStore {
     return hasInputs;
   }
 
-  /** Replaces what is called as an input is added, on the thread that adds it. It must not wait. */
-  public void whenAnInputIsAdded(Runnable listener) {
+  /** Replaces what is called as an input is added or its metrics change. It must not wait. */
+  public void whenInputsChange(Runnable listener) {
     inputListener = listener;
   }
 

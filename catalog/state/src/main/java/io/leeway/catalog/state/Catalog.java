@@ -2,6 +2,7 @@ package io.leeway.catalog.state;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.Set;
 import io.leeway.catalog.state.Command.BeginWrite;
 import io.leeway.catalog.state.Command.CompleteLeaseChange;
 import io.leeway.catalog.state.Command.Configure;
@@ -92,7 +93,7 @@ public final class Catalog {
       Placement placement,
       RosterScanner scanner) {
     this.scanner = scanner;
-    this.queries = new Queries(new PollingBudget(scanner));
+    this.queries = new Queries(new PollingBudget(scanner), profiles::mayIncludeName);
     this.revision = revision;
     this.settings = settings;
     this.rosters = rosters;
@@ -153,7 +154,7 @@ public final class Catalog {
     return queries.queryOrQuestion(id);
   }
 
-  /** The ids of the queries that the last command had compiled again, by declaring a metric. */
+  /** The ids of the queries that the last command had compiled again. */
   public List<String> lastCompiled() {
     return lastCompiled;
   }
@@ -195,6 +196,11 @@ public final class Catalog {
 
   public ReadInstants readInstants() {
     return readInstants;
+  }
+
+  /** Returns the recorded names that the queries read. */
+  public Set<String> recordedNames() {
+    return queries.recordedNames();
   }
 
   public Profiles profiles() {
@@ -285,7 +291,7 @@ public final class Catalog {
     if (isOfClient && outcome.kind() == Kind.DONE) {
       writeOrder.record(request.key(), edits, stampUs);
     }
-    lastCompiled = queries.follow(rosters.latest().metrics());
+    lastCompiled = queries.follow(rosters.latest().metrics(), profiles.takeNewsOfNames());
     if (!request.key().isEmpty()) {
       outcomes.put(request.key().id(), outcome.withoutProblem());
       if (outcomes.size() > OUTCOMES_KEPT) {
@@ -444,7 +450,7 @@ public final class Catalog {
   private Outcome put(PutQuery put, String token, int version, long stampUs) {
     Query query = put.query().withDeclared(areGauges(put.query().expression()));
     StandingQuery old = queries.queryOrQuestion(put.id());
-    if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
+    if (old != null && old.query().asWritten().equals(query) && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());
     }
     boolean costsNoMore = old != null && old.costsNoLessThan(query);
@@ -553,7 +559,7 @@ public final class Catalog {
             RosterHistory.read(in),
             Placement.read(in),
             scanner);
-    catalog.queries.follow(catalog.rosters.latest().metrics());
+    catalog.queries.follow(catalog.rosters.latest().metrics(), /* hasNewsOfNames= */ false);
     StandingQuery.readMany(in).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {
       catalog.outcomes.put(in.text(), Outcome.read(in).withoutProblem());
@@ -576,6 +582,7 @@ public final class Catalog {
     }
     if (in.hasRemaining()) {
       catalog.profiles.read(in);
+      catalog.queries.follow(catalog.rosters.latest().metrics(), catalog.profiles.takeNewsOfNames());
     }
     return catalog;
   }

@@ -19,8 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** The catalog's memory of which metrics each server has. The zones' owners keep it up to date. */
 public final class Profiles implements ProfileView {
   private final Map<Integer, ZoneProfiles> byZone = new HashMap<>();
-  private final ProfileTable table = new ProfileTable();
+  private final NameCounts names = new NameCounts(this::distinct);
+  private final ProfileTable table = new ProfileTable(names::add);
   private final ZoneProfiles none = ZoneProfiles.none();
+  private long edition;
 
   @Override
   public ZoneProfiles of(Zone zone) {
@@ -30,6 +32,26 @@ public final class Profiles implements ProfileView {
   /** Returns whether some server has this profile. */
   public boolean includes(Profile profile) {
     return table.find(profile.key()) != null;
+  }
+
+  /** Returns whether some server lists a name, or lately did. */
+  public boolean includeName(String name) {
+    return names.includes(name);
+  }
+
+  /** Returns whether some server has a name, or cannot list its names and so may have it. */
+  boolean mayIncludeName(String name) {
+    return names.includes(name) || includes(Profile.UNLISTED);
+  }
+
+  /** Returns whether {@link #mayIncludeName} may have changed since the last call. */
+  boolean takeNewsOfNames() {
+    return names.takeNews();
+  }
+
+  /** Returns a number that rises with each change. */
+  public long edition() {
+    return edition;
   }
 
   /** Returns each profile once, in no particular order. */
@@ -68,6 +90,7 @@ public final class Profiles implements ProfileView {
     byServer.replaceAll((server, record) -> record == null ? null : table.add(record));
     byServer.keySet().forEach(server -> table.remove(old.of(server)));
     byZone.put(zone, old.with(byServer));
+    edition++;
   }
 
   /** They are a message of their own, since the pages have their own numbers for shared items. */

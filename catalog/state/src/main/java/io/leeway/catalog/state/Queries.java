@@ -3,6 +3,8 @@ package io.leeway.catalog.state;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.model.query.RecordedName;
+import java.util.function.Predicate;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
@@ -36,6 +38,11 @@ final class Queries {
   private final Map<String, Integer> countByOwner = new HashMap<>();
   private final Map<String, Query> frequent = new HashMap<>();
   private final PollingBudget polling;
+
+  /** Tests whether servers may give series of a name. */
+  private final Predicate<String> mayBeGiven;
+
+  private final Map<String, Integer> readersByRecordedName = new HashMap<>();
   private long latestSinceUs = Long.MIN_VALUE;
 
   /** A cache, which is null once the frequent queries have changed. */
@@ -44,13 +51,17 @@ final class Queries {
   /** The declarations that the queries are compiled for. */
   private List<Metric> declared = List.of();
 
-  Queries(PollingBudget polling) {
+  Queries(PollingBudget polling, Predicate<String> mayBeGiven) {
+    this.mayBeGiven = mayBeGiven;
     this.polling = polling;
   }
 
-  /** Compiles again the queries whose metrics have come to be declared, and returns their ids. */
-  List<String> follow(List<Metric> metrics) {
-    if (metrics.equals(declared)) {
+  /**
+   * Compiles again the queries whose metrics have come to be declared, or whose recorded names have
+   * come to be given or have ceased to be. Returns their ids.
+   */
+  List<String> follow(List<Metric> metrics, boolean hasNewsOfNames) {
+    if (metrics.equals(declared) && !hasNewsOfNames) {
       return List.of();
     }
     declared = metrics;
@@ -68,6 +79,10 @@ final class Queries {
                 declared.stream()
                     .anyMatch(
                         metric -> metric.name().equals(name) && !metric.equals(Roster.DELETED)));
+  }
+
+  Set<String> recordedNames() {
+    return Collections.unmodifiableSet(readersByRecordedName.keySet());
   }
 
   SortedMap<String, StandingQuery> byId() {
@@ -100,7 +115,7 @@ final class Queries {
   /** In order, the queries that name the metric. */
   List<String> idsThatUse(String metric) {
     return byId.values().stream()
-        .filter(standing -> standing.query().expression().metrics().contains(metric))
+        .filter(standing -> standing.query().asWritten().expression().metrics().contains(metric))
         .map(StandingQuery::id)
         .toList();
   }
@@ -171,6 +186,7 @@ final class Queries {
     }
     latestSinceUs = Math.max(latestSinceUs, query.sinceUs());
     countByOwner.merge(query.owner(), 1, Integer::sum);
+    countReader(query, 1);
     if (query.query().everyUs() != Query.EVERY_BEAT) {
       frequent.put(query.id(), query.query());
       slowed = null;
@@ -205,6 +221,7 @@ final class Queries {
     alertsAndRankings.remove(id);
     StandingQuery old = (questions.containsKey(id) ? questions : byId).remove(id);
     if (old != null) {
+      countReader(old, -1);
       countByOwner.computeIfPresent(old.owner(), (owner, count) -> count > 1 ? count - 1 : null);
       if (frequent.remove(id) != null) {
         slowed = null;
@@ -214,7 +231,20 @@ final class Queries {
 
   private StandingQuery compiled(StandingQuery standing) {
     Query query = standing.query();
-    return standing.withQuery(query.withDeclared(areDeclared(query.expression())));
+    Query written = query.asWritten().withDeclared(areDeclared(query.asWritten().expression()));
+    if (query.fallback() == null
+        || query.recorded().stream().map(RecordedName::metric).noneMatch(mayBeGiven)) {
+      return standing.withQuery(written);
+    }
+    boolean isUnchanged = query.usesFallback() && query.asWritten().equals(written);
+    return isUnchanged ? standing : standing.withQuery(written.usingFallback());
+  }
+
+  private void countReader(StandingQuery standing, int sign) {
+    for (RecordedName name : standing.query().recorded()) {
+      readersByRecordedName.merge(name.metric(), sign, Integer::sum);
+      readersByRecordedName.remove(name.metric(), 0);
+    }
   }
 
   private int countOf(String owner) {

@@ -53,8 +53,7 @@ public record StandingQuery(
 
   /** Whether the other query differs only in what costs nothing, such as its bound. */
   public boolean costsNoLessThan(Query other) {
-    return other.expression().equals(query.expression())
-        && query.recorded().containsAll(other.recorded())
+    return other.expression().equals(query.asWritten().expression())
         && other.everyUs() >= query.everyUs();
   }
 

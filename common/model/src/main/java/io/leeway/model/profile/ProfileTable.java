@@ -1,5 +1,6 @@
 package io.leeway.model.profile;
 
+import java.util.function.ObjIntConsumer;
 import io.leeway.protocol.profile.Job;
 import io.leeway.protocol.profile.NameList;
 import io.leeway.protocol.profile.Profile;
@@ -24,7 +25,17 @@ public final class ProfileTable {
 
   private final Map<Long, Entry> byKey = new HashMap<>();
   private final Map<NameList, Integer> jobsByList = new HashMap<>();
+  private final ObjIntConsumer<Profile> listener;
   private long bytes;
+
+  public ProfileTable() {
+    this((profile, sign) -> {});
+  }
+
+  /** The listener is given 1 for each profile that comes, and -1 for each that goes. */
+  public ProfileTable(ObjIntConsumer<Profile> listener) {
+    this.listener = listener;
+  }
 
   public @Nullable Profile find(long key) {
     Entry entry = byKey.get(key);
@@ -40,6 +51,7 @@ public final class ProfileTable {
   public Profile add(Profile profile) {
     Entry entry = byKey.computeIfAbsent(profile.key(), first -> new Entry(profile));
     if (entry.servers++ == 0) {
+      listener.accept(profile, 1);
       for (Job job : profile.jobs()) {
         boolean isNewList = jobsByList.merge(job.names(), 1, Integer::sum) == 1;
         bytes += bytesOf(job, isNewList);
@@ -53,6 +65,7 @@ public final class ProfileTable {
     Entry entry = profile == null ? null : byKey.get(profile.key());
     if (entry != null && --entry.servers == 0) {
       byKey.remove(entry.profile.key());
+      listener.accept(entry.profile, -1);
       for (Job job : entry.profile.jobs()) {
         jobsByList.merge(job.names(), -1, Integer::sum);
         bytes -= bytesOf(job, jobsByList.remove(job.names(), 0));

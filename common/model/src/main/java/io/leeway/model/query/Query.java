@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param everyUs the longest wanted between answers, or {@link #EVERY_BEAT}
  * @param withoutEstimates whether it has opted out of them
- * @param recorded the recorded names that were written out in it. It has no answer while a server
- *     gives series of one that it would read, since it would leave those out
+ * @param recorded the recorded names that were written out in it. While a server gives series of
+ *     one, it goes by its fallback, or else has no answer, since it would leave those out
  */
 public record Query(
     Expression expression,
@@ -27,7 +27,8 @@ public record Query(
     Tolerance tolerance,
     long everyUs,
     boolean withoutEstimates,
-    List<RecordedName> recorded) {
+    List<RecordedName> recorded,
+    @Nullable Fallback fallback) {
   public static final long EVERY_BEAT = Long.MAX_VALUE;
 
   private static final String TOO_LONG_IN_FULL =
@@ -36,6 +37,14 @@ public record Query(
   private static final Set<Aggregate> ESTIMATED =
       Set.of(Aggregate.SUM, Aggregate.AVG, Aggregate.MIN, Aggregate.MAX);
 
+  /**
+   * The expression that also reads the servers' series of the recorded names.
+   *
+   * @param replaced null, or else the query as it was written while this stands in for its
+   *     expression
+   */
+  public record Fallback(String text, @Nullable Query replaced) {}
+
   public Query(
       Expression expression,
       @Nullable Alert alert,
@@ -43,7 +52,7 @@ public record Query(
       Tolerance tolerance,
       long everyUs,
       boolean withoutEstimates) {
-    this(expression, alert, bound, tolerance, everyUs, withoutEstimates, List.of());
+    this(expression, alert, bound, tolerance, everyUs, withoutEstimates, List.of(), null);
   }
 
   /** Throws {@link QuerySyntaxException}, which says where and what was expected. */
@@ -107,6 +116,9 @@ public record Query(
   }
 
   private Query compiled(Schema schema, boolean wasStored) {
+    if (usesFallback()) {
+      return asWritten().compiled(schema, wasStored);
+    }
     return schema.in(manner()).equals(expression.schema())
         ? this
         : QuerySyntaxException.at(
@@ -142,16 +154,38 @@ public record Query(
   }
 
   public Query withoutTolerance() {
-    return new Query(expression, alert, bound, Tolerance.NONE, everyUs, withoutEstimates, recorded);
+    return new Query(expression, alert, bound, Tolerance.NONE, everyUs, withoutEstimates, recorded, fallback);
   }
 
   public Query withRecorded(List<RecordedName> names) {
-    return new Query(expression, alert, bound, tolerance, everyUs, withoutEstimates, names);
+    return new Query(expression, alert, bound, tolerance, everyUs, withoutEstimates, names, fallback);
   }
 
-  /** Returns the terms that show whether any server gives series of its recorded names. */
-  public List<Term> watchedTerms() {
-    return recorded.stream().map(RecordedName::watch).toList();
+  /** It is not checked until the query's text is parsed. */
+  public Query withFallback(@Nullable Fallback other) {
+    return new Query(expression, alert, bound, tolerance, everyUs, withoutEstimates, recorded, other);
+  }
+
+  public boolean usesFallback() {
+    return fallback != null && fallback.replaced() != null;
+  }
+
+  /** Returns the query with its own expression, whichever it uses now. */
+  public Query asWritten() {
+    return fallback == null || fallback.replaced() == null ? this : fallback.replaced();
+  }
+
+  /**
+   * Returns the same query, which evaluates its fallback if it has one. It keeps its text and its
+   * meaning, so the change is no edit.
+   */
+  public Query usingFallback() {
+    Query written = asWritten();
+    return fallback == null
+        ? this
+        : QuerySyntaxException.at(1, () -> new QueryParser(written.toString(), true).fallback())
+            .withRecorded(recorded)
+            .withFallback(new Fallback(fallback.text(), written));
   }
 
   /** Returns what it asks of one {@linkplain Expression#ofGroup group} of its members. */
@@ -164,13 +198,14 @@ public record Query(
             tolerance,
             everyUs,
             withoutEstimates,
-            recorded)
+            recorded,
+            fallback)
         : this;
   }
 
   /** The canonical text, and the schema with which it was put. */
   public String storedText() {
-    return this + expression.schema().clause();
+    return this + asWritten().expression.schema().clause();
   }
 
   /** Null unless it is just one aggregate of a gauge. */
@@ -218,26 +253,34 @@ public record Query(
 
   /** The same, whichever of their metrics were declared when each was compiled. */
   public boolean meansTheSameAs(Query other) {
-    return Objects.equals(alert, other.alert) && evaluatesTheSameAs(other);
+    return Objects.equals(asWritten().alert, other.asWritten().alert) && evaluatesTheSameAs(other);
   }
 
   /** Returns whether both are one alert, but for any change of "for" or "keep_firing_for". */
   public boolean differsOnlyInWaitsFrom(Query other) {
     return alert != null
         && other.alert != null
-        && Objects.equals(alert.threshold(), other.alert.threshold())
+        && Objects.equals(writtenThreshold(), other.writtenThreshold())
         && alert.countsSilence() == other.alert.countsSilence()
         && evaluatesTheSameAs(other);
   }
 
+  private @Nullable Threshold writtenThreshold() {
+    Alert written = asWritten().alert;
+    return written == null ? null : written.threshold();
+  }
+
   private boolean evaluatesTheSameAs(Query other) {
-    return expression.toString().equals(other.expression.toString())
+    return asWritten().expression.toString().equals(other.asWritten().expression.toString())
         && manner().equals(other.manner())
         && (alert == null || tolerance.equals(other.tolerance));
   }
 
   @Override
   public String toString() {
+    if (usesFallback()) {
+      return asWritten().toString();
+    }
     String every = everyUs == EVERY_BEAT ? "" : " every " + everyUs / 1_000 + "ms";
     String tolerate = tolerance.isNone() ? "" : " " + tolerance;
     String estimates = withoutEstimates ? " without estimates" : "";
@@ -258,6 +301,7 @@ public record Query(
             ? ""
             : recorded.stream()
                 .map(RecordedName::toString)
-                .collect(joining(", ", " recorded (", ")")));
+                .collect(joining(", ", " recorded (", ")")))
+        + (fallback == null ? "" : " else (" + fallback.text() + ")");
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * query     = expression ["for" time] ["keep_firing_for" time] ["or" "silent"] [bound]
  *             [tolerance] [allowed] ["every" time] ["without" "estimates"] [recorded] [schema]
  * recorded  = "recorded" "(" metric [selector] {"," metric [selector]} ")"
+ *             ["else" "(" expression ")"]
  * allowed   = "allow" allowance {"," allowance}
  * allowance = "partial" "windows" | "no" "series"
  * bound     = ("within" | "width") amount ["or" amount]
@@ -73,6 +74,15 @@ final class QueryParser {
    * @param given the schema to use, or null for the one that the text has
    */
   Query query(boolean wasStored, @Nullable Schema given) {
+    return query(wasStored, given, /* usesFallback= */ false);
+  }
+
+  /** Reads the text of an accepted query, with its fallback in place of its expression. */
+  Query fallback() {
+    return query(true, null, /* usesFallback= */ true);
+  }
+
+  private Query query(boolean wasStored, @Nullable Schema given, boolean usesFallback) {
     Syntax written = expressions.expression();
     boolean isAlert = Shapes.isCondition(written) || cursor.seesKeyword("for");
     Syntax syntax = ZeroCounts.markCompared(written, isAlert);
@@ -85,10 +95,21 @@ final class QueryParser {
     long everyUs = cursor.takeKeyword("every") ? everyUs() : Query.EVERY_BEAT;
     boolean withoutEstimates = takeWords("without", "estimates");
     List<RecordedName> recorded = recorded();
+    Syntax fallback = recorded.isEmpty() ? null : fallbackOf(isAlert);
     Schema schema = fitted(given == null ? schema() : given, syntax, manner);
     Clauses clauses =
         new Clauses(forUs, keepUs, countsSilence, bound, tolerance, everyUs, withoutEstimates);
-    return finish(syntax, schema, clauses, wasStored).withRecorded(recorded);
+    if (fallback != null && (usesFallback || !wasStored)) {
+      // A recorded name is no declared gauge, so the fallback is always of series.
+      Syntax marked = ZeroCounts.markCompared(fallback, isAlert);
+      Query other = finish(marked, fitted(Schema.SERIES, marked, manner), clauses, wasStored);
+      if (usesFallback) {
+        return other;
+      }
+    }
+    return finish(syntax, schema, clauses, wasStored)
+        .withRecorded(recorded)
+        .withFallback(fallback == null ? null : new Query.Fallback(fallback.toString(), null));
   }
 
   /** Reads the whole text as a question: {@code expression [bound] [tolerance] [allowed]}. */
@@ -239,9 +260,20 @@ final class QueryParser {
       names.add(new RecordedName(cursor.name("a metric's name"), expressions.selector()));
     } while (names.size() < MOST_RECORDED && cursor.takeSymbol(","));
     cursor.expectSymbol(")");
-    // This refuses what no agent could be sent.
-    names.forEach(name -> ServerExpressionCodec.encode(name.watch().expression()));
     return List.copyOf(names);
+  }
+
+  private @Nullable Syntax fallbackOf(boolean isAlert) {
+    if (!cursor.takeKeywordBeforeBracket("else")) {
+      return null;
+    }
+    cursor.expectSymbol("(");
+    Syntax fallback = expressions.expression();
+    cursor.expectSymbol(")");
+    if (!isAlert && Shapes.isCondition(fallback)) {
+      throw fallback.refusal("only an alert can have a condition after \"else\"");
+    }
+    return fallback;
   }
 
   private Schema schema() {

@@ -1,5 +1,7 @@
 package io.leeway.model.query;
 
+import java.util.function.UnaryOperator;
+import java.util.Map;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.protocol.expression.Aggregation;
@@ -17,11 +19,6 @@ import java.util.TreeSet;
 public record RecordedName(String metric, Selector tests) {
   private static final int MOST_TESTS = 4;
   private static final int MOST_INSTRUCTIONS = 200;
-  private static final SeriesSelector NAMES_WITH_A_COLON =
-      SeriesSelector.of(
-          NameSeries.METRICS,
-          new Matcher(NameSeries.WORD, Matcher.Operator.MATCHES, NameSeries.WITH_A_COLON)
-              .forAgents(NameSeries.WORD));
 
   public RecordedName {
     metric = SeriesSelector.of(metric).metric();
@@ -34,39 +31,19 @@ public record RecordedName(String metric, Selector tests) {
   }
 
   /**
-   * Returns the term whose groups show what servers give under it. Most recorded names have a
-   * colon, and few of servers' do, so one list of those serves them all.
+   * Returns whether a job's series on a server may pass its tests.
+   *
+   * @param serverLabels gives the empty text for a label that the server lacks
    */
-  public Term watch() {
-    SortedSet<String> by = new TreeSet<>();
-    tests.matchers().forEach(test -> by.add(test.label()));
-    if (isListed()) {
-      by.remove(Schema.INSTANCE);
-      by.add(NameSeries.WORD);
-    }
-    SeriesSelector series = isListed() ? NAMES_WITH_A_COLON : SeriesSelector.of(metric);
-    Aggregation any = Aggregation.of(Aggregation.Function.GROUP, series, by.toArray(String[]::new));
-    return new Term(Reduction.MAX, any, new Selector(List.of()));
-  }
-
-  /** Returns what the groups of its watch that concern it have as {@link NameSeries#WORD}. */
-  public String word() {
-    return isListed() ? metric : "";
-  }
-
-  /** Returns whether such a group may pass its tests. A list has only the servers' labels. */
-  public boolean mayRead(Labels group) {
+  public boolean mayRead(UnaryOperator<String> serverLabels, Map<String, String> jobLabels) {
     for (Matcher test : tests.matchers()) {
-      String value = group.get(test.label());
-      if (!(isListed() && value.isEmpty()) && !test.accepts(value)) {
+      String own = serverLabels.apply(test.label());
+      String value = own.isEmpty() ? jobLabels.get(test.label()) : own;
+      if (value != null && !test.accepts(value)) {
         return false;
       }
     }
     return true;
-  }
-
-  private boolean isListed() {
-    return metric.contains(":");
   }
 
   @Override

@@ -81,7 +81,7 @@ public final class RecordedRules {
   }
 
   /** Returns how an expression reads the recorded names that no server is known to give. */
-  public List<RecordedName> watchedBy(String expression) {
+  public List<RecordedName> recordedNamesOf(String expression) {
     Set<RecordedName> names = new TreeSet<>(Comparator.comparing(RecordedName::toString));
     visitReaders(
         expression,

@@ -48,6 +48,10 @@ public final class CommonNames {
         || (hasServers && metric.equals(MemberMetrics.SERIES));
   }
 
+  boolean anyDeclares(String gauge) {
+    return gaugesOfAny.contains(gauge);
+  }
+
   /** Returns true only if each of the servers {@linkplain Member#givesGaugeTo gives its gauge}. */
   public boolean allGiveGaugeTo(Term term) {
     return term.isOfGauge()

@@ -89,6 +89,11 @@ public final class Roster {
     return commonNames().anyHas(gauge);
   }
 
+  /** Returns whether some source's agent has declared the gauge. */
+  public boolean anyoneDeclares(String gauge) {
+    return commonNames().anyDeclares(gauge);
+  }
+
   /** Whether there are sources and none has the label, so that only series can have it. */
   public boolean lacksLabel(String label) {
     return !labelNames().isEmpty() && !labelNames().contains(label);

@@ -3,6 +3,7 @@ package io.leeway.model.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -15,16 +16,23 @@ class RecordedRulesTest {
   private final RecordedRules rules = new RecordedRules(name -> false, name -> false);
 
   @Test
-  @ExpectedToFail("Bug 2231: servers have too many names with no colon for one list")
-  void namesWithNoColonShareOneWatch() {
-    assertThat(Query.parse("sum(m) within 1 recorded (all_m)").watchedTerms())
-        .isEqualTo(Query.parse("sum(n) within 1 recorded (all_n)").watchedTerms());
+  void aReaderThatUsesItsFallbackKeepsItsTextAndItsMeaning() {
+    Query written = Query.parse("sum(m) > 3 for 5s recorded (r) else (sum(m or r) > 3)");
+    Query other = written.usingFallback();
+
+    assertThat(written.expression().metrics()).containsExactly("m");
+    assertThat(other.expression().metrics()).containsExactly("m", "r");
+    assertThat(other.alert()).isEqualTo(written.alert());
+    assertThat(other.storedText()).isEqualTo(written.storedText());
+    assertThat(other.meansTheSameAs(Query.parse("sum(m) > 3 for 5s"))).isTrue();
+    assertThat(other.asksTheSameAs(written)).isFalse();
   }
 
-  @Test
-  void namesWithAColonShareOneWatch() {
-    assertThat(Query.parse("sum(m) within 1 recorded (a:m{site=\"a\"})").watchedTerms())
-        .isEqualTo(Query.parse("sum(n) within 1 recorded (b:n{site=\"b\"})").watchedTerms());
+  @ParameterizedTest
+  @ValueSource(strings = {"sum(m or r) > 3", "sum(rate(r))", "sum(m or"})
+  void aFallbackThatCannotRunIsRefused(String fallback) {
+    assertThatThrownBy(() -> Query.parse("sum(m) within 1 recorded (r) else (" + fallback + ")"))
+        .isInstanceOf(QuerySyntaxException.class);
   }
 
   @ParameterizedTest

@@ -30,12 +30,6 @@ public final class NameSeries {
    */
   public static final String PART_OF = PREFIX + "part_of_";
 
-  /**
-   * The pattern of the names that are usually left to recording rules. Only this spelling may be
-   * answered with {@link NameDigests}, since earlier releases use another and cannot read those.
-   */
-  public static final String WITH_A_COLON = "[^:]*:.*";
-
   private NameSeries() {}
 
   /** Returns the number of the part that a name or a value is in. */
@@ -49,11 +43,6 @@ public final class NameSeries {
         metrics.stream()
             .map(name -> name.replaceAll("[\\p{Punct}&&[^_:]]", "\\\\$0"))
             .collect(joining("|"));
-    return questionOfPattern(any);
-  }
-
-  /** The same for the metrics whose names match a pattern. */
-  public static String questionOfPattern(String pattern) {
-    return "group by (%1$s) (%2$s{%1$s=~%3$s})".formatted(WORD, METRICS, Texts.quoted(pattern));
+    return "group by (%1$s) (%2$s{%1$s=~%3$s})".formatted(WORD, METRICS, Texts.quoted(any));
   }
 }

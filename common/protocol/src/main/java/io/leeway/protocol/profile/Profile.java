@@ -74,6 +74,11 @@ public final class Profile {
     return bytes;
   }
 
+  /** Returns whether any of its jobs lists a name. */
+  public boolean hasName(String name) {
+    return jobs.stream().anyMatch(job -> job.names().includes(name));
+  }
+
   /** Returns whether {@link #union} with another would add nothing to this one. */
   public boolean includesAll(Profile other) {
     return !isListed

@@ -87,11 +87,6 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
       Selection selection = new Selection(term.selector(), query.expression().by());
       inputs.put(new Input(term.metric(), selection), ofInput(term, size, capacity));
     }
-    for (Term watched : query.watchedTerms()) {
-      Selection fleet = new Selection(watched.selector(), List.of());
-      inputs.put(
-          new Input(watched.metric(), fleet), ofInput(watched, sizes.apply(fleet), capacity));
-    }
     return new Cost(own, Map.copyOf(inputs), stepsOf(query, sizes, capacity));
   }
 
@@ -124,14 +119,10 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
   /** Returns the selections whose sizes the cost of a query depends on. */
   static List<Selection> selectionsOf(Query query) {
     Expression expression = query.expression();
-    Stream<Selection> watched =
-        query.watchedTerms().stream().map(term -> new Selection(term.selector(), List.of()));
-    Stream<Selection> read =
-        Stream.concat(
+    return Stream.concat(
                 expression.sharedTerms().stream().map(Term::selector),
                 expression.picks().values().stream().map(Pick::labelledServers))
-            .map(selector -> new Selection(selector, expression.by()));
-    return Stream.concat(read, watched).toList();
+            .map(selector -> new Selection(selector, expression.by())).toList();
   }
 
   /** A term that has a pick is measured in two parts, since a crowd has the large one in common. */

@@ -162,7 +162,7 @@ final class ExpressionLimits {
 
   void add(Query query, String owner) {
     crowds.add(query);
-    if (!query.expression().isOfGauges() || !query.recorded().isEmpty()) {
+    if (!query.expression().isOfGauges()) {
       queries.merge(new Owned(query, owner), 1, Integer::sum);
       count(query, owner);
     }
@@ -290,7 +290,7 @@ final class ExpressionLimits {
    * counted. Relays give that only what room is left.
    */
   private List<Term> seriesTermsOf(Query query) {
-    List<Term> terms = new ArrayList<>(query.watchedTerms());
+    List<Term> terms = new ArrayList<>();
     for (Term term : query.expression().sharedTerms()) {
       List<String> ofSeries = new ArrayList<>(term.selector().openLabels());
       ofSeries.removeAll(serverLabels);

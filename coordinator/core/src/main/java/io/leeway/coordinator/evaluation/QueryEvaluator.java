@@ -44,9 +44,6 @@ import java.util.function.Consumer;
  * with what there is, and may be improved afterwards.
  */
 public final class QueryEvaluator {
-  /** A far zone's sighting of a recorded name may come after its readers have been answered. */
-  private static final int BEATS_OF_A_SIGHTING = 3;
-
   private final long instantUs;
   private final RoundQueries queries;
   private final Certifier certifier;
@@ -66,12 +63,6 @@ public final class QueryEvaluator {
 
   /** The terms whose members have all been accounted for since the last turn. */
   private final List<LiveTerm> merged = new ArrayList<>();
-
-  /** The watched terms that have had a summary since the last turn. */
-  private final Set<LiveTerm> watched = new LinkedHashSet<>();
-
-  /** The watched terms that await no server's report. */
-  private final Set<LiveTerm> settledWatches = new HashSet<>();
 
   /** The queries whose answers lack nothing but a late zone's list, by their numbers. */
   private final BitSet lackingLists = new BitSet();
@@ -146,9 +137,6 @@ public final class QueryEvaluator {
       return;
     }
     LiveTerm term = context.answered().needs(key) ? registry.withKey(key) : null;
-    if (term != null && !term.watchers().isEmpty()) {
-      watched.add(term);
-    }
     if (term != null && isWorthDrafting(term)) {
       for (LiveGroup group : term.groups()) {
         if (!staysUseless(group.query(), term)) {
@@ -305,9 +293,6 @@ public final class QueryEvaluator {
           certifier.batch(roster, AbsentZones.AWAITED), roster, tuner.probePlanner(), pacing);
       tuner.flush(nowUs);
     }
-    if (!watched.isEmpty()) {
-      lookForRecordedNames(pacing);
-    }
     boolean hasTurn = mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && !queue.isEmpty();
     if (hasTurn) {
       conclude(pacing);
@@ -353,28 +338,6 @@ public final class QueryEvaluator {
         certifier.batch(
             roster, deadline.isEvidenceDue() ? AbsentZones.SILENT : AbsentZones.AWAITED),
         context.alerts());
-  }
-
-  private void lookForRecordedNames(Pacing pacing) {
-    AnswerBuilder builder = newBuilder();
-    long lifetimeUs = BEATS_OF_A_SIGHTING * context.catalog().settings().timetable().beatUs();
-    for (LiveTerm term : watched) {
-      tuner.isolate(
-          term,
-          () -> {
-            if (!term.watchers().isEmpty() && term.existsIn(roster)) {
-              boolean wasWarm = term.sightings().isWarm();
-              TermResult result = builder.find(term);
-              term.sightings().add(term.term(), result, lifetimeUs);
-              boolean hasJustSettled = result.isSettled() && settledWatches.add(term);
-              if (hasJustSettled || (!wasWarm && term.sightings().isWarm())) {
-                term.watchers().forEach(this::reconsider);
-              }
-            }
-          });
-    }
-    watched.clear();
-    tune(builder, pacing);
   }
 
   private void conclude(Pacing pacing) {
@@ -475,9 +438,9 @@ public final class QueryEvaluator {
           .offer(
               Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason)
                   .withUnheardZones(unheard));
-    } else if (query.wouldHideSeries(instantUs)) {
+    } else if (query.wouldHideSeries(roster, context.catalog().profiles())) {
       giveUp(query, Reason.AMBIGUOUS_SERIES);
-    } else if (isWorthDrafting(query) && !query.awaitsItsWatches(instantUs)) {
+    } else if (isWorthDrafting(query)) {
       UnheardZones unheard = lists.lackingIn(roster);
       AnswerBuilder.Draft draft =
           draft(standing, groups.get(), builder)
@@ -488,12 +451,6 @@ public final class QueryEvaluator {
       }
       draft = withLateGroups(query, draft, unheard);
       boolean bounded = draft.answer().status() == Status.BOUNDED;
-      if (awaitsAWatch(query)) {
-        if (draft.narrowable()) {
-          queue.markTooWide(query.number());
-        }
-        return;
-      }
       if (awaitsARetry(query, draft, pacing)) {
         // The beat may close meanwhile, since the retry has a round of its own.
         narrowAgainAtUs = Math.min(narrowAgainAtUs, pacing.deadlineAtUs());
@@ -518,13 +475,6 @@ public final class QueryEvaluator {
         queue.markSettled(query.number());
       }
     }
-  }
-
-  /** Returns whether a server may yet say, in time, that it gives a name which a query records. */
-  private boolean awaitsAWatch(LiveQuery query) {
-    return !deadline.isEvidenceDue()
-        && !settledWatches.containsAll(query.watched())
-        && context.catalog().settings().timetable().isBeat(instantUs);
   }
 
   /** A late list is awaited until the deadline, and improves the answer if it comes afterwards. */

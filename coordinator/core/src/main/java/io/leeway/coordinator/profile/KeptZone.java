@@ -1,5 +1,7 @@
 package io.leeway.coordinator.profile;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.leeway.model.profile.ProfileRecord.Rest;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.link.HeardProfiles;
@@ -145,6 +147,23 @@ final class KeptZone {
   /** Returns the changes that the catalog lacks, by server. Null removes a record. */
   SortedMap<String, @Nullable ProfileRecord> unwritten() {
     return unwritten;
+  }
+
+  /** Returns whether an unwritten change gives its server one of some names, or may do so. */
+  boolean gainsAnyOf(Set<String> names) {
+    Set<List<Profile>> tried = new HashSet<>();
+    for (Map.Entry<String, @Nullable ProfileRecord> change : unwritten.entrySet()) {
+      ProfileRecord old = stored.of(change.getKey());
+      Profile before = old == null ? Profile.EMPTY : old.listed();
+      Profile after = change.getValue() == null ? Profile.EMPTY : change.getValue().listed();
+      if (!before.equals(after)
+          && tried.add(List.of(before, after))
+          && (!after.isListed()
+              || names.stream().anyMatch(name -> after.hasName(name) && !before.hasName(name)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean mayWrite(long nowUs) {

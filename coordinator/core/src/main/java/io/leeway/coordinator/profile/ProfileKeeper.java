@@ -1,5 +1,7 @@
 package io.leeway.coordinator.profile;
 
+import static java.util.Objects.requireNonNull;
+import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -52,6 +54,7 @@ public final class ProfileKeeper implements ProfileView {
       long beatUs = catalog.settings().timetable().beatAtOrBefore(now.time().latestUs());
       keep(zone, now.monotonicUs())
           .onHeard(news, zone, beatUs, catalog.profiles().bytes() > MOST_BYTES);
+      writeRecordedNames(List.of(zone));
     }
   }
 
@@ -63,33 +66,68 @@ public final class ProfileKeeper implements ProfileView {
   public void onBeatClosed(long beatUs, BiPredicate<Zone, String> wasHeard, long nowUs) {
     Catalog catalog = replica.catalog();
     Roster counting = catalog.rosters().settledAt(beatUs);
+    if (counting == null) {
+      return;
+    }
     byZone.keySet().removeIf(zone -> !catalog.placement().owns(self, zone));
-    RecordProfiles.Builder command = new RecordProfiles.Builder(catalog.profiles()::includes);
-    List<Zone> written = new ArrayList<>();
-    for (Zone zone : catalog.rosters().latest().zones()) {
-      if (counting == null
-          || zone.isOfUnenrolled()
-          || !catalog.placement().owns(self, zone.number())) {
-        continue;
-      }
+    List<Zone> due = new ArrayList<>();
+    for (Zone zone : ownedZones()) {
       KeptZone kept = keep(zone, nowUs);
       kept.followRoster(zone, counting.versionOf(zone), beatUs, server -> wasHeard.test(zone, server));
       kept.age(
           catalog.settings().timetable().beatUs(),
           server -> !zone.maintenance().containsKey(server) && wasHeard.test(zone, server));
-      if (!isWriting && !command.isFull() && isDue(zone, kept, nowUs)) {
-        kept.unwritten().entrySet().stream()
-            .takeWhile(any -> !command.isFull())
-            .forEach(change -> command.add(zone.name(), change.getKey(), change.getValue()));
-        written.add(zone);
+      if (!isWriting && (isDue(zone, kept, nowUs) || gainsARecordedName(zone))) {
+        due.add(zone);
       }
     }
-    if (!written.isEmpty()) {
-      isWriting = true;
-      replica.submitPatiently(
-          AsOwner.ofZones(written, command.build(/* isRestore= */ false), catalog),
-          outcome -> isWriting = false);
+    write(due);
+  }
+
+  /** A reader leaves a recorded name's series out until the catalog knows of them. */
+  private void writeRecordedNames(List<Zone> zones) {
+    if (!isWriting) {
+      write(zones.stream().filter(this::gainsARecordedName).toList());
     }
+  }
+
+  private boolean gainsARecordedName(Zone zone) {
+    Catalog catalog = replica.catalog();
+    KeptZone kept = byZone.get(zone.number());
+    if (kept == null || catalog.recordedNames().isEmpty()) {
+      return false;
+    }
+    kept.follow(catalog.profiles().of(zone));
+    return kept.gainsAnyOf(catalog.recordedNames());
+  }
+
+  private void write(List<Zone> zones) {
+    if (zones.isEmpty()) {
+      return;
+    }
+    Catalog catalog = replica.catalog();
+    RecordProfiles.Builder command = new RecordProfiles.Builder(catalog.profiles()::includes);
+    for (Zone zone : zones) {
+      requireNonNull(byZone.get(zone.number())).unwritten().entrySet().stream()
+          .takeWhile(any -> !command.isFull())
+          .forEach(change -> command.add(zone.name(), change.getKey(), change.getValue()));
+    }
+    isWriting = true;
+    replica.submitPatiently(
+        AsOwner.ofZones(zones, command.build(/* isRestore= */ false), catalog),
+        outcome -> {
+          isWriting = false;
+          if (outcome.kind() == Outcome.Kind.DONE) {
+            writeRecordedNames(ownedZones());
+          }
+        });
+  }
+
+  private List<Zone> ownedZones() {
+    Catalog catalog = replica.catalog();
+    return catalog.rosters().latest().zones().stream()
+        .filter(zone -> !zone.isOfUnenrolled() && catalog.placement().owns(self, zone.number()))
+        .toList();
   }
 
   /** A server in maintenance may stop at once, and every coordinator must know what it had. */

@@ -283,7 +283,6 @@ final class Round {
     boolean included = queries.includes(query);
     boolean toAnswer = !deadline.isClosed() && (isBeat() || included);
     if (included || toAnswer) {
-      query.watched().forEach(term -> own.add(term, nowUs));
       query.terms().forEach(term -> own.add(term, nowUs));
     }
     if (toAnswer) {

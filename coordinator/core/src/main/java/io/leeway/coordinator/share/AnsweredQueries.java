@@ -258,11 +258,7 @@ public final class AnsweredQueries {
     queries.stream()
         .mapToObj(registry::withNumber)
         .filter(Objects::nonNull)
-        .forEach(
-            query -> {
-              query.terms().forEach(term -> terms.add(term.key()));
-              query.watched().forEach(term -> terms.add(term.key()));
-            });
+        .forEach(query -> query.terms().forEach(term -> terms.add(term.key())));
     return terms;
   }
 }

@@ -165,7 +165,6 @@ final class Homes {
         queries.add(anchor.query);
         numbers.set(number);
         anchor.terms.forEach(term -> terms.add(term.key()));
-        anchor.query.watched().forEach(term -> terms.add(term.key()));
       } else if (anchor != null && anchor.isAlert && succeeded.get(anchor.zone)) {
         numbers.set(number);
       }

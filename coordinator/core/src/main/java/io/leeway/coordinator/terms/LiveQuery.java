@@ -2,6 +2,7 @@ package io.leeway.coordinator.terms;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.Profiles;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.FillingWindows;
 import io.leeway.coordinator.membership.PinnedOutZones;
@@ -43,7 +44,7 @@ public final class LiveQuery {
   private boolean suspended = true;
   private boolean hasFailed;
   private List<LiveTerm> terms = List.of();
-  private List<LiveTerm> watched = List.of();
+  private final HiddenSeries hidden = new HiddenSeries();
   private StandingQuery standing;
 
   /** It begins suspended. */
@@ -105,25 +106,9 @@ public final class LiveQuery {
     return terms;
   }
 
-  /** Returns the terms of its recorded names. */
-  public List<LiveTerm> watched() {
-    return watched;
-  }
-
-  /** Returns whether a server gave series of one of its recorded names near an instant. */
-  public boolean wouldHideSeries(long instantUs) {
-    for (int i = 0; i < watched.size(); i++) {
-      if (watched.get(i).sightings().include(standing.query().recorded().get(i), instantUs)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Returns whether it is new, and servers have yet to say if they give its recorded names. */
-  public boolean awaitsItsWatches(long instantUs) {
-    return instantUs - AnswerTimes.NEW_TERM_US < standing.sinceUs()
-        && !watched.stream().allMatch(term -> term.sightings().isWarm());
+  /** Returns whether a server gives series of a recorded name that it reads, and would leave out. */
+  public boolean wouldHideSeries(Roster roster, Profiles profiles) {
+    return hidden.areOf(standing.query(), roster, profiles);
   }
 
   /** One that is in both sums of a ratio counts twice, up to the size of the fleet. */
@@ -140,7 +125,6 @@ public final class LiveQuery {
   /** The new revision must have the same expression. */
   void revise(StandingQuery revision) {
     standing = revision;
-    followRecordedNames();
     terms.forEach(term -> term.statistics().onQueriesChanged());
   }
 
@@ -171,7 +155,6 @@ public final class LiveQuery {
 
   void resume(Collection<Roster> rosters) {
     suspended = false;
-    followRecordedNames();
     ungrouped = followsRoster() ? null : List.of(group(EVERYONE, false));
     listTerms();
     regroup(rosters);
@@ -185,23 +168,11 @@ public final class LiveQuery {
   /** Gives up all that grows with the fleet. */
   void suspend() {
     suspended = true;
-    followRecordedNames();
     List.copyOf(groups.values()).forEach(this::drop);
     byRoster.clear();
     grouping = registry.newGrouping(expression());
     ungrouped = null;
     listTerms();
-  }
-
-  private void followRecordedNames() {
-    List<LiveTerm> before = watched;
-    watched =
-        suspended
-            ? List.of()
-            : standing.query().watchedTerms().stream().map(registry::open).toList();
-    watched.forEach(term -> term.watchers().add(this));
-    before.forEach(term -> term.watchers().remove(this));
-    before.stream().distinct().forEach(registry::closeIfUnused);
   }
 
   private void listTerms() {

@@ -60,14 +60,6 @@ public final class LiveTerm extends ResolvedTerm {
   private final List<LiveGroup> groups = new ArrayList<>(1);
   private final TermStatistics statistics = new TermStatistics();
 
-  /**
-   * The queries for which it is a {@linkplain io.leeway.model.query.Query#watchedTerms watched}
-   * term.
-   */
-  private final List<LiveQuery> watchers = new ArrayList<>(0);
-
-  private @Nullable Sightings sightings;
-
   /** The keys that its queries pick, or null if those have changed. */
   private @Nullable Listing picked;
 
@@ -83,21 +75,9 @@ public final class LiveTerm extends ResolvedTerm {
     return groups;
   }
 
-  public List<LiveQuery> watchers() {
-    return watchers;
-  }
-
-  /** Returns the queries that read or watch it, some perhaps more than once. */
+  /** Returns the queries that read it, some perhaps more than once. */
   public Stream<LiveQuery> queries() {
-    return Stream.concat(groups.stream().map(LiveGroup::query), watchers.stream());
-  }
-
-  /** Only a watched term has any. */
-  public Sightings sightings() {
-    if (sightings == null) {
-      sightings = new Sightings();
-    }
-    return sightings;
+    return groups.stream().map(LiveGroup::query);
   }
 
   public boolean isUnused() {

@@ -255,7 +255,7 @@ public final class TermRegistry {
   }
 
   void closeIfUnused(LiveTerm term) {
-    if (term.groups().isEmpty() && term.watchers().isEmpty()) {
+    if (term.groups().isEmpty()) {
       terms.remove(term.term());
       byKey.remove(term.key());
       newlyShared.remove(term);

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Readers of recorded names, where each server gives the digests of 600 names of its own. */
+/** Readers of recorded names, where each server has 600 names of its own. */
 class ManyNamesTest {
   private final ExporterFleet fleet = new ExporterFleet(1);
 
@@ -35,7 +35,6 @@ class ManyNamesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2720: the names that a watch's summary has no room for stop no reader")
   void aNameStopsItsReaderHoweverManyTheFleetHas() {
     addServers(100);
     List<String> names = IntStream.range(0, 20).mapToObj(n -> "job:old" + n + "_0").toList();

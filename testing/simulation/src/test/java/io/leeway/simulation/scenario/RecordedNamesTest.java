@@ -78,7 +78,6 @@ class RecordedNamesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1855: a reader waits for its watch only until the beat's evidence is due")
   void anOldReaderIsStoppedAtTheFirstBeatOfItsSeries() {
     putReaderOf("job:warmth");
     fleet.runBeats(6);
@@ -90,7 +89,6 @@ class RecordedNamesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1855: nothing shows the names of a server that the watch has never heard")
   void aReaderIsStoppedByAServerThatDiedBeforeItWasPut() {
     fleet.show(far, "warmth", "core", Map.of("0", 950.0));
     fleet.runBeats(8);

@@ -472,16 +472,15 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2230: the list of names with a colon has no labels of series")
   void aReaderOfANameWithAColonIsNotStoppedBySeriesOfAnotherDisk() {
     run(
         "another disk",
         """
         page a temp=10 job:temp{disk=y}=1
         source a site=ams
-        query reader sum(temp) within 1% recorded (job:temp{disk="x"})
+        query reader sum(temp) within 1% recorded (job:temp{disk="x"}) else (sum(temp or job:temp{disk="x"}))
         beat 6
-        expect reader: bounded
+        expect reader: bounded, holds 10
         """);
   }
 
@@ -900,7 +899,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2347: a server that is over a limit in the watch stops no reader")
   void aReaderIsStoppedByAServerWithTooManySeriesOfItsName() {
     String series =
         IntStream.rangeClosed(0, 5_000).mapToObj(n -> "busy{k=" + n + "}=1").collect(joining(" "));
