@@ -108,7 +108,7 @@ public record AlertSnapshot(
               resting.put(
                   id,
                   MaintenanceExcuses.of(
-                      alert.query().query(), alert.answer(), roster, catalog.profiles())));
+                      alert, roster, catalog.profiles())));
     }
     return resting;
   }

@@ -29,10 +29,10 @@ final class MaintenanceExcuses {
   private MaintenanceExcuses() {}
 
   /** Returns the holders in maintenance of each term of an alert, if it lacks data. */
-  static List<RestingHolders> of(Query alert, Answer answer, Roster roster, ProfileView profiles) {
-    return Collections.disjoint(Undecided.causesIn(answer), LACK_OF_DATA)
+  static List<RestingHolders> of(Entry alert, Roster roster, ProfileView profiles) {
+    return Collections.disjoint(Undecided.causesIn(alert), LACK_OF_DATA)
         ? List.of()
-        : alert.expression().terms().stream()
+        : alert.query().query().expression().terms().stream()
             .map(term -> RestingHolders.of(term, SoughtSeries.of(term), roster, profiles))
             .filter(resting -> !resting.holders().isEmpty())
             .toList();
