@@ -251,3 +251,18 @@ These changes await a second reader. [The design](one-input-and-its-limits.md) g
 | `histograms.test`, `median` and `nested` | Each had to hold a value near an edge of the span that all servers share. Each must now hold Prometheus's number, and the number with all of the odd server's requests in the lowest bucket. The real quantile is checked by `bucket`, which `median` did not check before. |
 | `PrometheusInputTest`, on an explosion | 5,001 series were over the limit. The page now has enough to pass the limit of memory, and the log must name that limit. |
 | `OtlpFixture` | An exponential histogram now states its count, since one whose buckets are not its count is refused. |
+
+## Profiles
+
+These await a second reader.
+
+| check | change |
+| --- | --- |
+| the scripts of `absent` | The steps `explained` and `unexplained` are gone, with the record that they wrote. Every expectation stands without them. |
+| `dead-servers.test` (1625) | A rule that is put after a server's death now fires for each of its jobs. It fired with no `job`, or was unknown. |
+| `OwnAlertsTest`, the four cases of maintenance | They give the snapshot a holder in maintenance, where they gave a roster, and expect the same alerts. They no longer look for a record in the catalog. |
+| `QueryScriptsTest`, the marked case of bug 2230 | Its reader has the fallback that `apply` now writes, and must also hold the true value. |
+| `RecordedRulesTest`, the two cases of shared watches (2231), and `NameDigestsTest` | They are gone, since there is no watch or digest. `ManyNamesTest` and the scripts with many names stand. |
+| `ApplyRulesTest`, five cases in which a second `apply` asked the fleet for a name, or for stopped readers | They are gone, since the cluster changes the reader's form. `recorded-name-fallback.test` has the living and the dead server. The case of bug 2232 now expects no question at all. |
+| `ApplyRulesTest`, three texts of readers | They go on with `else (...)` after `recorded (...)`. |
+| `DatagramTest`, the bytes of a report and an order | The sender's version is 12. |

@@ -1,6 +1,6 @@
 # Bug 1625: some rules that fire in Prometheus stay unknown
 
-**Partly open.** Most exact ties of rates, and `up == 0` of a server that died before the last failover, raise only `LeewayAlertUnknown`. Route that alert, and page on `leeway_source_up == 0` too.
+**Partly open.** Most exact ties of rates raise only `LeewayAlertUnknown`. Route that alert.
 
 Found by a review of the documents.
 
@@ -14,6 +14,8 @@ In a sum over several servers, a NaN and a number near 2^1023 could add up to th
 An exact sum that ends between -2^1010 and -2^989 then has -Inf and no NaN. An agent of version 11 could still mislead it, with a value within 0.02% below 2^1023 beside another server's NaN.
 
 **What was rejected.** Counting NaNs and infinities in each tally would decide +Inf plus -Inf too, but every codec, filter and combiner would carry two more numbers for each cell. The infinity could travel as a finite number, but a sum would then cancel it against huge numbers, or against other servers' +Inf, and give a false interval. Ties and targets were not tried.
+
+**Targets.** A silent server with no last report now has the jobs of its [profile](../profiles.md) as targets (`dead-servers.test`).
 
 **Tests.** `losing-infinity.test`, `QueryScriptsTest.anInfiniteSeriesFiresAnAlert`, `aMaxOrAMinPassesOverAnInfinityThatLoses` and `aSumAtMinusInfinityFiresAnAlert`. `infinite-sum.test` and `aSumOfSeveralServersAtMinusInfinityFiresAnAlert` have several servers.
 

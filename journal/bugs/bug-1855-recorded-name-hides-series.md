@@ -1,6 +1,8 @@
 # Bug 1855: a recording rule hides the real series of its name
 
-**Partly open.** Until you apply again, a reader of a recorded name can leave out the series that a server has begun to give under it: for one beat if that server is late or the answer is between beats, or for as long as that server is silent if it fell silent before the reader's coordinator began to watch. Give recording rules names that no server uses.
+**Partly open.** A reader of a recorded name leaves out for one beat the series that a server first gives under it just before that beat. Give recording rules names that no server uses.
+
+[Profiles](../profiles.md) replaced the watches, so dead and slow servers count, and a reader needs no new apply. `RecordedNamesTest.aNameThatIsReadJustBeforeABeatStopsItsReaderAtThatBeat` is expected to fail. The rest of this entry tells of the earlier fix.
 
 Found by an independent test of the operator's tools.
 

@@ -1,6 +1,6 @@
 # Bug 2230: series that a reader of a recorded name does not select stopped it
 
-**Partly open.** A reader of a recorded name with a colon is unavailable once a server gives that name, even if the reader tests `instance` or a label of series that rules those series out. Apply its file again.
+**Mended.** A reader goes by its [fallback](../profiles.md#recorded-names) while servers have the name, and so does not stop. The rest of this entry tells of the earlier fix.
 
 Shown on real processes by an independent test of the fix of [bug 1855](bug-1855-recorded-name-hides-series.md). An alert on `busy{site="ams"}` paged nobody once a server of another site gave `busy`.
 

@@ -1,6 +1,6 @@
 # Bug 2231: the watches of recorded names filled the coordinator
 
-**Partly open.** Each recorded name with no colon that a rule reads takes 1.8 MB of a coordinator at 60,000 servers, so hundreds can get queries refused. Put a colon in recorded names, as in `job:errors`.
+**Mended.** [Profiles](../profiles.md) replaced the watches, so a recorded name takes no term. The rest of this entry tells of the earlier fix.
 
 Shown on real processes by an independent test of the fix of [bug 1855](bug-1855-recorded-name-hides-series.md). With 60,000 expected servers, 600 rules of one site each and their alerts took 1,054 MB, where 524638c4 took 18 MB. Ten alerts were refused.
 

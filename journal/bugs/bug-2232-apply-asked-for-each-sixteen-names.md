@@ -1,6 +1,6 @@
 # Bug 2232: an apply that changed nothing took over a minute
 
-**Partly open.** `leeway apply` takes a beat or two for every 16 recorded names with no colon that rules read. Put a colon in recorded names.
+**Mended.** [Profiles](../profiles.md) replaced the questions, so `apply` asks none for its readers. The rest of this entry tells of the earlier fix.
 
 Shown on real processes by an independent test of the fix of [bug 1855](bug-1855-recorded-name-hides-series.md). With 400 recorded names it took 53 s, and 99 s while a server was dead.
 

@@ -1,6 +1,6 @@
 # Bug 2344: a coordinator that restarts during a maintenance fires that server's `absent`
 
-**Partly open.** The `absent` of a server in maintenance can fire after the coordinators restart and its zone changes relay, if the cluster has no Alertmanager, the window has only just begun, or another server's began with it and has ended. Restart coordinators outside the window, or silence that rule.
+**Mended.** [Profiles](../profiles.md) keep who had the series, and when each maintenance began, in the catalog. The rest of this entry tells of the earlier fix.
 
 Shown on real processes by an independent test of alerts.
 

@@ -1,6 +1,8 @@
 # Bug 2347: a server with very many names with a colon stops no reader
 
-**Partly open.** Readers of a recorded name leave out its series on a server that is over a limit for the watch of that name, as with over 5,000 series of a name with no colon, or an agent of an earlier build with over 500 names that have one. Give your recording rules names that no server has.
+**Partly open.** A reader of a recorded name that has no `else` leaves out the series of a server that cannot list its names, because it has over 8,000 or its agent is older than protocol version 11. Apply your rule files again, and upgrade those agents.
+
+[Profiles](../profiles.md) replaced the watches and their limits. A server that cannot list its names makes every reader use its fallback. It stops none that lacks one, or one agent could stop them all. `ManyNamesTest.aServerWithTooManyNamesStopsAReaderThatHasNoFallback` is expected to fail. The rest of this entry tells of the earlier fix.
 
 Shown on real processes by an independent test of alerts.
 

@@ -1,6 +1,6 @@
 # Bug 2351: an `absent` paged in a maintenance that began after its series went
 
-**Partly open.** If a service stops before its server's maintenance starts, and its zone changes relay or its rule is edited in between, the wait of its `absent` runs on, and pages. So does one that shares its work with others, on a server with over 16 values of their label. Start the maintenance first.
+**Mended.** [Profiles](../profiles.md) date the loss of each name. Where only a label or a value tells the holder from other servers, the maintenance must start first. The rest of this entry tells of the earlier fix.
 
 Shown on real processes by an independent test of alerts.
 

@@ -1,6 +1,8 @@
 # Bug 2461: applying again did not restart a reader that a dead server had stopped
 
-**Partly open.** If the only server that gave a recorded name dies, an alert on an aggregate of that name stays unknown. Apply the file again, and retire the server that the alert then names.
+**Partly open.** If the only server that gave a recorded name dies, an alert on a sum of that name is unknown, since that server may add any value. Retire the server that the alert names.
+
+A reader now goes by its [fallback](../profiles.md#recorded-names) without a new apply. The rest of this entry tells of the earlier fix.
 
 Shown on real processes by an independent test of the fix of [bug 1855](bug-1855-recorded-name-hides-series.md).
 

@@ -1,6 +1,6 @@
 # Bug 2531: editing a rule during its holder's maintenance fired its `absent`
 
-**Partly open.** An `absent` can page for a server in maintenance if it is put during the window with a new test of its series, such as another `job`. Make that change outside the window, or silence the rule.
+**Mended.** [Profiles](../profiles.md) have each job's names, so a new selector finds its holder. The rest of this entry tells of the earlier fix.
 
 Shown on real processes by an independent test of alerts.
 

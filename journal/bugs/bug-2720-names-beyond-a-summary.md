@@ -1,6 +1,6 @@
 # Bug 2720: a reader of a recorded name misses it among very many names
 
-**Open.** A reader of a recorded name can leave out the series that a server gives under it, if the fleet has more different names with a colon than a coordinator can list, as when 100 servers each have 600 of their own. Give your recording rules names that no server has.
+**Mended.** [Profiles](../profiles.md) replaced the shared watch, and no summary has to hold the names. The rest of this entry was written while it was open.
 
 Found in the simulation by the author of the fix of [bug 2721](bug-2721-many-digests-stop-every-reader.md).
 

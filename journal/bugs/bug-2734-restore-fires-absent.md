@@ -1,6 +1,6 @@
 # Bug 2734: a restore pages the `absent` of a server in maintenance
 
-**Open.** A restore pages the `absent` of a server in maintenance, if its zone has changed or restarted its relay since the window began. Silence that rule before you restore.
+**Mended.** A backup has the [profiles](../profiles.md). The rest of this entry was written while it was open.
 
 Found by an independent test of restarts and restores, with real processes.
 

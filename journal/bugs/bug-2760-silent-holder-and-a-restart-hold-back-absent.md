@@ -1,6 +1,8 @@
 # Bug 2760: a rolling restart of coordinators let a former holder in maintenance hold back a true `absent`
 
-**Partly open.** A server in maintenance that once had a series can hold back the page of its `absent` until the window ends. That happens if the coordinators restart as the last other server loses the series, and that server's zone changes relay then too, or it is retired. Only `LeewayAlertUnknown` warns of it, so check such a rule after restarting both.
+**Partly open.** A server in maintenance that once had a series can hold back the page of its `absent` until the window ends. That happens if the coordinators restart during the rule's `for`, and the later holder has been retired or lost the series over 15 minutes before. Check such a rule after a restart.
+
+[Profiles](../profiles.md) mended the restarts of relays. `anAbsentFiresAfterARestartThoughItsLastHolderWasRetired` is expected to fail. The rest of this entry tells of the earlier fix.
 
 Found by an independent test of restarts and restores, with real processes. It is the rest of [bug 2731](bug-2731-restart-holds-back-absent.md).
 

@@ -1,6 +1,6 @@
 # Bug 2762: an `absent` did not page when its holder was retired from a window that others shared
 
-**Partly open.** If a series' only server is retired during a maintenance that it shares with others, and the coordinators have restarted in that window, its `absent` may page only when the window ends. Give a server that you may retire a window of its own.
+**Mended.** [Profiles](../profiles.md) say which server of a window was the holder, and go when it is retired. The rest of this entry tells of the earlier fix.
 
 Found by an independent test of restarts and restores, with real processes. It is the rest of [bug 2735](bug-2735-bystanders-maintenance-holds-back-absent.md).
 

@@ -41,6 +41,7 @@ class RandomCommandsTest {
             step % 4 == 0
                 ? new Request("", commands.ofPages(replayed))
                 : new Request(commands.key(replayed.writeSequence()), commands.ofUsers());
+        apply(replayed, commands.profiles(), nowUs);
         Catalog restarted = read(replayed.toSnapshot());
 
         Outcome outcome = apply(replayed, request, nowUs);

@@ -2,6 +2,7 @@ package io.leeway.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static java.util.Objects.requireNonNull;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
@@ -42,6 +43,31 @@ class ManyNamesTest {
     fleet.runBeats(4);
 
     assertThat(names).allMatch(name -> fleet.latest(name).status() == Status.UNAVAILABLE);
+  }
+
+  @Test
+  void aServerWithTooManyNamesHasEveryReaderUseItsFallback() {
+    addAServerWithTooManyNames();
+    fleet.put("reader", "sum(temp) within 1% recorded (m7) else (sum(temp or m7))");
+    fleet.runBeats(4);
+
+    assertThat(requireNonNull(fleet.latest("reader").result().range()).lo()).isGreaterThan(0.9);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2347: one agent that cannot list its names must not stop every reader")
+  void aServerWithTooManyNamesStopsAReaderThatHasNoFallback() {
+    addAServerWithTooManyNames();
+    fleet.put("reader", "count(leeway_source_up) within 1% recorded (m7)");
+    fleet.runBeats(4);
+
+    assertThat(fleet.latest("reader").status()).isEqualTo(Status.UNAVAILABLE);
+  }
+
+  private void addAServerWithTooManyNames() {
+    Scrape.Builder page = new Scrape.Builder(name -> true);
+    IntStream.range(0, 9_000).forEach(name -> page.add("m" + name, Labels.NONE, 1));
+    fleet.show(fleet.addServer("busy", "ams"), page.build());
   }
 
   private List<SourceHost> addServers(int count) {

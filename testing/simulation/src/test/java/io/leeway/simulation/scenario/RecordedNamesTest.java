@@ -132,6 +132,17 @@ class RecordedNamesTest {
     assertThat(fleet.answers("reader", 10)).extracting(Answer::status).containsOnly(Status.BOUNDED);
   }
 
+  @Test
+  @ExpectedToFail("Bug 1855: a reader waits for no server that is not its member")
+  void aNameThatIsReadJustBeforeABeatStopsItsReaderAtThatBeat() {
+    putReaderOf("warmth");
+    fleet.runBeats(6);
+    fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 500_000);
+    fleet.show(far, "warmth", "core", Map.of("0", 950.0));
+
+    assertThat(fleet.answers("reader", 1).get(0).status()).isEqualTo(Status.UNAVAILABLE);
+  }
+
   private void putReaderOf(String name) {
     Query reader = Query.parse("sum(temp{site='ams'}) within 1% recorded (" + name + ")");
     assertThat(fleet.submit(new Command.PutQuery("reader", reader))).isTrue();

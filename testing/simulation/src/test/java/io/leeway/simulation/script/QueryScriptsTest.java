@@ -740,6 +740,18 @@ class QueryScriptsTest {
             """);
   }
 
+  @Test
+  void anAbsentFiresThoughItsLastHolderIsRetired() {
+    assertAbsentFiresBesideARestingHolder("cut b\nretire b");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2760: a retired server's dates go with its profile")
+  void anAbsentFiresAfterARestartThoughItsLastHolderWasRetired() {
+    assertAbsentFiresBesideARestingHolder(
+        "query db absent(db_up) for 15s\ncut b\nretire b\nbeat 3\nrestart\nbeat 10");
+  }
+
   private static void assertAbsentFiresInASharedWindowAfter(String steps) {
     run(
         "shared window",
