@@ -73,9 +73,10 @@ class ProfilesTest {
     fleet.submit(new FleetChange.StartMaintenance("work", List.of("db"), null, 3_600_000_000L, ""));
 
     fleet.runBeats(BEATS_IN_15_MINUTES - 5);
-    assertThat(holdersOf("sum(lag)")).containsExactly("db", "web");
+    assertThat(holdersOf("sum(lag)")).isEmpty();
+    assertThat(sorted("sum(lag)", Holding::former)).containsExactly("db", "web");
     fleet.runBeats(10);
-    assertThat(holdersOf("sum(lag)")).containsExactly("db");
+    assertThat(sorted("sum(lag)", Holding::former)).containsExactly("db");
   }
 
   @Test
