@@ -260,6 +260,7 @@ These await a second reader.
 | --- | --- |
 | the scripts of `absent` | The steps `explained` and `unexplained` are gone, with the record that they wrote. Every expectation stands without them. |
 | `dead-servers.test` (1625) | A rule that is put after a server's death now fires for each of its jobs. It fired with no `job`, or was unknown. |
+| `PagesEndOnEvidenceTest.anEditEndsThePagesOfDeadTargetsThatItLeavesOut` (1625) | An edit from one job to another still ends the first job's page. The dead server's other job now pages, where it was unknown. |
 | `OwnAlertsTest`, the four cases of maintenance | They give the snapshot a holder in maintenance, where they gave a roster, and expect the same alerts. They no longer look for a record in the catalog. |
 | `QueryScriptsTest`, the marked case of bug 2230 | Its reader has the fallback that `apply` now writes, and must also hold the true value. |
 | `RecordedRulesTest`, the two cases of shared watches (2231), and `NameDigestsTest` | They are gone, since there is no watch or digest. `ManyNamesTest` and the scripts with many names stand. |

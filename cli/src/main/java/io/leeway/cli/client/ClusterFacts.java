@@ -1,20 +1,13 @@
 package io.leeway.cli.client;
 
-import io.leeway.client.Answer;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.Metric;
-import io.leeway.client.Query;
-import io.leeway.protocol.expression.NameSeries;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

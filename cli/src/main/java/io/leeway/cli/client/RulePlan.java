@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import io.leeway.model.query.RecordedName;
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.client.LeewayException;
 import io.leeway.client.LeewayException.Kind;
 import io.leeway.client.Query;
 import io.leeway.model.query.Metadata;
+import io.leeway.model.query.RecordedName;
 import io.leeway.protocol.datagram.Names;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -201,11 +201,14 @@ final class RulePlan {
     return warnings;
   }
 
-  /** A reader with a fallback needs no edit, which would end its pages, when servers give a name. */
+  /**
+   * A reader with a fallback needs no edit, which would end its pages, when servers give a name.
+   */
   private static Set<String> followedByTheCluster(List<Query> registered) {
     return registered.stream()
         .filter(query -> !fileOf(query).isEmpty() && query.query().contains(" else ("))
-        .flatMap(query -> io.leeway.model.query.Query.parseStored(query.query()).recorded().stream())
+        .flatMap(
+            query -> io.leeway.model.query.Query.parseStored(query.query()).recorded().stream())
         .map(RecordedName::metric)
         .collect(toSet());
   }
@@ -310,7 +313,9 @@ final class RulePlan {
       entries.put(
           rule,
           new Manifest.Entry(
-              io.leeway.model.query.Query.parse(old.query()).withRecorded(next.query().recorded()).withFallback(next.query().fallback()),
+              io.leeway.model.query.Query.parse(old.query())
+                  .withRecorded(next.query().recorded())
+                  .withFallback(next.query().fallback()),
               next.metadata()));
     }
   }

@@ -1,9 +1,6 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.NameSeries;
-import io.leeway.protocol.keyed.EncodedReadings;
-import io.leeway.protocol.keyed.ExpressionReading;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;

@@ -2,7 +2,6 @@ package io.leeway.catalog.state;
 
 import static java.util.stream.Collectors.joining;
 
-import java.util.Set;
 import io.leeway.catalog.state.Command.BeginWrite;
 import io.leeway.catalog.state.Command.CompleteLeaseChange;
 import io.leeway.catalog.state.Command.Configure;
@@ -39,6 +38,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -450,7 +450,9 @@ public final class Catalog {
   private Outcome put(PutQuery put, String token, int version, long stampUs) {
     Query query = put.query().withDeclared(areGauges(put.query().expression()));
     StandingQuery old = queries.queryOrQuestion(put.id());
-    if (old != null && old.query().asWritten().equals(query) && old.metadata().equals(put.metadata())) {
+    if (old != null
+        && old.query().asWritten().equals(query)
+        && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());
     }
     boolean costsNoMore = old != null && old.costsNoLessThan(query);
@@ -582,7 +584,8 @@ public final class Catalog {
     }
     if (in.hasRemaining()) {
       catalog.profiles.read(in);
-      catalog.queries.follow(catalog.rosters.latest().metrics(), catalog.profiles.takeNewsOfNames());
+      catalog.queries.follow(
+          catalog.rosters.latest().metrics(), catalog.profiles.takeNewsOfNames());
     }
     return catalog;
   }

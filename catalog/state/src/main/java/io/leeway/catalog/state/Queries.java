@@ -3,12 +3,11 @@ package io.leeway.catalog.state;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.model.query.RecordedName;
-import java.util.function.Predicate;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.RecordedName;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Versions;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

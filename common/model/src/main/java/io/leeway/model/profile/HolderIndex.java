@@ -1,6 +1,5 @@
 package io.leeway.model.profile;
 
-import java.util.stream.Stream;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Zone;
@@ -11,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Groups one version of a zone by its few kinds of server, so that a search tests each kind once.
@@ -32,7 +32,8 @@ final class HolderIndex {
     for (int position = 0; position < zone.slots(); position++) {
       Member member = zone.occupant(position);
       if (member != null) {
-        Kind kind = new Kind(profilesOf(member, profiles), formerOf(member, profiles), member.metrics());
+        Kind kind =
+            new Kind(profilesOf(member, profiles), formerOf(member, profiles), member.metrics());
         byKind.computeIfAbsent(kind, first -> new BitSet()).set(position);
       }
     }
@@ -86,7 +87,10 @@ final class HolderIndex {
   private static List<Profile> profilesOf(Member member, ZoneProfiles profiles) {
     ProfileRecord known = profiles.of(member.id());
     if (known != null) {
-      return known.profiles().filter(it -> it.equals(known.listed()) || known.listed().hasUnreadJobOf(it)).toList();
+      return known
+          .profiles()
+          .filter(it -> it.equals(known.listed()) || known.listed().hasUnreadJobOf(it))
+          .toList();
     }
     boolean mayHaveAny = member.metrics().inputs() || member.metrics().open();
     return List.of(mayHaveAny ? Profile.UNLISTED : Profile.EMPTY);

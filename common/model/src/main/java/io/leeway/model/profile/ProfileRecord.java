@@ -1,6 +1,5 @@
 package io.leeway.model.profile;
 
-import org.jspecify.annotations.Nullable;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is remembered of one server's metrics.
@@ -65,8 +65,7 @@ public record ProfileRecord(Profile listed, List<Former> former, @Nullable Rest 
   }
 
   public ProfileRecord forgetting(Predicate<Former> isOld) {
-    return new ProfileRecord(
-        listed, former.stream().filter(isOld.negate()).toList(), rest);
+    return new ProfileRecord(listed, former.stream().filter(isOld.negate()).toList(), rest);
   }
 
   public ProfileRecord with(@Nullable Rest next) {

@@ -1,11 +1,11 @@
 package io.leeway.model.profile;
 
-import java.util.function.ObjIntConsumer;
 import io.leeway.protocol.profile.Job;
 import io.leeway.protocol.profile.NameList;
 import io.leeway.protocol.profile.Profile;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,15 +1,15 @@
 package io.leeway.model.profile;
 
 import io.leeway.model.profile.ProfileRecord.Rest;
-import io.leeway.protocol.profile.Profile;
-import org.jspecify.annotations.Nullable;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.profile.Profile;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The servers in maintenance that may have had a term's series, by their profiles.
@@ -64,7 +64,9 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
    */
   public boolean includeTheLastSince(long seenUs) {
     long rivalUs = Math.max(seenUs, listedInServiceUntilUs);
-    return holders.stream().filter(holder -> !holder.rest().wasSilent() || listedInServiceUntilUs == Long.MIN_VALUE).anyMatch(holder -> holder.heldUntilUs() > rivalUs);
+    return holders.stream()
+        .filter(holder -> !holder.rest().wasSilent() || listedInServiceUntilUs == Long.MIN_VALUE)
+        .anyMatch(holder -> holder.heldUntilUs() > rivalUs);
   }
 
   private static long listedInServiceUntilUs(

@@ -154,16 +154,19 @@ public record Query(
   }
 
   public Query withoutTolerance() {
-    return new Query(expression, alert, bound, Tolerance.NONE, everyUs, withoutEstimates, recorded, fallback);
+    return new Query(
+        expression, alert, bound, Tolerance.NONE, everyUs, withoutEstimates, recorded, fallback);
   }
 
   public Query withRecorded(List<RecordedName> names) {
-    return new Query(expression, alert, bound, tolerance, everyUs, withoutEstimates, names, fallback);
+    return new Query(
+        expression, alert, bound, tolerance, everyUs, withoutEstimates, names, fallback);
   }
 
   /** It is not checked until the query's text is parsed. */
   public Query withFallback(@Nullable Fallback other) {
-    return new Query(expression, alert, bound, tolerance, everyUs, withoutEstimates, recorded, other);
+    return new Query(
+        expression, alert, bound, tolerance, everyUs, withoutEstimates, recorded, other);
   }
 
   public boolean usesFallback() {

@@ -1,7 +1,6 @@
 package io.leeway.model.query;
 
 import io.leeway.model.metric.Threshold;
-import io.leeway.protocol.expression.ServerExpressionCodec;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

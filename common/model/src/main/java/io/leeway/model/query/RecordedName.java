@@ -1,16 +1,9 @@
 package io.leeway.model.query;
 
-import java.util.function.UnaryOperator;
-import java.util.Map;
-import io.leeway.model.formula.Labels;
-import io.leeway.model.reduction.Reduction;
-import io.leeway.protocol.expression.Aggregation;
-import io.leeway.protocol.expression.NameSeries;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.Texts;
-import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * A recorded name that was written out in a query, with the tests by which the query read it. Large

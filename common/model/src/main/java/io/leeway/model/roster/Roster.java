@@ -2,7 +2,6 @@ package io.leeway.model.roster;
 
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Pick;
-import io.leeway.model.query.Term;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;

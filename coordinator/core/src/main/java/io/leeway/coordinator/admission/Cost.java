@@ -120,9 +120,10 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
   static List<Selection> selectionsOf(Query query) {
     Expression expression = query.expression();
     return Stream.concat(
-                expression.sharedTerms().stream().map(Term::selector),
-                expression.picks().values().stream().map(Pick::labelledServers))
-            .map(selector -> new Selection(selector, expression.by())).toList();
+            expression.sharedTerms().stream().map(Term::selector),
+            expression.picks().values().stream().map(Pick::labelledServers))
+        .map(selector -> new Selection(selector, expression.by()))
+        .toList();
   }
 
   /** A term that has a pick is measured in two parts, since a crowd has the large one in common. */

@@ -111,7 +111,8 @@ final class AlertPages {
     rememberUnlisted(query, answer, catalog, sightings);
     SilentTargets.Found silent =
         requireNonNull(query.query().alert()).countsSilence()
-            ? silentTargets.find(query.query(), answer, catalog.pages().of(query.id()), catalog.profiles())
+            ? silentTargets.find(
+                query.query(), answer, catalog.pages().of(query.id()), catalog.profiles())
             : SilentTargets.Found.NOTHING;
     if (catalog.pages().of(query.id()).isEmpty()
         && silent.equals(SilentTargets.Found.NOTHING)

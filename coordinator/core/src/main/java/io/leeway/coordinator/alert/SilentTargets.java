@@ -2,12 +2,6 @@ package io.leeway.coordinator.alert;
 
 import static java.util.Objects.requireNonNull;
 
-import org.jspecify.annotations.Nullable;
-import io.leeway.protocol.profile.Job;
-import io.leeway.model.query.Matcher;
-import io.leeway.model.profile.SoughtSeries;
-import io.leeway.model.profile.ProfileView;
-import io.leeway.model.profile.ProfileRecord;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers;
@@ -16,13 +10,18 @@ import io.leeway.coordinator.evidence.Subjects;
 import io.leeway.link.evidence.Recall;
 import io.leeway.link.evidence.Recalled;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.profile.ProfileRecord;
+import io.leeway.model.profile.ProfileView;
+import io.leeway.model.profile.SoughtSeries;
 import io.leeway.model.query.Liveness;
+import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.profile.Job;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +31,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the targets that silent servers had, for an alert {@code up == 0 ... or silent}. Each is

@@ -2,7 +2,6 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
@@ -19,6 +18,7 @@ import io.leeway.coordinator.membership.InstantRuns;
 import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.model.formula.Formula;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.profile.ProfileView;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Matcher;
@@ -694,7 +694,12 @@ public final class Certifier {
           absence == null
               ? terms
               : absence.doubted(
-                  expression, terms, answeredBy, view.profiles(), timetable, index -> wasInALastReport(asked, group, index));
+                  expression,
+                  terms,
+                  answeredBy,
+                  view.profiles(),
+                  timetable,
+                  index -> wasInALastReport(asked, group, index));
       Evaluation evaluation = Evaluation.of(tolerant, doubted, members, agree, meter);
       if (!isDiluted && lack.sparesOtherTerms(expression, terms)) {
         evaluation =

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.ProfileView;
@@ -9,6 +8,7 @@ import io.leeway.model.profile.SoughtSeries;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,21 +1,21 @@
 package io.leeway.coordinator.profile;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.leeway.model.profile.ProfileRecord.Rest;
-import io.leeway.model.roster.MemberMetrics;
 import io.leeway.link.HeardProfiles;
 import io.leeway.model.profile.ProfileRecord;
+import io.leeway.model.profile.ProfileRecord.Rest;
 import io.leeway.model.profile.ProfileTable;
 import io.leeway.model.profile.ZoneProfiles;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;

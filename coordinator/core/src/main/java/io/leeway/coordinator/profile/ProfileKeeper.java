@@ -1,10 +1,11 @@
 package io.leeway.coordinator.profile;
 
 import static java.util.Objects.requireNonNull;
-import io.leeway.catalog.state.Outcome;
+
 import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.RecordProfiles;
 import io.leeway.link.HeardProfiles;
 import io.leeway.model.profile.ProfileView;
@@ -73,7 +74,8 @@ public final class ProfileKeeper implements ProfileView {
     List<Zone> due = new ArrayList<>();
     for (Zone zone : ownedZones()) {
       KeptZone kept = keep(zone, nowUs);
-      kept.followRoster(zone, counting.versionOf(zone), beatUs, server -> wasHeard.test(zone, server));
+      kept.followRoster(
+          zone, counting.versionOf(zone), beatUs, server -> wasHeard.test(zone, server));
       kept.age(
           catalog.settings().timetable().beatUs(),
           server -> !zone.maintenance().containsKey(server) && wasHeard.test(zone, server));

@@ -9,7 +9,6 @@ import io.leeway.coordinator.membership.PinnedOutZones;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;
-import io.leeway.protocol.time.AnswerTimes;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -106,7 +105,9 @@ public final class LiveQuery {
     return terms;
   }
 
-  /** Returns whether a server gives series of a recorded name that it reads, and would leave out. */
+  /**
+   * Returns whether a server gives series of a recorded name that it reads, and would leave out.
+   */
   public boolean wouldHideSeries(Roster roster, Profiles profiles) {
     return hidden.areOf(standing.query(), roster, profiles);
   }

@@ -1,6 +1,5 @@
 package io.leeway.server.alerting;
 
-import io.leeway.model.profile.RestingHolders;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.Page;
@@ -11,6 +10,7 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.profile.RestingHolders;
 import io.leeway.model.roster.Roster;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -104,11 +104,7 @@ public record AlertSnapshot(
     if (!catalog.fleet().maintenance().windows().isEmpty()) {
       Roster roster = catalog.rosters().latest();
       alerts.forEach(
-          (id, alert) ->
-              resting.put(
-                  id,
-                  MaintenanceExcuses.of(
-                      alert, roster, catalog.profiles())));
+          (id, alert) -> resting.put(id, MaintenanceExcuses.of(alert, roster, catalog.profiles())));
     }
     return resting;
   }

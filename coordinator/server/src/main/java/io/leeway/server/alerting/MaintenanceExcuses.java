@@ -2,12 +2,10 @@ package io.leeway.server.alerting;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.profile.ProfileView;
 import io.leeway.model.profile.RestingHolders;
 import io.leeway.model.profile.SoughtSeries;
-import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.server.alerting.AlertSnapshot.Entry;
 import java.time.Duration;

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.Page;
-import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.protocol.time.CatalogTimes;

@@ -4,11 +4,10 @@ import static io.leeway.server.alerting.AlertmanagerAlert.NAME_LABEL;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.leeway.model.profile.RestingHolders;
-import io.leeway.catalog.state.PageChange;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.model.profile.RestingHolders;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Zone;
 import io.leeway.server.alerting.AlertSnapshot.Entry;
@@ -167,7 +166,8 @@ final class OwnAlerts {
           undecided.getOrDefault(alert.query().id(), new Undecided(now, Reason.TOO_WIDE, now, now));
       Undecided current = last.after(causes, isOverdue(last.dueAt(query), now), now);
       List<RestingHolders> resting = snapshot.resting().getOrDefault(alert.query().id(), List.of());
-      current = MaintenanceExcuses.explain(alert, current, resting) ? current.excusedUntil(now) : current;
+      current =
+          MaintenanceExcuses.explain(alert, current, resting) ? current.excusedUntil(now) : current;
       next.put(alert.query().id(), current);
       if (isOverdue(current.dueAt(query), now)
           && (current.cause() != Reason.VALUE_UNKNOWN || !lacksExporter)

@@ -2,9 +2,6 @@ package io.leeway.server.alerting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.model.profile.ProfileRecord;
-import io.leeway.model.profile.RestingHolders;
-import java.util.stream.Collectors;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
@@ -16,6 +13,8 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.ScriptedEvidence;
 import io.leeway.coordinator.answer.UnlistedAlerts;
+import io.leeway.model.profile.ProfileRecord;
+import io.leeway.model.profile.RestingHolders;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
@@ -31,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -316,13 +316,16 @@ class OwnAlertsTest {
         .withAlert(AlertDecision.UNKNOWN);
   }
 
-  /** Starts a holder's maintenance. Unless it is the last, a server in service has the metric too. */
+  /**
+   * Starts a holder's maintenance. Unless it is the last, a server in service has the metric too.
+   */
   private void restAHolder(boolean isTheLast) {
     RestingHolders.Holder holder =
         new RestingHolders.Holder(
             new ProfileRecord.Rest(second * 1_000_000L, false), ProfileRecord.NEVER);
     resting =
-        List.of(new RestingHolders(List.of(holder), isTheLast ? Long.MIN_VALUE : ProfileRecord.NEVER));
+        List.of(
+            new RestingHolders(List.of(holder), isTheLast ? Long.MIN_VALUE : ProfileRecord.NEVER));
   }
 
   private static Map<String, AlertSnapshot.Entry> fortyWith(Result result) {

@@ -1,8 +1,8 @@
 package io.leeway.simulation.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.util.Objects.requireNonNull;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;

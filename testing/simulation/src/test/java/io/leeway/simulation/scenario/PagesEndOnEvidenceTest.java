@@ -215,7 +215,7 @@ class PagesEndOnEvidenceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"up, up{job!='app'}, db, FIRING", "up{job='app'}, up{job='db'}, '', UNKNOWN"})
+  @CsvSource({"up, up{job!='app'}, db, FIRING", "up{job='app'}, up{job='db'}, db, FIRING"})
   void anEditEndsThePagesOfDeadTargetsThatItLeavesOut(
       String before, String after, String jobs, AlertState state) {
     SourceHost dead = fleet.addServer("dead", "ams");

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
-import io.leeway.catalog.state.PageChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
