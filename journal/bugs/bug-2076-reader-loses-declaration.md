@@ -9,6 +9,6 @@ Found by an independent test of the fixes to rule files.
 **Fix.** The name is added only if servers give it. Wherever an expression of declared metrics comes to stand beside an undeclared one, its tests of `id` are written as tests of `instance`.
 If it groups or matches by `id`, the reader is refused, since its labels would change. A sum with the name's real series is rightly open while a server is silent, since those have no range.
 
-**Test.** `ApplyRulesTest`: `aReaderKeepsItsOwnMembersAndWatchesWhatItWouldRead`, `aReaderOfAnExportedNameStillSelectsAServerByItsId` and `aRecordKeepsItsServerBesideItsReadersUndeclaredMetric`.
+**Test.** `ApplyRulesTest`: `aReaderKeepsItsOwnMembersAndNamesWhatItWouldRead`, `aReaderOfAnExportedNameStillSelectsAServerByItsId` and `aRecordKeepsItsServerBesideItsReadersUndeclaredMetric`.
 
 **Cost.** A command lists the metrics if a reader names `id`. A corrected reader counts as edited, once.

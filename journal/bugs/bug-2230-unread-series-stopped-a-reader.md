@@ -11,7 +11,9 @@ A watch for each selector was rejected, since readers that test a label of serie
 
 **Failed attempt.** A watch of its own for each tested name with a colon passed the marked test, but brought back [bug 2231](bug-2231-watches-filled-the-coordinator.md) (`namesWithAColonShareOneWatch`). It cannot be opened only after a sighting, since every coordinator must derive the same terms from the catalog.
 
-**Test.** `recorded-names.test`, and `ApplyRulesTest.aReaderKeepsItsOwnMembersAndWatchesWhatItWouldRead`. `QueryScriptsTest.aReaderOfANameWithAColonIsNotStoppedBySeriesOfAnotherDisk` is expected to fail.
+**Test.** `recorded-names.test`, and `ApplyRulesTest.aReaderKeepsItsOwnMembersAndNamesWhatItWouldRead`. `QueryScriptsTest.aReaderOfANameWithAColonIsNotStoppedBySeriesOfAnotherDisk` is expected to fail.
 
 **Cost.** The work at each beat must stay small. So each group is tested once for each reader. Patterns of over 200 instructions and tests after the fourth count as passed, as do all tests of a name with over 128 groups. Under a name with a colon, only tests of servers' labels other than `instance` count.
 Such a reader is still unavailable until its file is applied again.
+
+**Test today.** `QueryScriptsTest.aReaderOfANameWithAColonIsNotStoppedBySeriesOfAnotherDisk` and `recorded-names.test`.

@@ -11,3 +11,5 @@ Shown on real processes by an independent test of the fix of [bug 1855](bug-1855
 **Test.** `RecordedRulesTest.namesWithAColonShareOneWatch`, and `recorded-names.test`. `namesWithNoColonShareOneWatch` is expected to fail.
 
 **Cost.** Agents renew that list every 5 s and at each new name, and one with over 500 such names gives none. A name with no colon still takes a term of its own, which is 1.8 MB at that size.
+
+**Test today.** `ManyNamesTest` and `recorded-names.test`, whose readers open no term for their names.

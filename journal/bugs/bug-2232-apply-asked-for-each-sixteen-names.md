@@ -11,3 +11,5 @@ Shown on real processes by an independent test of the fix of [bug 1855](bug-1855
 **Test.** `ApplyRulesTest.oneQuestionCoversAllRecordedNamesWithAColon`. `oneQuestionCoversManyRecordedNamesWithNoColon` is expected to fail.
 
 **Cost.** Names with no colon are still asked for 16 at a time.
+
+**Test today.** `ApplyRulesTest.noQuestionIsAskedOfRecordedNames`.

@@ -15,3 +15,5 @@ Shown on real processes by an independent test of alerts.
 **Test.** `QueryScriptsTest.aReaderIsStoppedByAServerWithManyNames` and `aServerWithManyNamesStopsNoReaderOfAnother`, `ApplyRulesTest.readersSeeTheSeriesOfAServerThatGivesOnlyDigestsOfItsNames`, and `NameDigestsTest`. `QueryScriptsTest.aReaderIsStoppedByAServerWithTooManySeriesOfItsName` is expected to fail.
 
 **Cost.** A name that only shares a digest stops its readers until their file is applied again. By calculation that is one name in 8,000 if a server has 2,000 such names, one in 100 at 2,700, and half or more beyond that.
+
+**Test today.** `ManyNamesTest.aServerWithTooManyNamesHasEveryReaderUseItsFallback` and `QueryScriptsTest.aReaderIsStoppedByAServerWithTooManySeriesOfItsName`.

@@ -19,3 +19,5 @@ The reader then names that server, and fires if its condition holds whatever tha
 **Tests.** `ApplyRulesTest.aReaderThatADeadServersSeriesHaveStoppedComesToReadThem`, `tolerance-of-a-fallback.test` and `QueryScriptsTest.aReaderFiresWithoutTheOnlyServerThatGaveItsName`. `aSumOfARecordFiresWithoutTheOnlyServerThatGaveItsName` is expected to fail.
 
 **Cost.** One watch of up to 10 s for each `apply` while a server is missing. An answer does not say which name stopped it, so all the names of such a reader are then read from servers too, but for [those of running readers](bug-2530-unchanged-apply-ended-pages.md).
+
+**Test today.** `recorded-name-fallback.test`. `QueryScriptsTest.aSumOfARecordFiresWithoutTheOnlyServerThatGaveItsName` is expected to fail.

@@ -11,3 +11,5 @@ Shown on real processes by an independent test of recorded names.
 **Test.** `ApplyRulesTest.aQuestionOfRecordedNamesMayTakeAsLongAsADeadServerMakesIt`.
 
 **Cost.** About 2 s more for each such question.
+
+**Test today.** `ApplyRulesTest.noQuestionIsAskedOfRecordedNames`, since [profiles](../profiles.md) replaced the question.

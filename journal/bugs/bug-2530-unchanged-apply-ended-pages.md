@@ -11,3 +11,5 @@ Shown on real processes by an independent test of the fix of [bug 2461](bug-2461
 **Test.** `ApplyRulesTest.aStoppedReadersOtherNamesAreNotTakenForADeadServers`.
 
 **Cost.** If each of a stopped reader's several names has a running reader too, as one with narrower tests may be, it stays unavailable until the server returns or is retired.
+
+**Test today.** `ApplyRulesTest.readersOfARecordedNameWouldSeeSeriesThatComeLater` and `recorded-name-fallback.test`, since a reader now changes its form without an edit.
