@@ -115,6 +115,12 @@ public final class Daemon implements AutoCloseable {
     collect(added);
   }
 
+  /** Gives each input that has series an equal share of the memory for them. */
+  public static void shareMemoryAmong(List<Input> inputs) {
+    List<Input> withSeries = inputs.stream().filter(Input::hasSeries).toList();
+    withSeries.forEach(input -> input.limitBytes(SeriesLimits.INPUT_BYTES / withSeries.size()));
+  }
+
   private static boolean removeEqual(List<Input> inputs, Input running) {
     return inputs.stream()
         .filter(input -> input.settings().equals(running.settings()))
@@ -146,11 +152,8 @@ public final class Daemon implements AutoCloseable {
   }
 
   private void collect(List<Input> inputs) {
-    List<Input> withSeries =
-        Stream.concat(collectors.stream().map(Collector::input), inputs.stream())
-            .filter(Input::hasSeries)
-            .toList();
-    withSeries.forEach(input -> input.limitBytes(SeriesLimits.INPUT_BYTES / withSeries.size()));
+    shareMemoryAmong(
+        Stream.concat(collectors.stream().map(Collector::input), inputs.stream()).toList());
     for (Input input : inputs) {
       input.borrowFrom(spareMemory);
       collectors.add(Collector.start(input, () -> agent, config.sampling(), stalls, limits));

@@ -144,6 +144,7 @@ public final class AgentCommand implements Callable<Integer> {
   private boolean askInputs(DaemonConfig config) {
     PrintWriter out = spec.commandLine().getOut();
     boolean allAnswer = true;
+    Daemon.shareMemoryAmong(config.inputs());
     for (Input input : config.inputs()) {
       try {
         input.check().forEach(remark -> out.printf("%nThe input %s: %s%n", input.name(), remark));

@@ -34,8 +34,8 @@ final class PageParser {
     private final String metric;
     private final Labels labels;
 
-    /** How its usual line begins, or null if its text is damaged. */
-    private final byte @Nullable [] opening;
+    /** How its usual line begins. It is null until it is remembered, or if its text is damaged. */
+    private byte @Nullable [] opening;
 
     private double value;
     private double stampS;
@@ -45,9 +45,7 @@ final class PageParser {
     private @Nullable Sample next;
 
     private Sample(String metric, String series) {
-      this.metric = metric.intern();
-      this.opening =
-          WireWriter.isWellFormed(series) ? (series + " ").getBytes(StandardCharsets.UTF_8) : null;
+      this.metric = metric;
       this.series = series;
       this.labels = Labels.of(SeriesName.parse(series).labels());
     }
@@ -84,6 +82,10 @@ final class PageParser {
   private boolean wanted;
   private boolean isSpare;
   private boolean isAmongSamples;
+
+  /** How the lines of the present metric begin, if it has several and they need only be counted. */
+  private byte @Nullable [] unwantedOpening;
+
   private boolean hasCounters;
   private boolean hasText;
   private boolean hasSample;
@@ -130,6 +132,7 @@ final class PageParser {
   void onLine(String text) {
     String line = text.strip();
     isAmongSamples = false;
+    unwantedOpening = null;
     isBlank &= line.isEmpty();
     if (line.isEmpty() || line.charAt(0) == '#') {
       // A page whose lines end in carriage returns alone would pass for one comment.
@@ -149,6 +152,8 @@ final class PageParser {
       }
       wanted = scrape.accepts(metric);
       isAmongSamples = wanted;
+    } else if (hasSample && nameEnd > 0 && lineCount[0] > 1) {
+      unwantedOpening = (metric + "{").getBytes(StandardCharsets.US_ASCII);
     }
   }
 
@@ -157,6 +162,9 @@ final class PageParser {
    * before. It stays within one metric, and returns where the first other line begins.
    */
   int takeUsualLines(byte[] bytes, int from, int count) {
+    if (unwantedOpening != null) {
+      return skipLines(unwantedOpening, bytes, from, count);
+    }
     int start = from;
     while (isAmongSamples && expected != null && expected.metric.equals(metric)) {
       Sample sample = expected;
@@ -179,6 +187,24 @@ final class PageParser {
                 new String(bytes, valueAt, end - valueAt, StandardCharsets.ISO_8859_1)),
             Double.NaN);
       } catch (NumberFormatException e) {
+        break;
+      }
+      lineCount[0]++;
+      start = end + 1;
+    }
+    return start;
+  }
+
+  /** Counts the lines that begin in a certain way, and returns where the first other begins. */
+  private int skipLines(byte[] opening, byte[] bytes, int from, int count) {
+    int start = from;
+    while (start + opening.length < count
+        && Arrays.equals(bytes, start, start + opening.length, opening, 0, opening.length)) {
+      int end = start + opening.length;
+      while (end < count && bytes[end] != '\n') {
+        end++;
+      }
+      if (end == count) {
         break;
       }
       lineCount[0]++;
@@ -354,6 +380,9 @@ final class PageParser {
       return;
     } else if (sample != expected) {
       samples.put(sample.series, sample);
+    }
+    if (sample.opening == null && WireWriter.isWellFormed(sample.series)) {
+      sample.opening = (sample.series + " ").getBytes(StandardCharsets.UTF_8);
     }
     if (last != null) {
       last.next = sample;

@@ -82,7 +82,14 @@ public record SeriesName(String name, Map<String, String> labels) {
     }
 
     private String restOfQuoted() {
-      StringBuilder value = new StringBuilder();
+      int start = at;
+      while (at < text.length() && text.charAt(at) != '"' && text.charAt(at) != '\\') {
+        at++;
+      }
+      if (text.startsWith("\"", at)) {
+        return text.substring(start, at++);
+      }
+      StringBuilder value = new StringBuilder().append(text, start, at);
       for (char c = next(); c != '"'; c = next()) {
         if (c == '\\') {
           value.append(unescaped(next()));

@@ -61,9 +61,12 @@ class LargePageTest {
         WindowCall.of(
             WindowCall.Function.DERIV,
             SeriesSelector.of("status", new LabelMatcher("state", Kind.MATCHES, "UP|MAINT")),
-            Duration.ofHours(1));
+            Duration.ofSeconds(30));
     server.want(byServer, longWindow, sum("status"));
-    read(statusOf(15_000));
+    // A window takes its memory as it fills.
+    for (int second = 0; second < 20 && server.store.passedLimits().size() < 3; second++) {
+      read(statusOf(15_000));
+    }
 
     assertThat(server.store.passedLimits())
         .isEqualTo(
