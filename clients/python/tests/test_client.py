@@ -53,6 +53,11 @@ class RequestsTest(WithTwoCoordinators):
 
         self.assertEqual((window.sources, window.until_us), (("s1",), 7))
 
+    def test_an_extended_window_is_returned_with_its_new_end(self) -> None:
+        self.first.reply = 200, {"name": "w", "sources": ["s1"], "until_us": 9, "owner": "ci"}
+
+        self.assertEqual(self.client.extend_maintenance("w", 600).until_us, 9)
+
     def test_a_write_moves_past_a_paused_coordinator_under_the_same_key(self) -> None:
         self.first.paused = True
         self.second.reply = REGISTERED
