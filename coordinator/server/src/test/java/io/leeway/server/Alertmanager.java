@@ -1,5 +1,6 @@
 package io.leeway.server;
 
+import java.net.HttpURLConnection;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -67,6 +68,18 @@ final class Alertmanager implements AutoCloseable {
         .filter(alert -> hasName(alert, name))
         .map(alert -> alert.get("status").asText())
         .toList();
+  }
+
+  /** Posts an alert as it was once read, which is what a proxy that had held its start would do. */
+  void post(JsonNode alert) throws IOException {
+    HttpURLConnection request =
+        (HttpURLConnection) url.resolve("/api/v2/alerts").toURL().openConnection();
+    request.setDoOutput(true);
+    request.setRequestProperty("Content-Type", "application/json");
+    Http.JSON.writeValue(request.getOutputStream(), List.of(alert));
+    if (request.getResponseCode() != 200) {
+      throw new IOException("Alertmanager replied " + request.getResponseCode());
+    }
   }
 
   /** It forgets every alert. */

@@ -1,5 +1,7 @@
 package io.leeway.server;
 
+import java.util.concurrent.TimeUnit;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static io.leeway.server.Cluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +76,47 @@ class AlertmanagerTest {
 
     await(() -> alertmanager.told(HOT), told -> told.size() > 1);
     assertThat(alertmanager.told(HOT)).containsExactly("firing", "resolved");
+  }
+
+  /** An end that was only repeated at growing intervals would leave the later revivals open. */
+  @Test
+  void aPageThatHeldStartsKeepRevivingIsEndedEachTime() throws Exception {
+    JsonNode start = fireAndEnd();
+
+    for (int revival = 0; revival < 5; revival++) {
+      alertmanager.post(start);
+      await(() -> alertmanager.active(HOT), List::isEmpty);
+    }
+  }
+
+  @Test
+  void aPageThatTheCatalogDoesNotKnowEndsUnlessItIsAnotherClusters() throws Exception {
+    ObjectNode ofGoneRule = fireAndEnd().deepCopy();
+    ofGoneRule.withObject("/labels").put("alertname", "Gone").put("query", "Gone");
+    ObjectNode ofStaging = ofGoneRule.deepCopy().put("generatorURL", "http://staging/#/queries/Gone");
+    ofStaging.withObject("/labels").put("env", "staging");
+    alertmanager.post(ofGoneRule);
+    alertmanager.post(ofStaging);
+
+    TimeUnit.SECONDS.sleep(55);
+    assertThat(alertmanager.active("Gone")).hasSize(2);
+
+    assertThat(await(() -> alertmanager.active("Gone"), active -> active.size() < 2))
+        .extracting(page -> page.at("/labels/env").asText())
+        .containsExactly("staging");
+  }
+
+  /** Returns the page as it was while it fired. */
+  private JsonNode fireAndEnd() throws Exception {
+    CoordinatorHost host = cluster.coordinator("c1");
+    LeewayClient client = cluster.client(host);
+    client.putMetric(Cluster.LOAD);
+    Agent hot = cluster.agent("hot", cluster.relay("ams", host).address(), 950);
+    client.putQuery(HOT, "max(load) > 900");
+    JsonNode page = await(() -> alertmanager.active(HOT), active -> !active.isEmpty()).get(0);
+    hot.gauge(Cluster.LOAD.name()).set(100);
+    await(() -> alertmanager.active(HOT), List::isEmpty);
+    return page;
   }
 
   @Test

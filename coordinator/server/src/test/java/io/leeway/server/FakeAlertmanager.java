@@ -22,7 +22,10 @@ final class FakeAlertmanager implements AutoCloseable {
   volatile boolean isDown;
 
   /** Gives the reply to a request for the alerts. */
-  volatile Supplier<List<JsonNode>> reading = List::of;
+  volatile Supplier<List<JsonNode>> reading = () -> this.byLabels.values().stream().filter(FakeAlertmanager::isActive).toList();
+
+  /** Whether it takes posts but refuses reads, as a proxy may. */
+  volatile boolean refusesReads;
 
   /**
    * Unless it is zero, every other request gets this, as from one of two servers behind a balancer.
@@ -100,6 +103,8 @@ final class FakeAlertmanager implements AutoCloseable {
                 ? 504
                 : 200,
             -1);
+      } else if (refusesReads) {
+        exchange.sendResponseHeaders(403, -1);
       } else {
         exchange.sendResponseHeaders(200, 0);
         Http.JSON.writeValue(exchange.getResponseBody(), reading.get());

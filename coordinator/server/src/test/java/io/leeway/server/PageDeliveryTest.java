@@ -229,8 +229,10 @@ class PageDeliveryTest {
     await(() -> alertmanager.active(HOT), List::isEmpty);
   }
 
-  @Test
-  void aPageThatALateStartRevivesEndsThoughEveryCoordinatorHasRestarted() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPageThatALateStartRevivesEndsThoughEveryCoordinatorHasRestarted(boolean refusesReads) throws Exception {
+    alertmanager.refusesReads = refusesReads;
     Incident incident = fire(cluster);
     JsonNode start = await(() -> alertmanager.active(HOT), active -> !active.isEmpty()).get(0);
     incident.setLoad(100, Alert.CLEAR);
@@ -268,7 +270,7 @@ class PageDeliveryTest {
 
   @Test
   @ExpectedToFail(
-      "Bug 405: a page keeps its labels after an acknowledged end, so a copy of that end closes it")
+      "An assumption (405): a page keeps its labels after an acknowledged end, so a copy of that end closes it")
   void aCopyOfAnAcknowledgedEndClosesNoLaterPage() throws Exception {
     fireEndAndFireAgain();
 
@@ -277,7 +279,7 @@ class PageDeliveryTest {
 
   @Test
   @ExpectedToFail(
-      "Bug 1613 and bug 1614: a start that arrives after its page's end revives the page")
+      "An assumption (1613): a start that arrives after its page's end revives the page, until a coordinator runs")
   void aLateStartRevivesNoPage() throws Exception {
     Incident incident = fire(cluster);
     JsonNode start = await(() -> alertmanager.active(HOT), active -> !active.isEmpty()).get(0);

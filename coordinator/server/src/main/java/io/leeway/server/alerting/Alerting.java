@@ -53,8 +53,10 @@ public final class Alerting implements MeterBinder, AutoCloseable {
   public void start(CoordinatorApi api, Executor coordinatorThread, String ownUrl) {
     consoleUrl = consoleUrl.isEmpty() ? ownUrl : consoleUrl;
     CoordinatorAccess coordinator = new CoordinatorAccess(api, coordinatorThread);
-    notifiers.forEach(
-        notifier -> threads.add(new Thread(() -> notifier.run(coordinator), "notifier")));
+    for (Notifier notifier : notifiers) {
+      threads.add(new Thread(notifier.reader()::run, "alertmanager-reader"));
+      threads.add(new Thread(() -> notifier.run(coordinator), "notifier"));
+    }
     threads.add(new Thread(() -> run(coordinator), "alerting"));
     for (Thread thread : threads) {
       thread.setDaemon(true);

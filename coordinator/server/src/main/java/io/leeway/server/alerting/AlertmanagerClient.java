@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import java.net.URLEncoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -65,6 +66,11 @@ final class AlertmanagerClient implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
   private static final String ALERTS_PATH = "/api/v2/alerts";
+
+  /** Selects the alerts that have the label {@code query}, since Alertmanager may hold many more. */
+  private static final String ONLY_PAGES =
+      "?filter=" + URLEncoder.encode(AlertmanagerAlert.QUERY_LABEL + "=~\".+\"", UTF_8);
+
   private static final int MAX_REDIRECTS = 10;
   private static final Set<Integer> REDIRECTS = Set.of(301, 302, 307, 308);
 
@@ -156,7 +162,7 @@ final class AlertmanagerClient implements AutoCloseable {
   private final String userInfo;
 
   /** The address that last took a connection, which is tried first. */
-  private @Nullable InetAddress lastReached;
+  private volatile @Nullable InetAddress lastReached;
 
   /**
    * Whether a post has been called back, and none has had a prompt reply since. The next is then
@@ -239,7 +245,7 @@ final class AlertmanagerClient implements AutoCloseable {
   }
 
   List<AlertmanagerAlert> readAlerts() throws IOException, InterruptedException {
-    Response response = get(URI.create(base + ALERTS_PATH).toURL());
+    Response response = get(URI.create(base + ALERTS_PATH + ONLY_PAGES).toURL());
     if (response.status != 200) {
       throw new IOException(deliveryBy(response).problem());
     }
@@ -329,7 +335,8 @@ final class AlertmanagerClient implements AutoCloseable {
       return await(http.request(options.setConnectTimeout(TIMEOUT.toMillis())));
     }
     List<InetAddress> addresses = new ArrayList<>(List.of(resolver.addressesOf(url.getHost())));
-    addresses.sort(Comparator.comparing(address -> !address.equals(lastReached)));
+    InetAddress likeliest = lastReached;
+    addresses.sort(Comparator.comparing(address -> !address.equals(likeliest)));
     options.setConnectTimeout((addresses.size() == 1 ? TIMEOUT : TIMEOUT_PER_ADDRESS).toMillis());
     IOException failure = new UnknownHostException(url.getHost());
     for (InetAddress address : addresses) {

@@ -1,5 +1,8 @@
 package io.leeway.server.alerting;
 
+import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.catalog.state.StandingQuery;
+import static java.util.stream.Collectors.toSet;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.PageChange;
@@ -37,6 +40,20 @@ record CoordinatorAccess(CoordinatorApi api, Executor thread) {
     thread.execute(() -> api.whenAnswered(paging, () -> answered.complete(true)));
     answered.get();
     return snapshot();
+  }
+
+  StrayPages.Cluster cluster() throws ExecutionException, InterruptedException {
+    return CompletableFuture.supplyAsync(
+            () ->
+                new StrayPages.Cluster(
+                    api.catalog().alertsAndRankings().stream()
+                        .map(StandingQuery::id)
+                        .collect(toSet()),
+                    api.catalog().placement().coordinators().stream()
+                        .map(CoordinatorEntry::httpAddress)
+                        .collect(toSet())),
+            thread)
+        .get();
   }
 
   /** Has some queries answered here for the next few minutes. */

@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what to post so that one Alertmanager has the catalog's active pages and no others. It
- * remembers only what this coordinator has posted.
+ * goes by what this coordinator has posted, and by what Alertmanager held when it was last read.
  */
 final class Mirror {
   /** Everything is posted this often, since Alertmanager may have restarted and forgotten it. */
@@ -91,6 +92,17 @@ final class Mirror {
   /** When each delivered end was last repeated from here, or else first seen, by its version. */
   private Map<Long, Instant> endsSeenAt = new HashMap<>();
 
+  private final StrayPages strays = new StrayPages();
+
+  /** The labels of the pages that Alertmanager held, or null if the latest read failed. */
+  private @Nullable Set<Map<String, String>> held;
+
+  /** The versions of the ends whose pages it held all the same, until they have been sent again. */
+  private final Set<Long> undone = new HashSet<>();
+
+  /** Since when each page has been due that it held, and that was never posted from here. */
+  private final Map<Map<String, String>, Instant> deferredSince = LabelOrder.newMap();
+
   private Instant startedAt = Instant.MAX;
 
   Mirror(String receiver, AlertingOptions options, Supplier<String> consoleUrl) {
@@ -132,6 +144,10 @@ final class Mirror {
     List<AlertmanagerAlert> due = new ArrayList<>(wanted.values());
     due.removeIf(alert -> isUpToDate(alert, closing.containsKey(alert.labels()), now));
     due.removeIf(alert -> awaitsItsEnd(alert, closing.get(alert.labels()), now));
+    if (isConfirmed) {
+      deferredSince.keySet().retainAll(wanted.keySet());
+      due.removeIf(alert -> isLeftToOthers(alert, now));
+    }
     if (isConfirmed
         && snapshot.problem() == null
         && !wanted.keySet().containsAll(posted.keySet())) {
@@ -206,15 +222,78 @@ final class Mirror {
         .toList();
   }
 
+  /** Takes the pages that Alertmanager has just been found to hold, or null if it was not read. */
+  void onRead(@Nullable List<AlertmanagerAlert> pages, AlertSnapshot snapshot) {
+    undone.clear();
+    held = pages == null ? null : Collections.newSetFromMap(LabelOrder.newMap());
+    Map<Map<String, String>, AlertmanagerAlert> unwanted = LabelOrder.newMap();
+    Predicate<Map<String, String>> isOpen = isOfOpenPage(snapshot);
+    for (AlertmanagerAlert page : requireNonNullElse(pages, List.<AlertmanagerAlert>of())) {
+      requireNonNull(held).add(page.labels());
+      if (!isOpen.test(page.labels()) && !snapshot.pagingElsewhere().contains(page.query())) {
+        unwanted.put(page.labels(), page);
+      }
+    }
+    Set<String> queries = unwanted.keySet().stream().map(Mirror::queryOf).collect(toSet());
+    for (PageEnds.End end : snapshot.ends()) {
+      if (queries.contains(end.query())) {
+        for (AlertmanagerAlert copy : copiesOf(List.of(end), snapshot)) {
+          if (unwanted.remove(copy.labels()) != null) {
+            undone.add(end.page().version());
+          }
+        }
+      }
+    }
+    strays.onRead(unwanted.values().stream().filter(messages::mayBePage).toList(), snapshot.now());
+    if (pages != null) {
+      // The next read shows any start of a page that is still to arrive.
+      posted.values().removeIf(last -> last.isEnd() && last.fate == Fate.TAKEN && !last.alert.query().isEmpty());
+    }
+  }
+
+  /** Returns the pages that the catalog does not know, and that nobody has renewed for long. */
+  List<AlertmanagerAlert> abandoned(Instant now) {
+    return strays.abandoned(now);
+  }
+
+  /** Returns the ends of those whose trouble is over. The catalog must have been confirmed. */
+  List<AlertmanagerAlert> endsOfStrays(
+      List<AlertmanagerAlert> abandoned, AlertSnapshot snapshot, StrayPages.Cluster cluster) {
+    Predicate<Map<String, String>> isOpen = isOfOpenPage(snapshot);
+    return abandoned.stream()
+        .filter(page -> snapshot.problem() == null && !isOpen.test(page.labels()))
+        .filter(page -> StrayPages.isOver(page, snapshot, cluster, consoleUrl.get()))
+        .map(page -> page.endingAt(snapshot.now()))
+        .toList();
+  }
+
   /**
-   * Returns the ends that are due again. A start that was on its way may have undone the first, and
+   * Returns the delivered ends that are due again. They are those whose pages Alertmanager still
+   * holds, if it can be read.
+   */
+  List<PageEnds.End> endsToRepeat(AlertSnapshot snapshot) {
+    List<PageEnds.End> due =
+        held == null
+            ? endsToRepeatUnread(snapshot)
+            : snapshot.ends().stream()
+                .filter(end -> undone.contains(end.page().version()))
+                .filter(end -> end.receivers().contains(receiver))
+                .toList();
+    return due.stream()
+        .filter(end -> !snapshot.pagingElsewhere().contains(end.query()))
+        .filter(hasNoOpenPage(snapshot))
+        .toList();
+  }
+
+  /**
+   * Returns the ends that may be needed again. A start that was on its way may have undone the first, and
    * its sender may have stopped since. No such start is still being sent after the interval, and
    * the catalog records that repetition, so any coordinator can make it.
    *
    * <p>Alertmanager also ignores an end until its own clock has reached it. So each is repeated,
    * with its first date, whenever its age has doubled.
    */
-  List<PageEnds.End> endsToRepeat(AlertSnapshot snapshot) {
+  private List<PageEnds.End> endsToRepeatUnread(AlertSnapshot snapshot) {
     Map<Long, Instant> seenAt = new HashMap<>();
     List<PageEnds.End> due = new ArrayList<>();
     Instant now = snapshot.now();
@@ -232,14 +311,16 @@ final class Mirror {
       }
     }
     endsSeenAt = seenAt;
-    return due.stream()
-        .filter(end -> !snapshot.pagingElsewhere().contains(end.query()))
-        .filter(hasNoOpenPage(snapshot))
-        .toList();
+    return due;
   }
 
   void onEndsTaken(List<PageEnds.End> ends, Instant now) {
-    ends.forEach(end -> endsSeenAt.put(end.page().version(), now));
+    for (PageEnds.End end : ends) {
+      undone.remove(end.page().version());
+      if (held == null) {
+        endsSeenAt.put(end.page().version(), now);
+      }
+    }
   }
 
   /** Returns an id for a post of ends, by which any coordinator can tell where it went. */
@@ -281,7 +362,15 @@ final class Mirror {
    * Returns what to post for some ends, which is nothing for one whose page goes on in another row.
    */
   List<AlertmanagerAlert> endsOf(List<PageEnds.End> ends, AlertSnapshot snapshot) {
-    List<PageEnds.End> over = ends.stream().filter(hasNoOpenPage(snapshot)).toList();
+    List<AlertmanagerAlert> alerts =
+        copiesOf(ends.stream().filter(hasNoOpenPage(snapshot)).toList(), snapshot);
+    Predicate<Map<String, String>> isOpen = isOfOpenPage(snapshot);
+    alerts.removeIf(end -> isOpen.test(end.labels()));
+    return alerts;
+  }
+
+  /** Returns some ends under all the labels with which their pages may have been posted. */
+  private List<AlertmanagerAlert> copiesOf(List<PageEnds.End> over, AlertSnapshot snapshot) {
     List<AlertmanagerAlert> alerts = new ArrayList<>();
     for (PageEnds.End end : over) {
       AlertmanagerAlert ended =
@@ -298,8 +387,6 @@ final class Mirror {
         alerts.addAll(endsUnder(other, over, snapshot));
       }
     }
-    Predicate<Map<String, String>> isOpen = isOfOpenPage(snapshot);
-    alerts.removeIf(end -> isOpen.test(end.labels()));
     return alerts;
   }
 
@@ -408,6 +495,18 @@ final class Mirror {
     return isClosing
         || (!needsGuard
             && namesTheSame(last.alert.facts().annotations(), alert.facts().annotations()));
+  }
+
+  /**
+   * A coordinator that has just started does not know yet whether a page is about to end, and its
+   * start could arrive after that end. So it waits for one interval if Alertmanager has the page.
+   */
+  private boolean isLeftToOthers(AlertmanagerAlert page, Instant now) {
+    return held != null
+        && held.contains(page.labels())
+        && !posted.containsKey(page.labels())
+        && isOlderThanItsSender(page)
+        && !isOld(deferredSince.computeIfAbsent(page.labels(), first -> now), now);
   }
 
   /** Returns whether a page is about to end, and Alertmanager probably has it already. */

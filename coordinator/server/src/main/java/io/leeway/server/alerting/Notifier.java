@@ -1,5 +1,7 @@
 package io.leeway.server.alerting;
 
+import io.leeway.server.alerting.AlertmanagerReader.Reading;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -45,6 +47,7 @@ final class Notifier implements AutoCloseable {
   private static final Duration RESCUE_INTERVAL = Duration.ofMinutes(10);
 
   private final AlertmanagerClient alertmanager;
+  private final AlertmanagerReader reader;
   private final Mirror mirror;
   private final BlockingQueue<AlertSnapshot> latest = new ArrayBlockingQueue<>(1);
 
@@ -66,7 +69,12 @@ final class Notifier implements AutoCloseable {
 
   Notifier(URI url, AlertingOptions options, Supplier<String> consoleUrl) {
     this.alertmanager = new AlertmanagerClient(url);
+    this.reader = new AlertmanagerReader(alertmanager);
     this.mirror = new Mirror(alertmanager.toString(), options, consoleUrl);
+  }
+
+  AlertmanagerReader reader() {
+    return reader;
   }
 
   String receiver() {
@@ -87,6 +95,7 @@ final class Notifier implements AutoCloseable {
   /** Sends until the thread is interrupted. */
   void run(CoordinatorAccess coordinator) {
     try {
+      reader.awaitFirst();
       while (true) {
         try {
           send(latest.take(), coordinator);
@@ -110,6 +119,8 @@ final class Notifier implements AutoCloseable {
     if (rejectedAt.plus(REJECTION_MEMORY).isBefore(seen.now())) {
       rejection = null;
     }
+    Optional<Reading> reading = seen.hasCatalog() ? reader.take() : Optional.empty();
+    reading.ifPresent(read -> mirror.onRead(read.held(), seen));
     BooleanSupplier isCurrent = lifetimeFromNow();
     boolean isInReach = true;
     boolean isAnyDue = !mirror.due(seen, true).isEmpty();
@@ -133,6 +144,19 @@ final class Notifier implements AutoCloseable {
         sendEnds(nextOf(repeats), mirror.receiverOfRepeats(), coordinator);
         retryRejectedEnds(seen, coordinator);
       }
+      if (problem == null && reading.isPresent()) {
+        endStrays(mirror.abandoned(seen.now()), coordinator);
+      }
+    }
+  }
+
+  private void endStrays(List<AlertmanagerAlert> abandoned, CoordinatorAccess coordinator)
+      throws ExecutionException, InterruptedException {
+    BooleanSupplier isCurrent = lifetimeFromNow();
+    if (!abandoned.isEmpty() && coordinator.confirmCatalog()) {
+      StrayPages.Cluster cluster = coordinator.cluster();
+      AlertSnapshot snapshot = coordinator.snapshotOfAllPages();
+      postWhileCurrent(mirror.endsOfStrays(abandoned, snapshot, cluster), isCurrent, snapshot.now());
     }
   }
 

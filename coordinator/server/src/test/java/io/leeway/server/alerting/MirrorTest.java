@@ -1,5 +1,7 @@
 package io.leeway.server.alerting;
 
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.AlertState;
 import static io.leeway.server.alerting.Snapshots.FIRING;
 import static io.leeway.server.alerting.Snapshots.page;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -152,6 +154,63 @@ class MirrorTest {
 
     ends.get(0).receivers().add(mirror.receiverOfRepeats());
     assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
+  }
+
+  @Test
+  void anEndIsSentAgainOnlyIfAlertmanagerIsReadToHoldItsPageHoweverLate() {
+    List<AlertmanagerAlert> start = post(Fate.IN_DOUBT);
+    end("am");
+    post(Fate.TAKEN);
+    for (int read = 0; read < 100; read++) {
+      mirror.onRead(List.of(), snapshot());
+      second += 15;
+      assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
+      assertThat(post(Fate.TAKEN)).isEmpty();
+    }
+
+    mirror.onRead(start, snapshot());
+    assertThat(mirror.endsToRepeat(snapshot())).isEqualTo(ends);
+    mirror.onEndsTaken(ends, snapshot().now());
+    assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
+  }
+
+  /** The page was closing as all coordinators stopped, and another is about to end it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCoordinatorThatHasJustStartedPostsAPageAtOnceOnlyIfAlertmanagerLacksIt(boolean isHeld) {
+    pages = List.of(page(Map.of()).moved(Page.Phase.CLOSING, (second - 8) * 1_000_000L));
+    List<AlertmanagerAlert> page = mirror.due(snapshot(), true);
+    mirror.onRead(isHeld ? page : List.of(), snapshot());
+
+    assertThat(post(Fate.TAKEN)).hasSize(isHeld ? 0 : 1);
+    second += 15;
+    assertThat(post(Fate.TAKEN)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CLEAR, other, false, 1",
+    "CLEAR, other, true, 0",
+    "CLEAR, hot, false, 0",
+    "UNKNOWN, other, false, 0",
+    "FIRING, other, false, 0"
+  })
+  void aPageWithNoRowEndsOnlyIfNobodyRenewsItAndItsServersAreHeardToBeWell(
+      AlertState state, String missing, boolean isRenewed, int ended) {
+    pages = List.of(page(Map.of()).naming(List.of("hot")));
+    AlertmanagerAlert page = mirror.due(snapshot(), true).get(0);
+    pages = List.of();
+    result = Snapshots.result(AlertDecision.of(state, Basis.REPORTED), List.of(), missing);
+    StrayPages.Cluster cluster = new StrayPages.Cluster(Set.of("Hot"), Set.of());
+    for (int read = 0; read < 5; read++) {
+      assertThat(mirror.abandoned(snapshot().now())).isEmpty();
+      second += 15;
+      page = isRenewed ? page.endingAt(page.endsAt().plusSeconds(15)) : page;
+      mirror.onRead(List.of(page), snapshot());
+    }
+
+    assertThat(mirror.endsOfStrays(mirror.abandoned(snapshot().now()), snapshot(), cluster))
+        .hasSize(ended);
   }
 
   @Test
