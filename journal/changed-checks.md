@@ -223,6 +223,19 @@ These await a second reader.
 | `QueryScriptsTest.aMaxOrAMinPassesOverAnInfinityThatLoses` | `sum(-left) > 5` at -Inf was expected to be unknown, and is now expected to be clear, as in Prometheus. |
 | `FleetTest`, the marked case of bug 2342 | It extends the window by the new command, and expects the same members. |
 
+## Alerts that are never blind, and Alertmanager read back
+
+These await a second reader.
+
+| check | change |
+| --- | --- |
+| `OwnAlertsTest.aWindowThatFillsIsNoAlertAndNorIsTheWaitAfterIt` | Reversed on purpose ([bug 3062](bugs/bug-3062-a-blind-rule-raises-nothing.md)). A window may now fill for a minute, and not for five, without an alert. |
+| `OwnAlertsTest.aWindowThatNeverFillsIsAnAlert` | It is now one case of a test of every reason, which wants the alert after 185 s and not 490. |
+| `FakeAlertmanager` | A read now gives its active alerts, as the real one does. It gave none. The test of a late start also runs with reads refused. |
+| `ScriptedCluster` | After a second review it takes the answer that clients get, and not the review's own result. |
+| the marked tests of 405 and 1613 | They still fail, and their marks now call that an assumption. |
+| `PageDeliveryTest.letThePageAge` | It counts the posts since the first read, and not the latest, since reads now recur. One test calls it after its coordinator has stopped, so that only the next one's post can count. |
+
 ## Gaps and pushed series
 
 These changes await a second reader.

@@ -737,4 +737,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2797](bug-2797-new-wait-drops-dead-servers-names.md) | A page no longer named its dead servers after a new `for`. |
 | [2805](bug-2805-ended-page-returns-after-a-restart.md) | An ended page came back after all coordinators had restarted. |
 | [3060](bug-3060-wide-incident-of-a-mixed-condition.md) | A wide incident pages in part if no agent judges its whole condition. |
+| [3061](bug-3061-late-answer-is-cleared-by-a-later-end.md) | A late answer was cleared by an end that came after its instant. |
+| [3062](bug-3062-a-blind-rule-raises-nothing.md) | A rule could be blind for an hour, and raise nothing. |
 | [3140](bug-3140-answer-given-after-it-expired.md) | An overloaded coordinator gave out an answer that had expired. |

@@ -6,7 +6,7 @@ Found by an independent test of the fix of [bug 2730](bug-2730-new-wait-ends-dea
 
 **Cause.** That fix noted an alert's open rows when it reviewed an answer. A coordinator takes writes before it has its first answer.
 
-**Fix.** `OpenRows` follows the catalog's changes instead, for every alert, whether or not this coordinator answers it.
+**Fix,** since replaced by [that of 2730](bug-2730-new-wait-ends-dead-servers-page.md). `OpenRows` followed the catalog's changes instead, for every alert, whether or not this coordinator answers it.
 
 **Test.** `PagesEndOnEvidenceTest.newWaitsEndNoPageOfADeadServerThoughTheCoordinatorsHaveYetToAnswer` failed before for two of its six moments. `newWaitsEndNoPageOfADeadServerThoughTheCoordinatorsRestart`, which was expected to fail, passes too.
 

@@ -11,3 +11,5 @@ Seen once by an independent test of alerts, and traced by another, with real pro
 **Tests.** In `PagesStartOnEvidenceTest`, `aNewRankingWaitsForAServerThatIsToldOfItLate` and `aNewSumWaitsForAServerThatIsToldOfItLate` failed before. On real processes, with the stall, none of 12 alerts paged wrongly.
 
 **Cost.** Such a group's first page comes up to three beats later. A server that takes longer to learn of the alert is passed over as before.
+
+**The rest.** On saturated cores servers took 5 to 9 s to learn of an alert, and the 4 s had passed. A longer fixed time would delay every new alert's first page in a living fleet, where some server is always warming up. So the first firing now awaits just the members that are warming up then, each until it gives a value, and for 30 s at most (`FirstFirings`). The time counts from the alert's first verdict and not from its put, since long windows fill in the order in which servers were told. `aNewSumWaitsForAServerThatIsToldOfItManyBeatsLate` shows it.

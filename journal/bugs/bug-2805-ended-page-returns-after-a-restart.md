@@ -1,11 +1,11 @@
 # Bug 2805: an ended page came back after all coordinators had restarted
 
-**Open.** If an alert's trouble ends just before all coordinators restart, its page can end and then fire again for about 2 s. That was seen once, over lossy links. No remedy has been tried.
-
 Found by [the audit of the final code](../audit-with-restored-checks.md#the-other-parts), in `no_alert_is_false`.
 
 **How it showed.** One zone's trouble ended 1.1 s before all seven coordinators were killed. Its four pages ended 8.4 s after the restart. They came back 0.2 s later with their old starts, and ended again after 2 s. No coordinator was paused then.
 
-**Cause.** It was not traced. A far coordinator's start may have arrived after another's end, as in [1614](bug-1614-held-start-revives-a-page.md), or this may be a case that the fix of [2101](bug-2101-crash-restarts-an-ended-page.md) misses.
+**The likely cause,** found by reading, since the run was not repeated. Every coordinator posts every page at its start. It held back a closing page only within 4 s of the closing, and the restart had taken 8 s. So all seven posted starts in the beat in which one of them ended the pages, and over lossy links a start came last.
 
-**Test.** No small test shows it. It showed in the one run of `testing/audit/run --seed 28052 --links lossy --only series`, which was not repeated.
+**Fix.** A coordinator [reads Alertmanager](../reading-alertmanager-back.md) at its start, and for 15 s posts no page that is there already.
+
+**Test.** `MirrorTest.aCoordinatorThatHasJustStartedPostsAPageAtOnceOnlyIfAlertmanagerLacksIt`. The run that showed it was `testing/audit/run --seed 28052 --links lossy --only series`.

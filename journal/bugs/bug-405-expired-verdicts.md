@@ -1,6 +1,6 @@
 # Bug 405: a coordinator posted verdicts that had expired
 
-**Partly open.** A proxy that repeats an acknowledged end closes the next page of that group for about 2 s. Have proxies retry no post.
+**The rest is now [an assumption](../../docs/guarantees.md#what-no-design-can-see).** A proxy that repeats an acknowledged end closes the next page of that group for about 2 s. Have proxies retry no post.
 
 `PageDeliveryTest.aCopyOfAnAcknowledgedEndClosesNoLaterPage` shows that, and is expected to fail.
 

@@ -352,9 +352,10 @@ class PageDeliveryTest {
   @Test
   void aCoordinatorThatStartsWithoutTheCatalogRenewsAPage() throws Exception {
     Incident incident = fire(cluster);
+    await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
+    incident.host().close();
     BooleanSupplier isRenewed = letThePageAge();
 
-    incident.host().close();
     cluster.coordinator("c1", "127.0.0.1:1");
     await(() -> alertmanager.starts("LeewayCoordinatorCannotDecide"), starts -> starts > 1);
 
@@ -369,7 +370,7 @@ class PageDeliveryTest {
     AtomicLong startsBefore = new AtomicLong(Long.MAX_VALUE);
     alertmanager.reading =
         () -> {
-          startsBefore.set(alertmanager.starts(HOT));
+          startsBefore.compareAndSet(Long.MAX_VALUE, alertmanager.starts(HOT));
           return List.of(page);
         };
     return () -> alertmanager.starts(HOT) > startsBefore.get();
