@@ -30,3 +30,16 @@ A firing that is read a beat late must not excuse its own server, which may have
 ## Silent servers
 
 `leeway_source_up == 0` named 200 servers. Coordinators know them all without asking, so they now judge up to 6,000, which is an alert's room.
+
+## What each change gains
+
+`WideIncidentsTest` has 1,500 series on 60 servers in two zones, and 320 silent servers of 700. Each row needs only its own change.
+
+| change | rule | pages before | after |
+| --- | --- | --- | --- |
+| turns | `used > 90` | 116 | 1,500 |
+| turns and streaks | `used > 90 for 20s` | 200 | 1,500 |
+| verdicts beyond 1,000 groups | `used > 90 or absent(used)` | 0 | 1,500 |
+| naming all the silent | `leeway_source_up == 0` | 100 | 320 |
+
+`RandomWideIncidentsTest` judges each start and end by its own record of 960 disks, through restarts and deaths.
