@@ -1,11 +1,10 @@
 package io.leeway.server;
 
-import java.util.concurrent.TimeUnit;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static io.leeway.server.Cluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leeway.agent.Agent;
 import io.leeway.agent.SourceConfig;
 import io.leeway.agent.instrument.LabelledGauge;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -93,7 +93,8 @@ class AlertmanagerTest {
   void aPageThatTheCatalogDoesNotKnowEndsUnlessItIsAnotherClusters() throws Exception {
     ObjectNode ofGoneRule = fireAndEnd().deepCopy();
     ofGoneRule.withObject("/labels").put("alertname", "Gone").put("query", "Gone");
-    ObjectNode ofStaging = ofGoneRule.deepCopy().put("generatorURL", "http://staging/#/queries/Gone");
+    ObjectNode ofStaging =
+        ofGoneRule.deepCopy().put("generatorURL", "http://staging/#/queries/Gone");
     ofStaging.withObject("/labels").put("env", "staging");
     alertmanager.post(ofGoneRule);
     alertmanager.post(ofStaging);

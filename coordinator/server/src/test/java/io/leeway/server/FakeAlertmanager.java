@@ -22,7 +22,8 @@ final class FakeAlertmanager implements AutoCloseable {
   volatile boolean isDown;
 
   /** Gives the reply to a request for the alerts. */
-  volatile Supplier<List<JsonNode>> reading = () -> this.byLabels.values().stream().filter(FakeAlertmanager::isActive).toList();
+  volatile Supplier<List<JsonNode>> reading =
+      () -> this.byLabels.values().stream().filter(FakeAlertmanager::isActive).toList();
 
   /** Whether it takes posts but refuses reads, as a proxy may. */
   volatile boolean refusesReads;

@@ -231,7 +231,8 @@ class PageDeliveryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aPageThatALateStartRevivesEndsThoughEveryCoordinatorHasRestarted(boolean refusesReads) throws Exception {
+  void aPageThatALateStartRevivesEndsThoughEveryCoordinatorHasRestarted(boolean refusesReads)
+      throws Exception {
     alertmanager.refusesReads = refusesReads;
     Incident incident = fire(cluster);
     JsonNode start = await(() -> alertmanager.active(HOT), active -> !active.isEmpty()).get(0);

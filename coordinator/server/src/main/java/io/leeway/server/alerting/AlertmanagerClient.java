@@ -1,6 +1,5 @@
 package io.leeway.server.alerting;
 
-import java.net.URLEncoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -31,6 +30,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.time.Instant;
@@ -67,7 +67,9 @@ final class AlertmanagerClient implements AutoCloseable {
 
   private static final String ALERTS_PATH = "/api/v2/alerts";
 
-  /** Selects the alerts that have the label {@code query}, since Alertmanager may hold many more. */
+  /**
+   * Selects the alerts that have the label {@code query}, since Alertmanager may hold many more.
+   */
   private static final String ONLY_PAGES =
       "?filter=" + URLEncoder.encode(AlertmanagerAlert.QUERY_LABEL + "=~\".+\"", UTF_8);
 

@@ -1,11 +1,12 @@
 package io.leeway.server.alerting;
 
-import io.leeway.catalog.state.CoordinatorEntry;
-import io.leeway.catalog.state.StandingQuery;
 import static java.util.stream.Collectors.toSet;
+
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.PageChange;
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Reason;
 import java.util.HashSet;

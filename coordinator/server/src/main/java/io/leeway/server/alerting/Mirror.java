@@ -1,7 +1,7 @@
 package io.leeway.server.alerting;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.ClusterLabels;
@@ -247,7 +247,10 @@ final class Mirror {
     strays.onRead(unwanted.values().stream().filter(messages::mayBePage).toList(), snapshot.now());
     if (pages != null) {
       // The next read shows any start of a page that is still to arrive.
-      posted.values().removeIf(last -> last.isEnd() && last.fate == Fate.TAKEN && !last.alert.query().isEmpty());
+      posted
+          .values()
+          .removeIf(
+              last -> last.isEnd() && last.fate == Fate.TAKEN && !last.alert.query().isEmpty());
     }
   }
 
@@ -286,9 +289,9 @@ final class Mirror {
   }
 
   /**
-   * Returns the ends that may be needed again. A start that was on its way may have undone the first, and
-   * its sender may have stopped since. No such start is still being sent after the interval, and
-   * the catalog records that repetition, so any coordinator can make it.
+   * Returns the ends that may be needed again. A start that was on its way may have undone the
+   * first, and its sender may have stopped since. No such start is still being sent after the
+   * interval, and the catalog records that repetition, so any coordinator can make it.
    *
    * <p>Alertmanager also ignores an end until its own clock has reached it. So each is repeated,
    * with its first date, whenever its age has doubled.

@@ -1,7 +1,5 @@
 package io.leeway.server.alerting;
 
-import io.leeway.server.alerting.AlertmanagerReader.Reading;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -10,6 +8,7 @@ import io.leeway.catalog.state.PageEnds;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.server.alerting.AlertmanagerClient.Delivery;
 import io.leeway.server.alerting.AlertmanagerClient.Fate;
+import io.leeway.server.alerting.AlertmanagerReader.Reading;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -21,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -156,7 +156,8 @@ final class Notifier implements AutoCloseable {
     if (!abandoned.isEmpty() && coordinator.confirmCatalog()) {
       StrayPages.Cluster cluster = coordinator.cluster();
       AlertSnapshot snapshot = coordinator.snapshotOfAllPages();
-      postWhileCurrent(mirror.endsOfStrays(abandoned, snapshot, cluster), isCurrent, snapshot.now());
+      postWhileCurrent(
+          mirror.endsOfStrays(abandoned, snapshot, cluster), isCurrent, snapshot.now());
     }
   }
 

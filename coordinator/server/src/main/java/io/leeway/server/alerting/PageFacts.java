@@ -1,6 +1,7 @@
 package io.leeway.server.alerting;
 
 import io.leeway.catalog.state.Page;
+import io.leeway.coordinator.alert.Alerts;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Result;
@@ -42,6 +43,7 @@ final class PageFacts {
 
   private final AlertSnapshot.Entry alert;
   private final String expression;
+  private final boolean isReadInTurns;
   private final Set<String> silent;
   private final Map<Labels, Result> results;
   private final Map<Labels, Result> counts;
@@ -50,6 +52,7 @@ final class PageFacts {
     this.alert = alert;
     this.silent = Silence.silentAmong(alert.answer().result().coverage().missing()).keySet();
     this.expression = alert.query().query().toString();
+    this.isReadInTurns = Alerts.readsTheRestInTurns(alert.query().query(), alert.answer());
     this.results = alert.results();
     this.counts = ServerRankings.countsOf(alert.query(), snapshot);
   }
@@ -170,7 +173,7 @@ final class PageFacts {
     String own = page.labels().get(Schema.INSTANCE);
     if (!own.isEmpty()
         && !alert.query().query().expression().replacedLabels().contains(Schema.INSTANCE)) {
-      if (missing.contains(own) || result.alert() != AlertState.UNKNOWN) {
+      if (missing.contains(own) || result.alert() != AlertState.UNKNOWN || isReadInTurns) {
         return missing.contains(own) ? own : "";
       }
     }

@@ -73,7 +73,9 @@ final class StrayPages {
             : isClear(page, alert));
   }
 
-  /** A tolerance passes over the page's own servers if they are missing, since no row names them. */
+  /**
+   * A tolerance passes over the page's own servers if they are missing, since no row names them.
+   */
   private static boolean isClear(AlertmanagerAlert page, AlertSnapshot.Entry alert) {
     Answer answer = alert.answer();
     List<String> named =
@@ -105,6 +107,7 @@ final class StrayPages {
         .allMatch(
             label ->
                 Stream.of(label.getKey(), EXPORTED + label.getKey())
-                    .anyMatch(name -> page.labels().getOrDefault(name, "").equals(label.getValue())));
+                    .anyMatch(
+                        name -> page.labels().getOrDefault(name, "").equals(label.getValue())));
   }
 }

@@ -1,7 +1,5 @@
 package io.leeway.server.alerting;
 
-import io.leeway.coordinator.answer.Basis;
-import io.leeway.coordinator.answer.AlertState;
 import static io.leeway.server.alerting.Snapshots.FIRING;
 import static io.leeway.server.alerting.Snapshots.page;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +9,8 @@ import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.roster.Roster;

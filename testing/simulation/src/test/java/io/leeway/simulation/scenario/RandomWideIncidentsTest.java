@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.time.Timetable;
@@ -19,8 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Hundreds of disks fill and empty at random, while coordinators and relays restart and servers die.
- * Every page is judged by the test's own record of the disks.
+ * Hundreds of disks fill and empty at random, while coordinators and relays restart and servers
+ * die. Every page is judged by the test's own record of the disks.
  */
 class RandomWideIncidentsTest {
   private static final int SERVERS = 40;
@@ -99,7 +100,9 @@ class RandomWideIncidentsTest {
           .put(disk.name(), isFull ? 91 + 8 * random.nextDouble() : 10);
     }
     shown.keySet().removeAll(dead);
-    shown.forEach((server, values) -> fleet.show(servers.get(server), "used", "disk", values));
+    shown.forEach(
+        (server, values) ->
+            fleet.show(requireNonNull(servers.get(server)), "used", "disk", values));
   }
 
   /** The first coordinator is never restarted, since the pages are read from its catalog. */
@@ -112,7 +115,7 @@ class RandomWideIncidentsTest {
     } else if (draw == 4 && dead.size() < 2) {
       String server = "s" + random.nextInt(SERVERS);
       if (dead.add(server)) {
-        servers.get(server).kill();
+        requireNonNull(servers.get(server)).kill();
       }
     }
   }
