@@ -61,6 +61,7 @@ These explain today's design.
 | entry | decision |
 | --- | --- |
 | [who-counts](who-counts.md) | A record names one run of an agent, and each digest lists the runs that the roster does not describe. |
+| [one-rule-for-tolerances](one-rule-for-tolerances.md) | A tolerance holds among members, holders and each group's servers. Profiles and last reports say who those are, so nothing is guessed. |
 | [trusted-code](trusted-code.md) | Policy code only proposes, and one small class at each tier makes the claim. *Cells keeps the rule, with other classes.* |
 | [lapsed-leases](lapsed-leases.md) | A report that comes after its lease does not count, and a change of the lease pauses answers. *The first half is replaced by late-is-not-lost.* |
 | [late-is-not-lost](late-is-not-lost.md) | A late report is evidence, and its answers stay widened. A region that is cut off is told of its own servers. |

@@ -280,3 +280,14 @@ These await a second reader.
 | `ApplyRulesTest`, five cases in which a second `apply` asked the fleet for a name, or for stopped readers | They are gone, since the cluster changes the reader's form. `recorded-name-fallback.test` has the living and the dead server. The case of bug 2232 now expects no question at all. |
 | `ApplyRulesTest`, three texts of readers | They go on with `else (...)` after `recorded (...)`. |
 | `DatagramTest`, the bytes of a report and an order | The sender's version is 12. |
+
+## With the one rule for tolerances
+
+These follow from [the rule](one-rule-for-tolerances.md), and await a second reader. Each now expects less to be usable or clear.
+
+| check | change |
+| --- | --- |
+| `series.test`, `tolerance-of-a-groups-only-holder.test`, `tolerance-of-an-emptied-sum.test` | A group whose only server is missing is listed as unknown, where it used to vanish. So the whole answer is not usable, a ranking that it led is not, and a high alert is unknown like a low one. Each now also expects that the other groups stay usable or clear. |
+| `tolerance-of-inner-groups.test` | `sum(sum by (app) (req))` is a result over several groups, and is 900 with the short one as last reported and 300 without. It is now unusable. |
+| `tolerance-of-named-metrics.test` | A server that died before the put is one of two holders of `errors`, whatever codes it had, so 40% no longer covers it. |
+| `tolerance-of-a-failed-exporter.test` | The failed server is the only holder of `days_left`, so that alert is unknown at once. The old expectations, clear and then unknown, are kept for a second metric that has another holder. |

@@ -1,6 +1,6 @@
 # Bug 2030: a tolerance cannot see which servers had the series unless it saw them go
 
-**Partly open.** A tolerance is of all selected servers, and not of those with the series, in a ranking with more series or groups than it fetches, in a rule file's alerts on each series, and for servers that fell silent before both a query's coordinator and their relay restarted. Of those that fell silent before it was put, only the metrics' names are known, and not labels such as `job`, nor how many of a query's groups they had. Select the servers by a label of their own, as in `sum(rate(requests_total{pool="web"}[1m]))`.
+**Partly open.** The [one rule for tolerances](../one-rule-for-tolerances.md) counts holders by their profiles, and its two marked tests pass unmarked. A server with no last report still counts for no group (`anAlertIsNotClearWithoutAGroupWhoseServerDiedBeforeTheQuery`), and a ranking can miss a group that has fallen behind its leaders. What follows tells of the first fix, which is deleted.
 
 Found by the author of the fix of bug 1743.
 

@@ -1,6 +1,6 @@
 # Bug 2352: a tolerance covers the only holder of a group
 
-**Partly open.** If over 16 groups, or most, are each one server's own, they are taken for pods unless their label is `job`. A tolerant `sum by (app) (req) < 50` is then clear without such a group's server. Page on `up == 0` too, or select that group in a rule of its own.
+**Mended** by [one rule for tolerances](../one-rule-for-tolerances.md). Every group that loses its last server is listed as unknown, unless its label is in the setting `passing_labels`. Its marked test passes unmarked. What follows tells of the first fix, which guessed.
 
 Shown on real processes by an independent test of alerts.
 

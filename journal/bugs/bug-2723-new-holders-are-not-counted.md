@@ -1,6 +1,6 @@
 # Bug 2723: a tolerance covers new servers that have most of the series
 
-**Open.** New servers whose windows are filling count against a tolerance as members, but not as servers with the series, unless those that they replace leave at the same beat. A sum of one small service in a large fleet can then be usable without most of its servers. Select them by a label of their own, or keep the old servers for one window.
+**Mended** by [one rule for tolerances](../one-rule-for-tolerances.md). A new server is a holder by its profile, or by its filling window until the profile is known. Its marked test passes unmarked. What follows tells how it was found.
 
 Found in the simulation by the author of the fix of [bug 2691](bug-2691-rare-series-still-often-unusable.md). The code before that fix does the same.
 

@@ -88,7 +88,7 @@ public final class Labels implements Comparable<Labels> {
   }
 
   /** The names must be sorted. */
-  Labels only(List<String> names) {
+  public Labels only(List<String> names) {
     if (names.isEmpty()) {
       return NONE;
     }

@@ -16,6 +16,7 @@ import java.util.List;
  * @param awaited whether their relay is still waiting for them
  * @param wereHeard whether they count as silent only because their reports could not be used
  * @param areUnread whether they lack a value only because of inputs that have never been read
+ * @param areFilling whether their agents have begun on the term, and wait for its windows to fill
  */
 public record Absence(
     int zone,
@@ -23,9 +24,11 @@ public record Absence(
     Reason reason,
     boolean awaited,
     boolean wereHeard,
-    boolean areUnread) {
+    boolean areUnread,
+    boolean areFilling) {
   public Absence(int zone, Positions sources, Reason reason, boolean awaited, boolean wereHeard) {
-    this(zone, sources, reason, awaited, wereHeard, /* areUnread= */ false);
+    this(
+        zone, sources, reason, awaited, wereHeard, /* areUnread= */ false, /* areFilling= */ false);
   }
 
   /** Of members whose agents gave a reason. */
@@ -36,7 +39,8 @@ public record Absence(
         Reason.of(given),
         /* awaited= */ false,
         /* wereHeard= */ false,
-        given == Unknown.INPUT_UNREAD);
+        given == Unknown.INPUT_UNREAD,
+        given == Unknown.WINDOW_FILLING);
   }
 
   public Absence(int zone, Positions sources, Reason reason, boolean awaited) {
@@ -82,12 +86,13 @@ public record Absence(
   public void write(WireWriter out) {
     out.unsigned(zone);
     out.shared(sources, CompactPositions::write);
-    out.choice(reason).flag(awaited).flag(wereHeard).flag(areUnread);
+    out.choice(reason).flag(awaited).flag(wereHeard).flag(areUnread).flag(areFilling);
   }
 
   public static Absence read(WireReader in) {
     int zone = in.index();
     Positions sources = in.shared(Positions.class, CompactPositions::read);
-    return new Absence(zone, sources, in.choice(Reason.values()), in.flag(), in.flag(), in.flag());
+    return new Absence(
+        zone, sources, in.choice(Reason.values()), in.flag(), in.flag(), in.flag(), in.flag());
   }
 }

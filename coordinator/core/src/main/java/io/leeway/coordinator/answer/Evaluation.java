@@ -1,7 +1,6 @@
 package io.leeway.coordinator.answer;
 
 import io.leeway.model.formula.Labels;
-import io.leeway.model.formula.Lineage;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Bound;
@@ -9,11 +8,15 @@ import io.leeway.model.query.Query;
 import io.leeway.model.work.WorkMeter;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -189,53 +192,57 @@ public final class Evaluation {
   }
 
   /**
-   * Returns the same evaluation, with no tolerance in the values that are of some groups of series.
-   * The rest stands for a group that is not listed, unless the map says that it may go.
+   * Returns the same evaluation, with no tolerance in the values that have all the labels of one of
+   * some groups. A group that has no such value is listed as unknown.
    */
-  public Evaluation notTolerating(Map<Lineage, Boolean> groups) {
+  public Evaluation withUnknown(List<SortedMap<String, String>> groups) {
     if (groups.isEmpty()) {
       return this;
     }
-    Set<Lineage> unlisted = new HashSet<>(groups.keySet());
-    unlisted.removeIf(group -> groups.getOrDefault(group, false));
-    List<List<String>> tested = groups.keySet().stream().map(Lineage::names).distinct().toList();
-    List<Value> changed = new ArrayList<>(values.size());
-    for (Value value : values) {
-      List<Lineage> lacking =
-          tested.stream()
-              .map(names -> Lineage.including(value.labels(), names))
-              .filter(groups::containsKey)
-              .toList();
-      lacking.forEach(unlisted::remove);
-      changed.add(lacking.isEmpty() ? value : value.notTolerated());
+    Map<List<String>, Set<Labels>> byNames = new HashMap<>();
+    for (SortedMap<String, String> group : groups) {
+      byNames
+          .computeIfAbsent(List.copyOf(group.keySet()), first -> new HashSet<>())
+          .add(Labels.of(group));
     }
-    return new Evaluation(
-        changed,
-        gone,
-        rest == null || unlisted.isEmpty() ? rest : rest.notTolerated(),
-        termsWithData,
-        silence);
+    Set<Labels> unlisted = new TreeSet<>();
+    byNames.values().forEach(unlisted::addAll);
+    List<Value> changed = new ArrayList<>(values);
+    byNames.forEach(
+        (names, unknown) ->
+            changed.replaceAll(
+                value -> {
+                  Labels group = value.labels().only(names);
+                  if (!unknown.contains(group)) {
+                    return value;
+                  }
+                  unlisted.remove(group);
+                  return value.notTolerated();
+                }));
+    return withValues(changed, unlisted);
   }
 
   /**
    * Returns the same evaluation, with no tolerance wherever another that may as well be true
-   * differs from it. A group for which an alert holds only in the other is unknown, and unlisted.
+   * differs from it. A group that only the other has is listed as unknown.
    */
   public Evaluation agreeingWith(Evaluation other, Bound bound) {
     Map<Labels, Value> others = other.byLabels();
     List<Value> agreed = new ArrayList<>(values.size());
     for (Value value : values) {
-      Value supposed = others.remove(value.labels());
-      agreed.add(supposed == null ? value : value.agreeingWith(supposed, bound));
+      agreed.add(value.agreeingWith(others.remove(value.labels()), bound));
     }
-    List<Value> hidden = new ArrayList<>(gone);
-    gone.forEach(value -> others.remove(value.labels()));
-    for (Value supposed : others.values()) {
-      if (rest != null && supposed.holds()) {
-        hidden.add(new Value(supposed.labels(), rest.result().inDoubt(), Condition.UNKNOWN));
-      }
+    return withValues(agreed, others.keySet());
+  }
+
+  private Evaluation withValues(List<Value> known, Set<Labels> unknown) {
+    List<Value> all = known;
+    if (rest != null && !unknown.isEmpty()) {
+      all = new ArrayList<>(known);
+      unknown.stream().map(rest::unknownAs).forEach(all::add);
+      all.sort(Comparator.comparing(Value::labels));
     }
-    return new Evaluation(agreed, hidden, rest, termsWithData, silence);
+    return new Evaluation(all, gone, rest, termsWithData, silence);
   }
 
   /** Returns the same evaluation, with the usable values and the verdicts of a tolerant one. */

@@ -241,13 +241,14 @@ public record Result(
   boolean isFarFrom(Result other, Bound bound) {
     return ranking.isEmpty()
         ? areApart(reported, other.reported, bound)
-        : IntStream.range(0, Math.min(ranking.size(), other.ranking.size()))
-            .anyMatch(
-                at ->
-                    areApart(
-                        ranking.get(at).overReported(),
-                        other.ranking.get(at).overReported(),
-                        bound));
+        : ranking.size() != other.ranking.size()
+            || IntStream.range(0, ranking.size())
+                .anyMatch(
+                    at ->
+                        areApart(
+                            ranking.get(at).overReported(),
+                            other.ranking.get(at).overReported(),
+                            bound));
   }
 
   private static boolean areApart(@Nullable Range one, @Nullable Range other, Bound bound) {

@@ -28,9 +28,14 @@ public record Value(Labels labels, Result result, @Nullable Condition condition)
     return new Value(labels, result, condition == null ? null : condition.neverFailing());
   }
 
-  /** A verdict stands if the other value has it too, however far apart the two are. */
-  Value agreeingWith(Value other, Bound bound) {
-    if (condition != null
+  /**
+   * A verdict stands if the other value has it too, however far apart the two are. The other is
+   * null if its evaluation has no such group.
+   */
+  Value agreeingWith(@Nullable Value other, Bound bound) {
+    if (other == null) {
+      return condition == null || holds() ? with(result.inDoubt()).notTolerated() : this;
+    } else if (condition != null
         && other.condition != null
         && condition.overAll() == Truth.UNKNOWN
         && condition.overTolerated() != Truth.UNKNOWN
@@ -40,6 +45,14 @@ public record Value(Labels labels, Result result, @Nullable Condition condition)
     return result.actOn() == Basis.REPORTED && result.isFarFrom(other.result, bound)
         ? with(result.inDoubt())
         : this;
+  }
+
+  /** Returns the value of one group for which this stands, and whose servers are all missing. */
+  Value unknownAs(Labels group) {
+    Value strict = notTolerated();
+    Coverage coverage = strict.result.coverage();
+    return new Value(
+        group, Result.unavailable(coverage.missing().reason(), coverage), strict.condition);
   }
 
   Value toleratedAs(Value tolerant) {

@@ -20,6 +20,7 @@ import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.profile.ProfileView;
+import io.leeway.model.profile.SoughtSeries;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Need;
@@ -108,11 +109,6 @@ public final class Certifier {
   private final CatalogView view;
   private final CommonRanges commonRanges;
   private final RosterScanner scanner;
-
-  /**
-   * Each tolerant query of series keeps one of these until the next instant, so they are shared.
-   */
-  private final Map<Roster, Servers> serversByRoster = new IdentityHashMap<>(2);
 
   /** Null until the catalog has been confirmed. */
   private @Nullable Roster roster;
@@ -218,7 +214,6 @@ public final class Certifier {
     private final AbsentZones absentZones;
     private final Roster answeredBy;
     private final TermResults results;
-    private @Nullable Servers restingServers;
     private final Map<Group, Evaluation> evaluations = new IdentityHashMap<>();
     private final Map<Group, List<Group>> lenders = new IdentityHashMap<>();
     private final Map<Loan, Integer> membersOfLoans = new HashMap<>();
@@ -556,11 +551,9 @@ public final class Certifier {
           countMembers(group.terms().subList(0, terms.size()), group.groupQuery().widestTerm())
               + guests.count();
       return evaluate(
-          standing.id(),
           asked,
           group,
           terms,
-          group.groupQuery().ownHolders(),
           () -> ownSilence(asked, group, terms, answeredBy),
           members,
           termsAgree(query, group),
@@ -594,11 +587,9 @@ public final class Certifier {
         agree &= !undescribed.divide(expression.terms());
       }
       return evaluate(
-          standing.id(),
           query,
           group,
           terms,
-          group.groupQuery().ownHolders(),
           () -> ownSilence(query, group, terms, answeredBy),
           members,
           agree,
@@ -633,24 +624,13 @@ public final class Certifier {
             List<List<Silence.Origin>> origins = overlaps.originsOf(group, lendersTo(group));
             return new Silence(asked, terms, () -> origins, picksOf(group, asked), List::of);
           };
-      return evaluate(
-          standing.id(),
-          asked,
-          group,
-          terms,
-          group.groupQuery().holdersWithLoans(),
-          silence,
-          members,
-          agree,
-          meter);
+      return evaluate(asked, group, terms, silence, members, agree, meter);
     }
 
     private Evaluation evaluate(
-        String queryId,
         Query asked,
         Group group,
         List<TermResult> terms,
-        Holders holders,
         Supplier<Silence> silence,
         int members,
         boolean agree,
@@ -658,7 +638,6 @@ public final class Certifier {
       meter.charge(STEPS_PER_TERM * group.terms().size());
       Expression expression = asked.expression();
 
-      boolean isDiluted = false;
       BitSet empty = new BitSet();
       for (int index = 0; index < terms.size(); index++) {
         ResolvedTerm term = group.terms().get(index);
@@ -677,18 +656,14 @@ public final class Certifier {
                 asked, terms, members, isOfExporters ? Reason.NO_SERIES : Reason.NO_MEMBERS);
           }
         }
-        isDiluted |=
-            !asked.tolerance().isNone()
-                && Dilution.lacksTooMany(
-                    asked.tolerance(), term, resultOf(term), answeredBy, scanner);
       }
-      Holders.Lack lack =
-          holders.observe(
+      ToleranceRule rule =
+          new ToleranceRule(
               asked,
               terms,
-              new Holders.Sources(
-                  queryId, silence, view.pastValues(), restingServers(), this::allServers));
-      Query tolerant = isDiluted || lack.isOfAll() ? asked.withoutTolerance() : asked;
+              index -> holdersOf(group, expression, index),
+              view.catalog().settings().passingLabels(),
+              group.groupQuery().isNewAt(instantUs));
       ExcusedAbsence absence = group.groupQuery().absence();
       List<TermResult> doubted =
           absence == null
@@ -700,18 +675,7 @@ public final class Certifier {
                   view.profiles(),
                   timetable,
                   index -> wasInALastReport(asked, group, index));
-      Evaluation evaluation = Evaluation.of(tolerant, doubted, members, agree, meter);
-      if (!isDiluted && lack.sparesOtherTerms(expression, terms)) {
-        evaluation =
-            evaluation.toleratedAsIn(
-                Evaluation.supposing(asked, lack.widening(doubted), members, agree));
-      }
-      evaluation = evaluation.notTolerating(lack.groups());
-      for (List<TermResult> other : lack.alternatives()) {
-        evaluation =
-            evaluation.agreeingWith(
-                Evaluation.supposing(asked, other, members, agree), asked.bound());
-      }
+      Evaluation evaluation = rule.evaluate(doubted, members, agree, meter);
       evaluation = doubted.equals(terms) ? evaluation : evaluation.map(Result::blamingMaintenance);
       List<Integer> unjudged = group.groupQuery().termsWithUnjudged(asked, terms);
       boolean hasFailed = !unjudged.isEmpty();
@@ -723,7 +687,7 @@ public final class Certifier {
                 : evaluation.clearingOnlyOverAll();
       }
       if (!hasFailed
-          && (lack.isOfAll() ? lack.isWarmingUp() : mayHideReboot)
+          && (rule.hasShortTerm() ? rule.lacksOnlyWindows() : mayHideReboot)
           && terms.stream()
               .allMatch(term -> asked.tolerance().allows(term.missing(), term.members()))) {
         evaluation = evaluation.map(Result::blamingWindows);
@@ -758,15 +722,12 @@ public final class Certifier {
                   .toList());
     }
 
-    private Servers allServers() {
-      return serversByRoster.computeIfAbsent(answeredBy, Servers::allIn);
-    }
-
-    private Servers restingServers() {
-      if (restingServers == null) {
-        restingServers = Servers.restingIn(answeredBy);
-      }
-      return restingServers;
+    /** A query that reads a shared term has only the holders that its own selectors allow. */
+    private HolderCount holdersOf(Group group, Expression asked, int index) {
+      ResolvedTerm term = group.terms().get(index);
+      SoughtSeries sought =
+          group.isSharing() ? group.groupQuery().soughtBy(asked.terms().get(index)) : term.sought();
+      return new HolderCount(sought, term.resolveMembers(answeredBy), view.profiles());
     }
 
     private static Map<Term, Pick> picksOf(Group group, Query asked) {

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.formula.Formula;
+import io.leeway.model.profile.SoughtSeries;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
+import io.leeway.protocol.time.AnswerTimes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,8 +28,8 @@ public final class GroupQuery {
   private int widest = -1;
   private @Nullable ExcusedAbsence absence;
   private @Nullable Map<Integer, Unjudged> unjudgedByTerm;
-  private Holders ownHolders = new Holders(null);
-  private @Nullable Holders holdersWithLoans;
+  private final Map<Term, SoughtSeries> soughtByPicked = new IdentityHashMap<>(0);
+  private long newUntilUs = Long.MAX_VALUE;
 
   /**
    * Returns the query as it is asked of the group that owns this. Throws if the group has other
@@ -49,9 +52,9 @@ public final class GroupQuery {
             query.alert() != null
                 && expression.parts().stream().anyMatch(Formula.Absent.class::isInstance);
         absence = testsAbsence ? new ExcusedAbsence() : null;
-        ownHolders = new Holders(null);
-        holdersWithLoans = null;
+        newUntilUs = Long.MAX_VALUE;
       }
+      soughtByPicked.clear();
       whole = query;
       asked = narrowed;
       widest = findWidest(needed);
@@ -92,15 +95,21 @@ public final class GroupQuery {
     return absence;
   }
 
-  Holders ownHolders() {
-    return ownHolders;
+  /** Takes one of the query's own terms, which it reads from a shared one. */
+  SoughtSeries soughtBy(Term picked) {
+    return soughtByPicked.computeIfAbsent(picked, SoughtSeries::of);
   }
 
-  Holders holdersWithLoans() {
-    if (holdersWithLoans == null) {
-      holdersWithLoans = new Holders(ownHolders);
+  /**
+   * Returns whether the first evaluation here was so recent that a server which was there by then
+   * may still be filling its windows.
+   */
+  boolean isNewAt(long instantUs) {
+    if (newUntilUs == Long.MAX_VALUE) {
+      newUntilUs =
+          instantUs + requireNonNull(asked).expression().reachUs() + AnswerTimes.FIRST_REPORTS_US;
     }
-    return holdersWithLoans;
+    return instantUs < newUntilUs;
   }
 
   private static int findWidest(List<Term> terms) {

@@ -15,21 +15,18 @@ import io.leeway.model.keyed.Question;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.profile.SoughtSeries;
 import io.leeway.model.query.Liveness;
-import io.leeway.model.query.Selector;
 import io.leeway.model.query.Specialiser;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.CommonNames;
-import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
@@ -79,9 +76,6 @@ public class ResolvedTerm {
 
   /** What a member evaluates over its series, apart from any tests of labels. */
   private final ServerExpression ofSeries;
-
-  /** Some parts of its members, which only {@link Dilution} asks for. */
-  private Map<Selector, MemberSetCache> parts = Map.of();
 
   /** Its declared metrics, among those of the roster last asked about. */
   private List<Metric> declared = List.of();
@@ -199,14 +193,6 @@ public class ResolvedTerm {
   /** Searches for its members, unless they are already known for this roster. */
   public final MemberSet resolveMembers(Roster in) {
     return membership.resolve(in).countingFor(metricOfMembers);
-  }
-
-  /** Finds the sources of a narrower selector, and remembers them for the next beat. */
-  final MemberSet resolvePart(Selector selector, Roster in, RosterScanner scanner) {
-    if (parts.isEmpty() || parts.size() > Grouping.MAX_GROUPS) {
-      parts = new HashMap<>();
-    }
-    return parts.computeIfAbsent(selector, first -> new MemberSetCache(first, scanner)).resolve(in);
   }
 
   /** How many sources its selector picks that are in maintenance or do not have its metric. */

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Settings;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,6 +54,21 @@ class HoldersOfGroupsTest {
     IntStream.range(0, 2).forEach(index -> show(db.get(index), "db", index));
     fleet.runBeats(4);
     assertThat(usableJobs()).containsExactly("db", "web");
+  }
+
+  @Test
+  void theGroupsOfALabelGoWithTheirServersOnlyWhileItIsAPassingOne() {
+    fleet.put("q", "sum by (job) (req) within 1 tolerate 20% missing");
+    fleet.runBeats(6);
+    db.forEach(fleet::stopShowing);
+    fleet.runBeats(4);
+    assertThat(fleet.latest("q").mayBeActedOn()).isFalse();
+
+    Settings settings = new Settings(Timetable.DEFAULT, 0, 0, List.of("job"));
+    assertThat(fleet.submit(new Command.Configure(settings))).isTrue();
+    fleet.runBeats(2);
+
+    assertThat(fleet.latest("q").mayBeActedOn()).isTrue();
   }
 
   private List<String> usableJobs() {

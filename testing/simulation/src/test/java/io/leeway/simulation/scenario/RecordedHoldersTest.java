@@ -16,7 +16,6 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a tolerance fares when the relays' records are old, or take time to come. */
 class RecordedHoldersTest {
@@ -165,11 +164,31 @@ class RecordedHoldersTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2723: a server that was already warming up is not taken for a holder")
   void serversThatJoinedBeforeMostHoldersLeftAreMissed() {
     replaceMostHolders(/* beatsLater= */ 1);
 
     assertThat(fleet.answers("total", 3)).noneMatch(Answer::mayBeActedOn);
+  }
+
+  @Test
+  void newServersOfABusyZoneAreHoldersAtEveryCoordinatorBeforeTheirProfilesAreWritten() {
+    ExporterFleet two = new ExporterFleet(2);
+    IntStream.range(0, 60).forEach(n -> two.addServer("s" + n, "ams"));
+    Consumer<String> addHolder =
+        id -> two.show(two.addServer(id, "ams"), "requests", "app", Map.of("web", 100.0));
+    IntStream.range(0, 3).forEach(n -> addHolder.accept("old" + n));
+    two.put("total", "sum(min_over_time(requests[20s])) within 1 tolerate 20% missing");
+    two.runBeats(16);
+    for (int beat = 0; beat < 8; beat++) {
+      two.show(two.addServer("other" + beat, "ams"), "temp", "core", Map.of("0", 1.0));
+      two.runBeats(1);
+      assertThat(two.world.coordinators()).allMatch(at -> two.latestAt(at, "total").mayBeActedOn());
+    }
+
+    IntStream.range(0, 3).forEach(n -> addHolder.accept("new" + n));
+    two.runBeats(3);
+
+    assertThat(two.world.coordinators()).noneMatch(at -> two.latestAt(at, "total").mayBeActedOn());
   }
 
   @Test

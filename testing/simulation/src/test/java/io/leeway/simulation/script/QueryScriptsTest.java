@@ -164,7 +164,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2030: only the names of a server's metrics are known before a query")
   void aToleranceIsOfHoldersOfOneJobThatDiedBeforeTheQuery() {
     run(
         "holders of a job before the query",
@@ -185,7 +184,24 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2030: an alert's listing has only the servers at fault")
+  @ExpectedToFail("Bug 2030: nothing says which groups a server with no last report had")
+  void anAlertIsNotClearWithoutAGroupWhoseServerDiedBeforeTheQuery() {
+    run(
+        "a group's server before the query",
+        """
+        page a req{app=db}=100
+        page b req{app=web}=100
+        source a site=ams
+        source b site=ams
+        cut a
+        beat 4
+        query idle sum by (app) (req) < 50 tolerate 1 missing
+        beat 12
+        expect idle: unknown
+        """);
+  }
+
+  @Test
   void anAlertOnEachSeriesIsNotClearWithoutItsOnlyHolder() {
     run(
         "only holder of each series",
@@ -499,7 +515,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2352: services with one server each look like pods")
   void anAlertOnALowSumIsNotClearWithoutOneOfSeveralLoneServices() {
     run(
         "lone services",

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.simulation.evidence.AnyProposal;
 import io.leeway.simulation.evidence.RenewedKeys;
 import io.leeway.simulation.scenario.LateReports;
+import io.leeway.simulation.scenario.RandomTolerances;
 import io.leeway.simulation.scenario.RareCases;
 import io.leeway.simulation.scenario.SteppedClocks;
 import io.leeway.simulation.scenario.UnlistedOffender;
@@ -551,6 +552,34 @@ reports[source] = said = new SourceReport(
             "outliers == null ? ranges.get(source) :",
             "outliers == null ? Range.ALL :")),
 
+    A_TOLERANCE_COVERS_ALL_THE_HOLDERS(
+        "TrueTolerances", new Patch("coordinator.evidence.ToleranceRule", "missing < all &&", "")),
+
+    A_SERVER_THAT_IS_WARMING_UP_IS_NO_HOLDER(
+        "TrueTolerances",
+        new Patch(
+            "coordinator.evidence.HolderCount",
+            "profiled += holders;",
+            "profiled += part.reason() == Reason.WARMING_UP ? 0 : holders;")),
+
+    A_TOLERANCE_COVERS_A_GROUPS_LAST_SERVER(
+        "TrueTolerances", new Patch("coordinator.evidence.ShortGroups", "left > 0 &&", "")),
+
+    A_RESULT_OVER_GROUPS_IS_NOT_TRIED_WITH_ONE_GONE(
+        "TrueTolerances",
+        new Patch(
+            "coordinator.evidence.ToleranceRule",
+            "supposing(results, ShortGroups::asGone)",
+            "results")),
+
+    /** This one is too strict, and only makes answers unusable. */
+    A_PODS_GROUP_OUTLASTS_ITS_SERVER(
+        "TrueTolerances",
+        new Patch(
+            "coordinator.evidence.ShortGroups",
+            "this.passingLabels = passingLabels;",
+            "this.passingLabels = List.of(Schema.INSTANCE);")),
+
     A_NOTICE_IS_DATED_BY_ITS_ARRIVAL(
         "TrueNotices",
         new Patch(
@@ -640,6 +669,23 @@ reports[source] = said = new SourceReport(
         .filter(bug -> bug.caughtBy.equals(AnyProposal.class.getSimpleName()));
   }
 
+  /** {@code RandomTolerancesTest} shows that the same seeds pass without the bug. */
+  @Tag("planted-bugs")
+  @Execution(ExecutionMode.CONCURRENT)
+  @ParameterizedTest
+  @MethodSource("bugsOfTolerances")
+  void isCaughtInAFleetOfServices(Bug bug, @TempDir Path scratch) throws Exception {
+    try (Mutant mutant = new Mutant(bug.patch, scratch)) {
+      assertThat(mutant.brokenBy(RandomTolerances.class))
+          .as("what catches %s", bug)
+          .hasValue(bug.caughtBy);
+    }
+  }
+
+  static Stream<Bug> bugsOfTolerances() {
+    return Stream.of(Bug.values()).filter(bug -> bug.caughtBy.equals("TrueTolerances"));
+  }
+
   private static Set<Hardship> hardshipsFor(Bug bug) {
     if (bug == Bug.A_DIGEST_COUNTS_WITHOUT_A_PROOF_OF_ITS_TIME) {
       return Set.of(Hardship.FROZEN_RELAYS);
@@ -652,6 +698,7 @@ reports[source] = said = new SourceReport(
   static Stream<Bug> bugsForTheSeeds() {
     Set<Bug> bugs = EnumSet.complementOf(EnumSet.copyOf(bugsWithScripts()));
     bugsOfTheLink().forEach(bugs::remove);
+    bugsOfTolerances().forEach(bugs::remove);
     // It has a script, but the seeds must go on reaching it too.
     bugs.add(Bug.AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE);
     // CI divides the bugs among its jobs.

@@ -1,0 +1,38 @@
+# One rule for tolerances
+
+## The problem
+
+Every selected server is a member of a term of series, so 5% of the members can be all the servers that matter. Since [bug 1743](bugs/bug-1743-tolerance-hides-the-holders.md),
+a coordinator inferred who those were. It watched each term's counts fall, blamed the servers that had just gone missing, and asked their relays for records. About twenty bugs
+each added a case, and a constant, `FEW_KEYS = 16`, guessed whether a label was a pod's. Three stayed open, and each was shown on real processes:
+
+- [2030](bugs/bug-2030-holders-that-were-never-seen.md): a sum of 300 was usable at 100, and `lag > 5` was clear with its only server dead.
+- [2352](bugs/bug-2352-only-holder-of-a-group.md): `sum by (app) (req) < 50` was clear without an app's only server.
+- [2723](bugs/bug-2723-new-holders-are-not-counted.md): a deploy left a rate usable at a third.
+
+A generated test, `RandomTolerancesTest`, was written first from the rule in the manual. The old code failed 28 of its 30 seeds.
+
+## The decision
+
+Two facts are now kept, and nothing is inferred: each server's profile, and each missing server's last report. [The rule](../docs/queries.md#the-rule-for-tolerances) is a function of
+those and of one instant's results. `ToleranceRule`, `HolderCount` and `ShortGroups` replace `Holders`, `LostSeries`, `RecordedSeries`, `DepletedGroups`, `Dilution` and `Lineage`.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| Who counts the holders? | The coordinator that answers. It counts the missing ones, and then the others zone by zone only until the tolerance holds. A term of one value whose own count already suffices looks nothing up. | Two counts in each partial, as first designed. A silent zone has no partial, so the lookup was needed anyway. |
+| Is a high alert clear without a group's only server, if it fails both as last reported and at 0? | No. The group is unknown whatever the condition. | The old exception. It left `max by (app) (lag) > 5` clear with a service dead, while `max(lag{app="db"}) > 5` was unknown. |
+| Which groups of the answer does a short group of a term spoil? | Those that have its labels. All others are tried as last reported and as gone. | Following labels through each `label_replace` and join (`Lineage`). The two trials passed all of its tests. |
+| What of `sum by (job) (max by (job, pod) (x))`? | The passing label is left out, so the job is the group, and each pod counts as a server. | Holders alone, as first designed. A job with two of three servers dead was then usable, which `HoldersOfGroupsTest` forbids. |
+| Is a new server a holder before its profile is in the catalog? | Yes, while its agent says that it is filling a window of the term. | No, as first designed. A busy zone writes its profiles once in 30 s, which would leave 2723 open for that long at every other coordinator. To count every new server would leave rare metrics unusable in a living fleet. |
+
+## Wrong guesses
+
+- A term with no missing holder was first passed over without reading its last reports. But an agent that restarts while its input is down may list no metrics, and
+  `tolerance-of-recorded-holders.test` failed. Last reports now count whatever the profile says.
+- Three of the generated test's first failures on the new code were the judge's. It took a failed exporter of another metric for a missing member, and lacked the rule that no tolerance
+  clears an alert on each series over an exporter that stays down.
+- The rule does not replace `Unjudged`. That asks for how long a living server has failed, which is in neither fact. `OwnGroups` stays too, since it ends a page with no last report at all.
+
+## What is left
+
+A server with no last report counts only among holders, and a ranking cannot count the servers of a group that it does not fetch. Both remain as bug 2030.
