@@ -42,6 +42,7 @@ since its two remainders are in cells of their own. Other gaps between zones sti
 
 A selector that arrives during a read finds no list of its own, and is not evaluated until the next. It never takes another's list for the whole.
 Equal shares of 24 MiB left three inputs 8 MiB each, which is two selectors of 10,000 series, so pages may borrow a sixth of the heap.
+At first a loan was noted only after the read, so several large pages could each have filled the whole pool at once. A read that outgrows its share now holds what is left until it ends.
 
 A list of values is a lookup, so it is exempt from the limit of 1,000 characters, and its expression is sent in pieces. Sending digests of the values would have kept to one datagram only up to
 about a hundred values, and could select a wrong series. The name of a passed limit travels with the names of failing inputs, so no text is added to the path of answers.

@@ -117,7 +117,7 @@ class Edge:
         subprocess.run(counters, check=True, stdout=subprocess.DEVNULL)
 
 
-def compare_panels(cluster: Cluster, prometheus: str) -> None:
+def await_steady_service(cluster: Cluster) -> None:
     client = Client([cluster.url], timeout_s=120)
     is_serving = f'haproxy_backend_active_servers{{proxy="cache"}}[{WINDOW_S + 5}s]'
     client.put_query("filled", f"sum(min_over_time({is_serving})) == {len(SLOTS_BY_SITE)}")
@@ -127,6 +127,8 @@ def compare_panels(cluster: Cluster, prometheus: str) -> None:
         time.sleep(1)
     client.delete_query("filled")
 
+
+def compare_panels(cluster: Cluster, prometheus: str) -> None:
     # Without a value of its own for "All", Grafana lists every value of a variable.
     listed = "|".join(["varnish", *(f"slot{n + 1}" for n in range(max(SLOTS_BY_SITE.values())))])
     written = requests_in(json.loads((EXAMPLE / "dashboard.json").read_text()))
@@ -178,6 +180,8 @@ def run(processes: Processes) -> None:
     await_exporters(cluster, sum(len(edge.jobs) for edge in edges))
     rules = EXAMPLE / "rules.yml"
     prometheus = start_prometheus(processes, edges, alertmanager.address, rules)
+    # Prometheus did not see the servers start, so no rule of Leeway's may look back to then.
+    await_steady_service(cluster)
     cluster.command("apply", str(rules))
     compare_panels(cluster, prometheus)
     compare_alerts(edges, alertmanager)

@@ -25,6 +25,9 @@ public final class Daemon implements AutoCloseable {
   /** Retiring takes three beats or so, and a service manager waits 90 s before it kills. */
   private static final Duration RETIREMENT_PATIENCE = Duration.ofSeconds(30);
 
+  /** Windows may take one part in so many of the heap, so that a larger -Xmx raises their limit. */
+  private static final int PARTS_OF_THE_HEAP = 6;
+
   private final List<Collector> collectors = new CopyOnWriteArrayList<>();
 
   /**
@@ -141,6 +144,7 @@ public final class Daemon implements AutoCloseable {
         store -> {
           Checkpointer.restore(store, config);
           store.recordGauges();
+          store.allowWindows(Runtime.getRuntime().maxMemory() / PARTS_OF_THE_HEAP);
           config.inputs().forEach(it -> it.addFeeds(store));
         });
   }

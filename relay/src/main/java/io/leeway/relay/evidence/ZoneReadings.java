@@ -85,9 +85,12 @@ final class ZoneReadings {
     return reading < 0 ? REASONS[~reading] : null;
   }
 
-  /** Returns whether a reading is unknown only for its keys, of which fewer might fit. */
+  /** Returns whether a reading is unknown only for its keys or series, of which fewer might fit. */
   static boolean overflows(int reading) {
-    return reasonOf(reading) == Unknown.TOO_MANY_KEYS || reasonOf(reading) == Unknown.KEY_TOO_LARGE;
+    Unknown reason = reasonOf(reading);
+    return reason == Unknown.TOO_MANY_KEYS
+        || reason == Unknown.KEY_TOO_LARGE
+        || reason == Unknown.TOO_MANY_SERIES;
   }
 
   void begin(Inputs next) {

@@ -113,6 +113,13 @@ final class ExporterHealth implements InputNotes.Keeper {
     return new Doubt(awaited, null, Labels.NONE, null);
   }
 
+  /**
+   * Returns the claim of the page itself, which may have any metric only while it has shown none.
+   */
+  Claim ofThePage() {
+    return new Claim(metric -> !had.isEmpty(), expected, Set.of());
+  }
+
   /** Returns what is unknown while every read so far has failed. */
   Doubt withoutAnyPage() {
     return new Doubt(awaited, null, Labels.NONE, new Claim(given, expected, Set.of()));

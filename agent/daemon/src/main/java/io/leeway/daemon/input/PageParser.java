@@ -223,6 +223,11 @@ final class PageParser {
     return isBlank;
   }
 
+  /** Returns about how much memory it keeps for the next page, of the metrics that are wanted. */
+  long rememberedBytes() {
+    return Math.min(parsedBytes, scrape.maxBytes());
+  }
+
   boolean hasCounters() {
     return hasCounters;
   }

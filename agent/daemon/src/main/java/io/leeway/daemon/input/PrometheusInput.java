@@ -73,6 +73,7 @@ public final class PrometheusInput implements Input {
   private volatile @Nullable Feed pageFeed;
   private Duration lastReadTook = Duration.ZERO;
   private long reads;
+  private long borrowedBytes;
 
   /** The metrics that no query needs and that could not be recorded, which are seldom tried. */
   private Set<String> leftOut = Set.of();
@@ -222,7 +223,13 @@ public final class PrometheusInput implements Input {
     TimeInterval when = reading.when();
     lastReadTook = Duration.of(when.widthUs(), ChronoUnit.MICROS);
     Scrape published = health.judge(builder, parser::linesOf);
-    spare.lend(this, builder.bytes() - maxBytes);
+    // A page keeps a little more than it needs, so that it can grow while another has the rest.
+    borrowedBytes = Math.min(builder.bytes() * 9 / 8, builder.maxBytes()) - maxBytes;
+    spare.lend(this, borrowedBytes);
+    if (parser.rememberedBytes() > 2 * (maxBytes + Math.max(0, borrowedBytes))) {
+      // Most of them are of selectors that were given up, and the memory for those is returned.
+      lastSamples.clear();
+    }
     Scrape scrape = published.withWholeSelections();
     pagesUp = scrape.metrics().getOrDefault(UP, Scrape.EMPTY.family(UP));
     sample.putSeries(published, when.earliestUs(), when.widthUs());
@@ -287,8 +294,8 @@ public final class PrometheusInput implements Input {
   /** Reads the page, and at once again as text if a trial of OpenMetrics has come to nothing. */
   private Reading readPage(InputSample sample) throws IOException {
     Scrape.Builder builder =
-        new Scrape.Builder(
-                this::wants, metric -> !leftOut.contains(metric), maxBytes + spare.leftTo(this))
+        new Scrape.Builder(this::wants, metric -> !leftOut.contains(metric), maxBytes)
+            .borrowingFrom(() -> spare.lendAllTo(this))
             .siftingFor(requireNonNull(feeds).up(), this::needsItself)
             .givingUpFirst(this::isOnlyAskedAbout)
             .sharedAmong(() -> requireNonNull(feeds).up().tokensByMetric());
@@ -301,6 +308,7 @@ public final class PrometheusInput implements Input {
         return new Reading(builder, parser, when);
       }
     } catch (IOException e) {
+      spare.lend(this, borrowedBytes);
       format.onFailure();
       if (!isTrial || e.getCause() instanceof SocketTimeoutException) {
         throw e;
@@ -333,6 +341,7 @@ public final class PrometheusInput implements Input {
     if (feed == null) {
       feed = requireNonNull(feeds).store().addFeed(feedConfig.withOnly(it -> !it.equals(UP)));
       feed.outlastRestartsAs("page " + identity);
+      feed.claimOnly(health.ofThePage());
       feed.readEvery(sampling.interval());
       pageFeed = feed;
     }

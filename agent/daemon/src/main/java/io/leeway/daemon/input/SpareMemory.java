@@ -1,7 +1,7 @@
 package io.leeway.daemon.input;
 
-import java.util.HashMap;
 import java.util.Map;
+import java.util.WeakHashMap;
 
 /**
  * The memory that pages may borrow beyond their equal shares, in the order in which they come to
@@ -12,7 +12,9 @@ public final class SpareMemory {
   private static final int PARTS_OF_THE_HEAP = 6;
 
   private final long bytes;
-  private final Map<Input, Long> borrowed = new HashMap<>();
+
+  /** The keys are weak, since a read may end after its input has been removed. */
+  private final Map<Input, Long> borrowed = new WeakHashMap<>();
 
   SpareMemory(long bytes) {
     this.bytes = bytes;
@@ -26,6 +28,13 @@ public final class SpareMemory {
   synchronized long leftTo(Input input) {
     long ofAll = borrowed.values().stream().mapToLong(Long::longValue).sum();
     return Math.max(0, bytes - ofAll + borrowed.getOrDefault(input, 0L));
+  }
+
+  /** Lends an input all that is left, since a read cannot tell beforehand how much it needs. */
+  synchronized long lendAllTo(Input input) {
+    long left = leftTo(input);
+    lend(input, left);
+    return left;
   }
 
   /** Notes how much an input now holds beyond its share. */

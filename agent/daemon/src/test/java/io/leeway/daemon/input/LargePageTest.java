@@ -80,6 +80,19 @@ class LargePageTest {
   }
 
   @Test
+  void aLargerHeapHasRoomForMoreWindows() {
+    ServerExpression ofAll = rate(SeriesSelector.of("sent"));
+    server.store.allowWindows(128 << 20);
+    input.limitBytes(64 << 20);
+    server.want(ofAll);
+    for (int second = 0; second < 12; second++) {
+      read(linesOf(100_000, "sent{server=\"s%d\"} 1"));
+    }
+
+    assertThat(server.read(ofAll)).isEqualTo("0.0");
+  }
+
+  @Test
   void aSelectorThatComesDuringAReadIsNotGivenWhatAnotherFound() throws IOException {
     ServerExpression late = sum("status", is("state", "UP"));
     server.want(DOWN);
@@ -178,6 +191,24 @@ class LargePageTest {
 
     input.removeFeeds();
     assertThat(spare.leftTo(inputOf(SeriesFilter.NONE))).isEqualTo(4 << 20);
+  }
+
+  @Test
+  void memoryThatOneReadMayBeUsingIsNotLentTwice() {
+    SpareMemory spare = new SpareMemory(4 << 20);
+    input.limitBytes(1 << 20);
+    input.borrowFrom(spare);
+    server.want(DOWN);
+    PrometheusInput other = inputOf(SeriesFilter.NONE);
+    assertThat(spare.lendAllTo(other)).isEqualTo(4 << 20);
+    read(statusOf(10_000));
+    assertThat(server.read(DOWN)).isEqualTo("TOO_MANY_SERIES");
+
+    spare.lend(other, 0);
+    read(statusOf(10_000));
+    assertThat(spare.lendAllTo(other)).isLessThan(2 << 20);
+    read(statusOf(10_500));
+    assertThat(server.read(DOWN)).isEqualTo("1.0");
   }
 
   @Test

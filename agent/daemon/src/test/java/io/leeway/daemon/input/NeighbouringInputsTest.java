@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
@@ -12,6 +13,7 @@ import io.leeway.protocol.expression.WindowCall;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +62,29 @@ class NeighbouringInputsTest {
 
     readBoth(1, troubled, "backup_age 5");
     assertThat(server.read(RATE)).isEqualTo("[job, proxy]=10.0");
+  }
+
+  @Test
+  void aPageThatHasOnlyEverBeenEmptyCostsNothingWhenItFails() {
+    Reader troubled = readerOf(troubledPage, "other", "*");
+    server.want("sessions");
+    readBoth(2, troubled, "# Nothing yet.");
+    readBoth(2, troubled, NO_ANSWER);
+
+    assertThat(server.read("sessions")).isEqualTo("[job, proxy]=7.0");
+  }
+
+  @Test
+  void aPageWithMoreNamesThanCanBeListedCostsOnlyWhatItHas() {
+    Reader troubled = readerOf(troubledPage, "other", "*");
+    String names =
+        IntStream.range(0, 40_000).mapToObj(id -> "user_" + id + " 1\n").collect(joining());
+    server.want(SeriesSelector.of("sessions"), RATE_OF_A_RULE);
+    readBoth(23, troubled, names + "sessions 3");
+
+    assertThat(server.read("sessions").split(" (?=\\[)"))
+        .containsOnly("[job, proxy]=7.0", "[job, other]=3.0");
+    assertThat(server.read(RATE_OF_A_RULE)).isEqualTo("[job, proxy]=10.0");
   }
 
   @Test

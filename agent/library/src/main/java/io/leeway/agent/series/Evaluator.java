@@ -117,6 +117,10 @@ final class Evaluator {
     return graph.origins();
   }
 
+  void allowCells(long most) {
+    graph.allowCells(most);
+  }
+
   ClockSlips slips() {
     return slips;
   }
@@ -142,6 +146,10 @@ final class Evaluator {
   /** Says whether an expression needs the metric, and takes no lock to do so. */
   boolean wants(String metric) {
     return requested.metrics().containsKey(metric);
+  }
+
+  Set<String> wantedMetrics() {
+    return requested.metrics().keySet();
   }
 
   /** Says whether only questions need the metric, and takes no lock to do so. */
@@ -501,7 +509,7 @@ final class Evaluator {
     }
     budget.spend(node.pendingWork());
     cells += node.update();
-    if (cells > SeriesLimits.CELLS) {
+    if (cells > graph.mostCells()) {
       keepWithinMemory(nowUs);
     }
   }
@@ -512,7 +520,7 @@ final class Evaluator {
    */
   private void keepWithinMemory(long nowUs) {
     cells = Node.cellsOf(graph.nodes());
-    while (cells > SeriesLimits.CELLS) {
+    while (cells > graph.mostCells()) {
       List<Root> standing = roots.stream().filter(root -> !root.isQuestion()).toList();
       Set<Node> needed = new HashSet<>();
       standing.forEach(root -> Collections.addAll(needed, root.nodes()));
@@ -520,7 +528,7 @@ final class Evaluator {
           root ->
               Node.cellsOf(Arrays.stream(root.nodes()).filter(it -> !needed.contains(it)).toList());
       Root next =
-          Node.cellsOf(needed) > SeriesLimits.CELLS
+          Node.cellsOf(needed) > graph.mostCells()
               ? newestOverItsShare(standing)
               : Collections.max(
                   roots, Comparator.comparingLong(ownCells).thenComparingLong(Root::rank));
@@ -534,10 +542,10 @@ final class Evaluator {
    * Returns the newest expression that holds more than an equal share. So one metric's explosion
    * leaves room for the small expressions, and new expressions cannot displace an older one.
    */
-  private static Root newestOverItsShare(List<Root> roots) {
+  private Root newestOverItsShare(List<Root> roots) {
     long sharing = roots.stream().filter(Root::hasSeries).count();
     long most = roots.stream().mapToLong(Evaluator::cellsOf).max().orElseThrow();
-    long share = Math.min(most - 1, SeriesLimits.CELLS / Math.max(1, sharing));
+    long share = Math.min(most - 1, graph.mostCells() / Math.max(1, sharing));
     return roots.stream()
         .filter(root -> cellsOf(root) > share)
         .reduce((older, newer) -> newer)

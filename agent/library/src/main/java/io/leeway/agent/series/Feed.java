@@ -94,6 +94,10 @@ public final class Feed implements AutoCloseable {
     return evaluator.tokensByMetric();
   }
 
+  Set<String> wantedMetrics() {
+    return evaluator.wantedMetrics();
+  }
+
   /** Returns the tests of the selectors that may find its series of a metric, and which stand. */
   Map<SeriesTests, Boolean> selectorsOf(String metric) {
     return evaluator.selectorsOf(metric, config.labels());
@@ -195,7 +199,7 @@ public final class Feed implements AutoCloseable {
     loss = new Loss(unrecorded, config.labels(), Loss.Kind.UNRECORDED);
   }
 
-  /** Lets a feed that is never read leave other inputs their metrics. Call it before it fails. */
+  /** Lets a feed that may have any metric leave other inputs theirs. Call it before it fails. */
   public void claimOnly(Claim own) {
     claim = own;
   }

@@ -62,11 +62,21 @@ final class Graph {
   private long edition;
 
   private int windowCount;
+  private volatile long mostCells = SeriesLimits.CELLS;
 
   Graph(Clock clock, Labels server, WorkBudget budget) {
     this.clock = clock;
     this.server = server;
     this.budget = budget;
+  }
+
+  /** Returns how many numbers all the nodes may hold. */
+  long mostCells() {
+    return mostCells;
+  }
+
+  void allowCells(long most) {
+    mostCells = most;
   }
 
   long nowUs() {
@@ -219,7 +229,7 @@ final class Graph {
    * Writes the feeds and the losses to a checkpoint's index, and adds their samples to its parts.
    */
   void save(WireWriter index, List<byte[]> parts) {
-    Room room = new Room(nodes());
+    Room room = new Room(nodes(), mostCells);
     Map<Feed, List<SavedWindow>> windows = new LinkedHashMap<>();
     feeds.forEach(feed -> windows.put(feed, new ArrayList<>()));
     closed.keySet().forEach(feed -> windows.put(feed, new ArrayList<>()));
@@ -242,7 +252,7 @@ final class Graph {
   /** Takes new labels of the server. Only leaves have history, so no other node is kept. */
   void relabel(Labels next) {
     server = next;
-    Room room = new Room(nodes());
+    Room room = new Room(nodes(), mostCells);
     leaves().forEach(leaf -> leaf.stopBorrowing(room));
     nodes
         .values()

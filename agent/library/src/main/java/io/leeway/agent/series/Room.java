@@ -6,8 +6,8 @@ import java.util.Collection;
 final class Room {
   private long cells;
 
-  Room(Collection<Node> nodes) {
-    cells = SeriesLimits.CELLS - Node.cellsOf(nodes);
+  Room(Collection<Node> nodes, long mostCells) {
+    cells = mostCells - Node.cellsOf(nodes);
   }
 
   boolean tryToTake(long wanted) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -31,6 +32,9 @@ public record Scrape(
     Set<String> mayBeOld,
     Map<String, Map<SeriesTests, Family>> selections) {
   public static final Scrape EMPTY = new Scrape(Map.of());
+
+  /** These are the selections of a metric that a scrape certainly lacks. */
+  private static final Map<SeriesTests, Family> NO_SERIES = Map.of(SeriesTests.NONE, Family.NONE);
 
   /**
    * The series of one metric, and a value for each.
@@ -129,7 +133,7 @@ public record Scrape(
     selections.forEach(
         (metric, found) -> {
           Family whole = found.get(SeriesTests.NONE);
-          if (whole != null && whole.problem() == null) {
+          if (whole != null && whole.problem() == null && metrics.containsKey(metric)) {
             all.put(metric, whole);
             left.remove(metric);
           }
@@ -139,7 +143,8 @@ public record Scrape(
 
   /** Returns what one selector of a sifted metric sees. One that came too late has no value yet. */
   Scrape seenBy(String metric, SeriesTests tests, String creationMetric) {
-    Family found = selections.getOrDefault(metric, Map.of()).getOrDefault(tests, Family.SKIPPED);
+    Map<SeriesTests, Family> all = selections.getOrDefault(metric, Map.of());
+    Family found = all.getOrDefault(tests, all.equals(NO_SERIES) ? Family.NONE : Family.SKIPPED);
     return new Scrape(
         Map.of(metric, found, creationMetric, family(creationMetric)), others, mayBeOld);
   }
@@ -167,9 +172,11 @@ public record Scrape(
     private final Map<String, Family> unknown = new HashMap<>();
     private final Map<String, Sieve> sieves = new HashMap<>(0);
     private @Nullable Function<String, Map<SeriesTests, Boolean>> selectors;
+    private Set<String> wantedFromTheStart = Set.of();
     private Family others = Family.NONE;
     private final Set<String> mayBeOld = new HashSet<>();
-    private final long maxBytes;
+    private long maxBytes;
+    private @Nullable LongSupplier lender;
     private int seriesCount;
     private long seriesBytes;
     private long nameBytes;
@@ -211,6 +218,7 @@ public record Scrape(
      * @param isNeededWhole the metrics of which the input itself needs every series
      */
     public Builder siftingFor(Feed feed, Predicate<String> isNeededWhole) {
+      wantedFromTheStart = feed.wantedMetrics();
       selectors =
           metric -> {
             Map<SeriesTests, Boolean> all = feed.selectorsOf(metric);
@@ -219,6 +227,12 @@ public record Scrape(
             }
             return all;
           };
+      return this;
+    }
+
+    /** Names what is asked for more bytes, once, if the series outgrow theirs. */
+    public Builder borrowingFrom(LongSupplier more) {
+      lender = more;
       return this;
     }
 
@@ -273,6 +287,10 @@ public record Scrape(
         change(sieve, () -> sieve.add(labels, value));
       } else if (family != null) {
         addToWhole(metric, family, labels, value);
+      }
+      if (seriesBytes > maxBytes && lender != null) {
+        maxBytes += lender.getAsLong();
+        lender = null;
       }
       while (seriesBytes > maxBytes) {
         shrink(metricToGiveUp(it -> it.bytes, Sieve::bytes));
@@ -414,6 +432,12 @@ public record Scrape(
             metrics.put(name, Family.unknown(Unknown.TOO_MANY_SERIES));
             selections.put(name, sieve.toFamilies());
           });
+      if (others.problem() != null) {
+        // A wanted metric is always listed, so one that is not must be another input's.
+        wantedFromTheStart.stream()
+            .filter(name -> !metrics.containsKey(name))
+            .forEach(name -> selections.put(name, NO_SERIES));
+      }
       return new Scrape(metrics, others, mayBeOld, selections);
     }
 
@@ -427,7 +451,7 @@ public record Scrape(
       }
       boolean hasRoom =
           unknown.size() < SeriesLimits.SERIES_PER_INPUT && nameBytes < maxBytes / NAMES_SHARE;
-      if (hasRoom || wanted.test(metric)) {
+      if (hasRoom || wanted.test(metric) || wantedFromTheStart.contains(metric)) {
         unknown.put(metric, family);
         nameBytes += metric.length();
       } else {

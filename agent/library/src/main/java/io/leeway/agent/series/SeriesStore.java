@@ -147,6 +147,11 @@ public final class SeriesStore {
     return evaluator.passedLimits();
   }
 
+  /** Lets windows take about so many bytes, if that is more than their usual limit. */
+  public void allowWindows(long bytes) {
+    evaluator.allowCells(Math.max(SeriesLimits.CELLS, bytes / Double.BYTES));
+  }
+
   public InputNotes notes() {
     return notes;
   }

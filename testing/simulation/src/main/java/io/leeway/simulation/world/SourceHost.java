@@ -14,6 +14,7 @@ import io.leeway.simulation.truth.Page;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,11 @@ public final class SourceHost extends Host {
           line.isCounter() ? line.value() * seconds : line.value());
     }
     publish(scrape.build());
+  }
+
+  /** Returns the feed of its input, which it must have. */
+  public Feed feed() {
+    return Objects.requireNonNull(feed);
   }
 
   public void publish(Scrape scrape) {

@@ -3,6 +3,8 @@ package io.leeway.simulation.scenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.AlertState;
@@ -42,6 +44,25 @@ class SharedTermsTest {
       assertBounded("q" + customer, (customer / 100 == 3 ? 2 : 1) * (customer + 1));
     }
     assertThat(fleet.latest("q700").reason()).isEqualTo(Reason.NO_SERIES);
+  }
+
+  @Test
+  void aServerWithMoreSeriesThanItCanHoldIsAskedForThoseThatAreWanted() {
+    fleet.runBeats(4);
+    for (int customer = 0; customer < 20; customer++) {
+      put("q" + customer, "sum(bytes{customer='c%d'}) within 1%%".formatted(customer));
+    }
+    for (int beat = 0; beat < 10; beat++) {
+      Scrape.Builder page =
+          new Scrape.Builder(any -> true, any -> true, 100_000)
+              .siftingFor(first.feed(), any -> false);
+      customers(0, 2_000)
+          .forEach((name, bytes) -> page.add("bytes", Labels.of("customer", name), bytes));
+      fleet.show(first, page.build());
+      fleet.runBeats(1);
+    }
+
+    assertBounded("q19", 20);
   }
 
   @Test
