@@ -270,6 +270,7 @@ public final class DigestChecker {
 
   private List<RangeCheck> checkRanges(InstantReports reports, boolean knowsWhoIsSilent) {
     List<RangeCheck> checks = new ArrayList<>();
+    BitSet heardBefore = knowsWhoIsSilent ? moved.reportedBesides(reports.present()) : new BitSet();
     for (int metric = 0; metric < assignment.metrics().size(); metric++) {
       RangeCheck ofGauges = reports.rangeCheck(metric);
       Outliers inSeries = outliers.found(metric);
@@ -288,8 +289,10 @@ public final class DigestChecker {
           || !uncompared.isEmpty()
           || !all.isEmpty()
           || !remembered.isEmpty()
+          || !heardBefore.isEmpty()
           || !inMoves.isEmpty()) {
-        checks.add(new RangeCheck(measured, all, inSeries, inMoves, remembered, uncompared));
+        checks.add(
+            new RangeCheck(measured, all, inSeries, inMoves, remembered, uncompared, heardBefore));
       }
     }
     return checks;

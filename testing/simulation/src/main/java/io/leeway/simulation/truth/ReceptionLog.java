@@ -1,6 +1,8 @@
 package io.leeway.simulation.truth;
 
 import io.leeway.coordinator.frame.Refresh;
+import io.leeway.link.Assignment;
+import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.datagram.Fragment;
@@ -44,6 +46,8 @@ public final class ReceptionLog implements Wiretap {
 
   private record Gauge(String source, String metric) {}
 
+  private record Takeover(RelayHost relay, int life, long atUs) {}
+
   private final Timeline timeline;
   private final Map<String, TreeSet<Long>> heardAtUs = new HashMap<>();
 
@@ -65,6 +69,9 @@ public final class ReceptionLog implements Wiretap {
   /** By id, when a list last named one of its runs. */
   private final Map<String, Long> lastListedUs = new HashMap<>();
 
+  /** By zone, the life of a relay that was last made active, and since when. */
+  private final Map<String, Takeover> takeovers = new HashMap<>();
+
   ReceptionLog(Timeline timeline) {
     this.timeline = timeline;
   }
@@ -84,6 +91,10 @@ public final class ReceptionLog implements Wiretap {
           .merge(timeline.nowUs(), order.timetable().beatUs(), Math::max);
     } else if (from instanceof RelayHost relay && message instanceof Digest digest) {
       noteList(relay.zone(), digest);
+    } else if (to instanceof RelayHost relay && message instanceof Assignment assignment) {
+      noteDuty(relay, assignment.active());
+    } else if (to instanceof RelayHost relay && message instanceof ShortAssignment brief) {
+      noteDuty(relay, brief.rest().active());
     } else if (message instanceof Refresh refresh) {
       refreshes.computeIfAbsent(from, host -> new HashSet<>()).add(refresh);
       if (timeline.nowUs() < refresh.instantUs() + AnswerTimes.EXTRA_INSTANT_US) {
@@ -136,6 +147,26 @@ public final class ReceptionLog implements Wiretap {
     Map.Entry<Long, Reading> last =
         readings.getOrDefault(new Gauge(source, metric), new TreeMap<>()).lowerEntry(instantUs);
     return last != null && last.getValue().hi() > limit;
+  }
+
+  /** Returns whether a gauge has been read for a whole beat since a zone's relay last took over. */
+  public boolean hasActiveRelayRead(String zone, String source, String metric) {
+    Takeover last = takeovers.get(zone);
+    return last != null
+        && readings
+                .getOrDefault(new Gauge(source, metric), new TreeMap<>())
+                .higherKey(last.atUs() + longestBeatSinceUs(source, last.atUs()))
+            != null;
+  }
+
+  private void noteDuty(RelayHost relay, boolean isActive) {
+    Takeover last = takeovers.get(relay.zone());
+    boolean wasActive = last != null && last.relay() == relay && last.life() == relay.lives();
+    if (isActive && !wasActive) {
+      takeovers.put(relay.zone(), new Takeover(relay, relay.lives(), timeline.nowUs()));
+    } else if (wasActive && !isActive) {
+      takeovers.remove(relay.zone());
+    }
   }
 
   /** Returns the last known reading that any relay had of a gauge, up to an instant. */
