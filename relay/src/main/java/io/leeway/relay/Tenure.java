@@ -48,8 +48,9 @@ final class Tenure {
   }
 
   boolean isUnbroken(Timetable timetable, long nowUs) {
+    // The reports of the present beat may still be waiting to be read.
     boolean hearsItsZone =
-        usualReports > 0 && !hasLapsed && nowUs - beatHeardAtUs <= timetable.leaseUs();
+        usualReports > 0 && !hasLapsed && nowUs - beatHeardAtUs <= 2 * timetable.beatUs();
     return isActive && (hearsItsZone || nowUs - ownerHeardAtUs <= timetable.leaseUs());
   }
 }

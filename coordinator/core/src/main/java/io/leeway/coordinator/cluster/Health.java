@@ -67,6 +67,11 @@ public final class Health {
     return clockSound && peers.count(Comparison.AGREES, clock.monotonicUs()) > 0;
   }
 
+  /** Returns whether it has caught up with the catalog since it started. */
+  public boolean hasLoaded() {
+    return loaded;
+  }
+
   public boolean isHealthy() {
     return clockSound && catalogCurrent;
   }

@@ -123,6 +123,7 @@ public final class RelayManager {
   private long lastBeatUs = Long.MIN_VALUE;
   private Roster assignedRoster = Roster.EMPTY;
   private boolean unsettled;
+  private boolean hasAssigned;
 
   /** The zones that are to be placed again, unless all are. */
   private final Set<String> unsettledZones = new LinkedHashSet<>();
@@ -341,7 +342,9 @@ public final class RelayManager {
       List<String> addresses = mover.addresses();
       (unsettled ? connections.zones() : List.copyOf(unsettledZones))
           .forEach(zone -> place(zone, addresses, now));
-      assign(roster, nowUs);
+      if (hasTrueRoster(roster, beatUs)) {
+        assign(roster, nowUs);
+      }
       unsettled = false;
       unsettledZones.clear();
     }
@@ -587,6 +590,18 @@ public final class RelayManager {
     if (relay.hasSentStatus() && !ownedZone.relays().contains(relay)) {
       ownedZone.add(relay);
     }
+  }
+
+  /**
+   * A coordinator begins its first beat before it has read the catalog. A relay that was sent that
+   * beat's roster would forget its servers' last values, and then take the servers for new ones.
+   */
+  private boolean hasTrueRoster(Roster roster, long beatUs) {
+    if (!hasAssigned && health.hasLoaded()) {
+      Roster due = replica.catalog().rosters().settledAt(beatUs);
+      hasAssigned = due == null || roster.version() >= due.version();
+    }
+    return hasAssigned;
   }
 
   private void assign(Roster roster, long nowUs) {

@@ -66,6 +66,22 @@ class LastReportsTest {
     assertThat(pagesAfterRecovery()).isEqualTo(open);
   }
 
+  /** A coordinator begins its first beat under an empty roster, before it has read the catalog. */
+  @Test
+  void throughARestartOfEveryCoordinatorAtAnyPartOfABeat() {
+    startIncident();
+    dieAt(50);
+    fleet.world.log().impair((host, way) -> true, Conditions.delayed(50_000, 0));
+    for (long afterUs = 0; afterUs < 1_800_000; afterUs += 100_000) {
+      fleet.world.coordinators().forEach(Host::kill);
+      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + afterUs);
+      fleet.world.coordinators().forEach(Host::start);
+      fleet.runBeats(6);
+    }
+
+    assertThat(pagesAfterRecovery()).isZero();
+  }
+
   @Test
   void itHoldsThePageOnceRelaysAndCoordinatorsAreLostTogether() {
     startIncident();
