@@ -28,6 +28,10 @@ public final class LastReports {
       return told.isEmpty() && withdrawn.isEmpty();
     }
 
+    public long weight() {
+      return told.stream().mapToLong(LastReport::weight).sum() + withdrawn.size();
+    }
+
     public void write(WireWriter out) {
       out.list(told, LastReport::write).texts(withdrawn);
     }
@@ -39,6 +43,7 @@ public final class LastReports {
 
   private final Map<String, LastReport> byServer;
   private final long weight;
+  private final Object version = new Object();
 
   private LastReports(Map<String, LastReport> byServer, long weight) {
     this.byServer = byServer;
@@ -52,6 +57,11 @@ public final class LastReports {
 
   public @Nullable LastReport of(String server) {
     return byServer.get(server);
+  }
+
+  /** Returns an object that stands for just these reports, and does not keep them in memory. */
+  public Object version() {
+    return version;
   }
 
   public Collection<LastReport> all() {

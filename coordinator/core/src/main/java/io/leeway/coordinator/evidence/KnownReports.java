@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.answer.LastReported;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.MissingMembers.Part;
@@ -12,10 +14,12 @@ import io.leeway.link.evidence.LastValue;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +28,22 @@ import org.jspecify.annotations.Nullable;
 final class KnownReports {
   /** The zones of a partial that counts, and the reports that its sender had told by then. */
   record Told(BitSet zones, Map<Integer, LastReports> byZone) {}
+
+  /** What a term's missing members last added up to, which the term keeps from beat to beat. */
+  record Added(Map<Origin, Sum> byPart, LastReported.Total total) {}
+
+  /** All that the sum of some missing members follows from. It holds no roster and no report. */
+  private record Origin(
+      int zone, long zoneVersion, Positions sources, boolean awaited, Object reports) {}
+
+  /**
+   * What some missing members of one zone last gave.
+   *
+   * @param ofServers the values of so many servers, as they gave them
+   * @param tally that of the others, if their zone is silent
+   */
+  private record Sum(
+      KeyedSummary ofServers, int servers, KeyedSummary tally, int pending, int withoutReport) {}
 
   private final long instantUs;
   private final List<Told> told;
@@ -39,17 +59,60 @@ final class KnownReports {
 
   LastReported of(ResolvedTerm term, MissingMembers missing) {
     return new LastReported(
-        () -> {
-          Sum sum = new Sum(term);
-          missing.parts().forEach(sum::add);
-          return sum.total();
-        },
-        (zone, server) -> valueOf(term, zone, server));
+        () -> addUp(term, missing.parts()), (zone, server) -> valueOf(term, zone, server));
+  }
+
+  /** Servers stay dead for many beats, so only the parts that have changed are read again. */
+  private LastReported.Total addUp(ResolvedTerm term, List<Part> parts) {
+    Added before = term.lastAdded;
+    Map<Origin, Sum> byPart = new LinkedHashMap<>();
+    boolean isSame = before != null && before.byPart().size() == parts.size();
+    for (Part part : parts) {
+      Origin origin = originOf(part);
+      Sum sum = before == null ? null : before.byPart().get(origin);
+      isSame &= sum != null;
+      byPart.put(origin, sum == null ? new Reader(term).read(part) : sum);
+    }
+    if (before == null || !isSame) {
+      term.lastAdded = new Added(byPart, totalOf(term, byPart.values()));
+    }
+    return requireNonNull(term.lastAdded).total();
+  }
+
+  private Origin originOf(Part part) {
+    Zone zone = part.zone();
+    Object reports;
+    if (part.reason() == Reason.ZONE_SILENT) {
+      SilentZone silent = silentZones.get(zone.number());
+      reports = silent == null ? store.awaitsTallies(zone.number(), instantUs) : silent.version();
+    } else {
+      reports = ofCovered(zone).version();
+    }
+    return new Origin(zone.number(), zone.version(), part.sources(), part.awaited(), reports);
+  }
+
+  private static LastReported.Total totalOf(ResolvedTerm term, Collection<Sum> sums) {
+    Combiner ofServers = new Combiner(term.combination());
+    Combiner all = new Combiner(term.combination());
+    int servers = 0;
+    int pending = 0;
+    int withoutReport = 0;
+    for (Sum sum : sums) {
+      ofServers.add(sum.ofServers());
+      all.add(sum.tally());
+      servers += sum.servers();
+      pending += sum.pending();
+      withoutReport += sum.withoutReport();
+    }
+    if (servers > 0) {
+      all.add(Silence.cellsOf(term.term(), ofServers.uncut(), servers));
+    }
+    return new LastReported.Total(all.uncut(), pending, withoutReport);
   }
 
   /** Returns the last reports of the servers that would be a term's members but for maintenance. */
   KeyedSummary inMaintenance(ResolvedTerm term, Roster roster) {
-    Sum sum = new Sum(term);
+    Reader sum = new Reader(term);
     for (Zone zone : roster.zones()) {
       LastReports reports = zone.maintenance().isEmpty() ? LastReports.NONE : latestOf(zone);
       if (!reports.all().isEmpty()) {
@@ -60,7 +123,7 @@ final class KnownReports {
             .forEach(member -> sum.add(member, valueIn(reports.of(member.id()), question)));
       }
     }
-    return sum.total().values();
+    return totalOf(term, List.of(sum.sum())).values();
   }
 
   /** Only a zone's partial shows that its servers have given no later values to anybody. */
@@ -96,21 +159,21 @@ final class KnownReports {
     return report == null ? null : report.valueOf(question);
   }
 
-  /** Adds up one term's last reports. */
-  private final class Sum {
+  /** Makes one sum of a term's last reports. */
+  private final class Reader {
     private final ResolvedTerm term;
     private final Combiner ofServers;
-    private final List<KeyedSummary> tallies = new ArrayList<>();
+    private KeyedSummary ofZone = KeyedSummary.EMPTY;
     private int servers;
     private int pending;
     private int withoutReport;
 
-    Sum(ResolvedTerm term) {
+    Reader(ResolvedTerm term) {
       this.term = term;
       this.ofServers = new Combiner(term.combination());
     }
 
-    void add(Part part) {
+    Sum read(Part part) {
       if (part.zone().isOfUnenrolled() || term.isOfLeases) {
         withoutReport += part.sources().size();
       } else if (part.reason() == Reason.ZONE_SILENT) {
@@ -118,6 +181,7 @@ final class KnownReports {
       } else {
         addHeard(part);
       }
+      return sum();
     }
 
     /** Returns false if the server has no value that it could have given. */
@@ -131,18 +195,9 @@ final class KnownReports {
       return true;
     }
 
-    LastReported.Total total() {
-      KeyedSummary values =
-          servers == 0
-              ? KeyedSummary.EMPTY
-              : Silence.cellsOf(term.term(), ofServers.uncut(), servers);
-      if (!tallies.isEmpty()) {
-        Combiner all = new Combiner(term.combination());
-        all.add(values);
-        tallies.forEach(all::add);
-        values = all.uncut();
-      }
-      return new LastReported.Total(values, pending, withoutReport);
+    Sum sum() {
+      KeyedSummary values = servers == 0 ? KeyedSummary.EMPTY : ofServers.uncut();
+      return new Sum(values, servers, ofZone, pending, withoutReport);
     }
 
     /** A relay tells of every source that it has given up on, even if it has none of its values. */
@@ -178,7 +233,7 @@ final class KnownReports {
         withoutReport += part.sources().size();
         return;
       }
-      tallies.add(tally);
+      ofZone = tally;
       long question = term.questions().apply(zone).key();
       for (LastReport report : silent.reports().all()) {
         int position = zone.positionOf(report.server());

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LastReportStore {
   /** A zone's last tallies, and the reports of the servers that those already lacked. */
-  record SilentZone(LastTallies tallies, LastReports reports) {}
+  record SilentZone(LastTallies tallies, LastReports reports, Object version) {}
 
   /** Once so many cells of silent zones have been sent at a beat, other zones wait for the next. */
   private static final int CELLS_PER_BEAT = 100_000;
@@ -61,7 +62,11 @@ public final class LastReportStore {
   }
 
   public void onTallies(String sender, LastTallies tallies) {
-    silent = with(silent, tallies.zone(), new SilentZone(tallies, of(sender, tallies.zone())));
+    silent =
+        with(
+            silent,
+            tallies.zone(),
+            new SilentZone(tallies, of(sender, tallies.zone()), new Object()));
   }
 
   /** Returns what a peer on a new link needs before any partial. */
@@ -84,10 +89,14 @@ public final class LastReportStore {
   /** Sends the last tallies of the zones that have fallen silent, and forgets former owners. */
   public void onBeatClosed(long beatUs, Placement placement) {
     bySender.keySet().removeIf(id -> !id.equals(self) && placement.coordinator(id) == null);
+    onBeatClosed(beatUs, zone -> placement.owns(self, zone));
+  }
+
+  void onBeatClosed(long beatUs, IntPredicate owns) {
     of(self).keySet().stream()
-        .filter(zone -> !placement.owns(self, zone))
+        .filter(zone -> !owns.test(zone))
         .forEach(zone -> publish(zone, LastReports.NONE));
-    ownZones.keySet().removeIf(zone -> !placement.owns(self, zone));
+    ownZones.keySet().removeIf(zone -> !owns.test(zone));
     int cells = 0;
     for (Map.Entry<Integer, Heard> zone : ownZones.entrySet()) {
       Heard heard = zone.getValue();

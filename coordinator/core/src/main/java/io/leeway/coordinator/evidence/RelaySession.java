@@ -43,6 +43,9 @@ public final class RelaySession {
   /** Limits the memory of the keys that a relay has sent and no centre has. */
   private static final long MAX_SPARE_KEY_BYTES = 8 << 20;
 
+  /** Each byte of a last report is sent on to every peer, so it counts as work too. */
+  private static final int BYTES_PER_STEP = 4;
+
   private final long session;
 
   private final List<Metric> metrics;
@@ -62,6 +65,7 @@ public final class RelaySession {
   private final Set<Subject> withoutRoom = new HashSet<>();
   private Layout.Listener listener = Layout.Listener.NONE;
   private long instantUs;
+  private long reportSteps;
   private long firstInstantUs = Long.MAX_VALUE;
 
   private Zone zone;
@@ -248,6 +252,9 @@ public final class RelaySession {
     }
     require(layout.plans() == digest.changes().plans(), "a digest is of an unknown plan");
     check(digest);
+    if (!digest.lastReports().isEmpty()) {
+      reportSteps += lastReports.all().size() + digest.lastReports().weight() / BYTES_PER_STEP;
+    }
     lastReports = lastReports.with(digest.lastReports(), LastReports.roomFor(digestedZone.slots()));
     instantUs = digest.instantUs();
     firstInstantUs = Math.min(firstInstantUs, instantUs);
@@ -260,7 +267,7 @@ public final class RelaySession {
 
   /** Returns the {@linkplain Layout#steps work} that its digests have caused. */
   public long steps() {
-    return layout.steps();
+    return layout.steps() + reportSteps;
   }
 
   /** Returns a negative number if the relay's latest digest knew no such subject. */

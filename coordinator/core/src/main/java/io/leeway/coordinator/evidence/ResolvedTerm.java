@@ -74,6 +74,8 @@ public class ResolvedTerm {
   /** How many cells its last summary had, which the next partial makes room for. */
   int lastCells = 1;
 
+  KnownReports.@Nullable Added lastAdded;
+
   /** What a member evaluates over its series, apart from any tests of labels. */
   private final ServerExpression ofSeries;
 
