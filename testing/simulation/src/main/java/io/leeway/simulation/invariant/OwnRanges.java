@@ -136,7 +136,7 @@ final class OwnRanges implements Invariant {
     if (assumed.equals(Range.ALL)
         && startedAfterServers
         && !countedServers.contains(id)
-        && !truth.hearing().hasActiveRelayRead(part.zone().name(), id, metric.name())) {
+        && !truth.hearing().hasActiveRelayRead(part.zone().name(), id, metric.name(), instantUs)) {
       // So may those that last heard the server.
       return true;
     }

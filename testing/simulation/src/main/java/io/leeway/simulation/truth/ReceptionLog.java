@@ -1,8 +1,6 @@
 package io.leeway.simulation.truth;
 
 import io.leeway.coordinator.frame.Refresh;
-import io.leeway.link.Assignment;
-import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.datagram.Fragment;
@@ -46,8 +44,6 @@ public final class ReceptionLog implements Wiretap {
 
   private record Gauge(String source, String metric) {}
 
-  private record Takeover(RelayHost relay, int life, long atUs) {}
-
   private final Timeline timeline;
   private final Map<String, TreeSet<Long>> heardAtUs = new HashMap<>();
 
@@ -69,8 +65,10 @@ public final class ReceptionLog implements Wiretap {
   /** By id, when a list last named one of its runs. */
   private final Map<String, Long> lastListedUs = new HashMap<>();
 
-  /** By zone, the life of a relay that was last made active, and since when. */
-  private final Map<String, Takeover> takeovers = new HashMap<>();
+  /** By id, the gauges of the run that was last heard. */
+  private final Map<String, List<String>> lastGauges = new HashMap<>();
+
+  private final ActiveRelays activeRelays = new ActiveRelays();
 
   ReceptionLog(Timeline timeline) {
     this.timeline = timeline;
@@ -82,6 +80,7 @@ public final class ReceptionLog implements Wiretap {
     if (from instanceof SourceHost source && !(message instanceof StandbyReply)) {
       timesOf(source.config().id()).add(timeline.nowUs());
       if (message instanceof Report report) {
+        lastGauges.put(source.config().id(), source.config().gauges());
         noteReadings(report, source.config().gauges());
       }
     } else if (message instanceof Order order) {
@@ -91,10 +90,9 @@ public final class ReceptionLog implements Wiretap {
           .merge(timeline.nowUs(), order.timetable().beatUs(), Math::max);
     } else if (from instanceof RelayHost relay && message instanceof Digest digest) {
       noteList(relay.zone(), digest);
-    } else if (to instanceof RelayHost relay && message instanceof Assignment assignment) {
-      noteDuty(relay, assignment.active());
-    } else if (to instanceof RelayHost relay && message instanceof ShortAssignment brief) {
-      noteDuty(relay, brief.rest().active());
+      activeRelays.onDigest(relay, digest);
+    } else if (to instanceof RelayHost relay) {
+      activeRelays.onSentTo(relay, message);
     } else if (message instanceof Refresh refresh) {
       refreshes.computeIfAbsent(from, host -> new HashSet<>()).add(refresh);
       if (timeline.nowUs() < refresh.instantUs() + AnswerTimes.EXTRA_INSTANT_US) {
@@ -149,24 +147,15 @@ public final class ReceptionLog implements Wiretap {
     return last != null && last.getValue().hi() > limit;
   }
 
-  /** Returns whether a gauge has been read for a whole beat since a zone's relay last took over. */
-  public boolean hasActiveRelayRead(String zone, String source, String metric) {
-    Takeover last = takeovers.get(zone);
-    return last != null
+  /**
+   * Returns whether a zone's relay has counted a known reading of a gauge between its takeover and
+   * an instant, and no run without that gauge has been heard since.
+   */
+  public boolean hasActiveRelayRead(String zone, String source, String metric, long instantUs) {
+    return lastGauges.getOrDefault(source, List.of()).contains(metric)
         && readings
-                .getOrDefault(new Gauge(source, metric), new TreeMap<>())
-                .higherKey(last.atUs() + longestBeatSinceUs(source, last.atUs()))
-            != null;
-  }
-
-  private void noteDuty(RelayHost relay, boolean isActive) {
-    Takeover last = takeovers.get(relay.zone());
-    boolean wasActive = last != null && last.relay() == relay && last.life() == relay.lives();
-    if (isActive && !wasActive) {
-      takeovers.put(relay.zone(), new Takeover(relay, relay.lives(), timeline.nowUs()));
-    } else if (wasActive && !isActive) {
-      takeovers.remove(relay.zone());
-    }
+            .getOrDefault(new Gauge(source, metric), new TreeMap<>())
+            .containsKey(activeRelays.lastCountedUs(zone, source, instantUs));
   }
 
   /** Returns the last known reading that any relay had of a gauge, up to an instant. */
