@@ -243,6 +243,7 @@ These changes await a second reader.
 | check | change, and the rule that it follows |
 | --- | --- |
 | `LostSamplesTest`, on drops (2470) | A page's name that was never pushed now outlasts a drop, so the case of a page that is no known exporter expects a value. `aPagesMetricMayAlsoHaveBeenInDroppedDatagrams` pushes the name once first. The two tests of ambiguity became one that expects both inputs' sum, and an empty window after a drop. |
+| `TrueAlerts.hasHeldAroundGaps` and `alerts-for.test` (1771) | Beats without a sample no longer count towards the one window of gaps, or need 10 s after them. No pause may be longer than the window. For a plain gauge the truth must show a member without a value. For formulas and series the check takes the answer's word for which living members are missing. |
 | `ReportedSeriesTest` and `series.test` (1804) | Every window is widened by 200 ppm. Where a healthy rate had to be exactly 100, it must now be exactly that much wider. A ratio of 5 over two servers must hold 5 and be within 0.003 of it, where it had to be within 0.001. |
 
 ## Last reports

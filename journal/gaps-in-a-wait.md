@@ -45,3 +45,27 @@ That test also caught two wrong guesses. A first answer that was too wide made t
 A run on real processes caught a third. One outdated agent in the zone, which tells nothing, kept every dip from counting. A dip now counts if the condition held again without such agents.
 
 The simulation, run with replays for every `for`, caught a fourth: an agent vouched for beats at which its server was no member. A coordinator that has seen a group missing from its answer now counts no earlier beat as held.
+
+## A missing sample differs from a lost one
+
+All pauses had the same two limits: one window in all, and none in the last 10 s. Those were too strict for a crash loop, which never paged (1771), and too lenient for a beat that nobody could replay (1620).
+
+| option for a beat with no sample | outcome |
+| --- | --- |
+| Keep the limits. | A service that is up for 3 beats in 7 never pages. |
+| Pause without any limit. | The minutes of an hourly job add up to a page. |
+| **Pause, unless one pause is longer than the `for`.** | That service pages at its 13th sampled beat, with `for 20s`. The job never does. |
+
+| option for a lost beat | outcome |
+| --- | --- |
+| Leave it out. | The alert fires across a dip. |
+| Always start again. | Not built. Over 8,000 members, every restart of a coordinator loses a beat, so a long `for` might never fire. |
+| **Start again once.** | A page is at most one `for` late. It replaced the special case for one long silence. |
+
+"Once" is a bit of the catalog's row, or each new coordinator would take its own turn. That bit excuses only beats after the row began: two coordinators that lost the same beat must both start again.
+
+An agent that has restarted does not count as having lost its samples. It was most likely down, and otherwise every upgrade would cost a whole wait (1414).
+
+A failure that an agent told of used to count only while it was in the last `for`. With many pauses a wait reaches much further back, so the held beats before the failure would have counted again. `WaitRun` now takes them back, from a bit for each of the last 64 beats.
+
+One guess was wrong. A group that cannot be replayed had its beats taken for lost at once. But after a restart a group borrows series for a beat or two, and `AggregateWaitsAcrossGapsTest` fired a whole wait late. They are now lost only once the alert is due.

@@ -59,6 +59,9 @@ public record Page(
   /** This one says that its value follows those. */
   private static final int HAS_VALUE = 0x40;
 
+  /** This one says that its wait has restarted. */
+  private static final int HAS_RESTARTED = 0x20;
+
   /** The stages of a row, in their usual order. */
   public enum Phase {
     /** The condition holds, but has not yet for the whole of the alert's {@code for}. */
@@ -74,9 +77,15 @@ public record Page(
   /**
    * For how long a condition has been seen to hold, and how long evidence was lacking meanwhile.
    * Both are counted in beats, and say nothing of beats of another length.
+   *
+   * @param hasRestarted whether a beat whose samples were lost has started the wait again
    */
-  public record Waited(long heldUs, long pausedUs, long beatUs) {
+  public record Waited(long heldUs, long pausedUs, long beatUs, boolean hasRestarted) {
     public static final Waited NOTHING = new Waited(0, 0, 0);
+
+    public Waited(long heldUs, long pausedUs, long beatUs) {
+      this(heldUs, pausedUs, beatUs, false);
+    }
   }
 
   /** Returns the row of a group of which the catalog has none. */
@@ -308,7 +317,8 @@ public record Page(
     int marked =
         PHASES.indexOf(phase)
             | (serverLabels.isEmpty() ? 0 : HAS_SERVER_LABELS)
-            | (value == null ? 0 : HAS_VALUE);
+            | (value == null ? 0 : HAS_VALUE)
+ | (waited.hasRestarted ? HAS_RESTARTED : 0);
     out.unsigned(version).octet(marked).signed(sinceUs).signed(atUs);
     out.shared(excused, Excused::write).unsigned(members);
     out.unsigned(waited.heldUs)
@@ -330,7 +340,7 @@ public record Page(
         .forEach(label -> group.put(label.getKey(), label.getValue()));
     long version = in.unsigned();
     int marked = in.octet();
-    int phase = marked & ~(HAS_SERVER_LABELS | HAS_VALUE);
+    int phase = marked & ~(HAS_SERVER_LABELS | HAS_VALUE | HAS_RESTARTED);
     WireReader.require(phase < PHASES.size(), "an unknown phase");
     return new Page(
         group,
@@ -340,7 +350,7 @@ public record Page(
         in.signed(),
         in.shared(Excused.class, Excused::read),
         in.index(),
-        new Waited(in.unsigned(), in.unsigned(), in.unsigned()),
+        new Waited(in.unsigned(), in.unsigned(), in.unsigned(), (marked & HAS_RESTARTED) != 0),
         in.texts(),
         in.index(),
         (marked & HAS_SERVER_LABELS) == 0 ? emptySortedMap() : in.labels(),

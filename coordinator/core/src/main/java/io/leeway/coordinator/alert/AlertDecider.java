@@ -19,6 +19,8 @@ import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.coordinator.answer.MissingMembers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,9 @@ final class AlertDecider {
     }
     if (!hasHeld() && (value.holds() || row != null) && isReplayed(query)) {
       overTolerated.replayGaps(unseen, value.labels());
+    }
+    if (!hasHeld() && value.holds() && !isReplayed(query) && !Gap.isSeenByOneAgent(query)) {
+      overTolerated.loseGaps();
     }
     if (value.holds() && mayHoldBySilence(query, value)) {
       overTolerated.askNothingUpTo(instantUs);
@@ -144,9 +149,29 @@ final class AlertDecider {
         && isReplayed(query)) {
       return AlertHistory.Verdict.DOUBTED;
     }
-    return lacksEvidence
-        ? AlertHistory.Verdict.PAUSED
-        : AlertHistory.Verdict.of(AlertState.of(condition.overTolerated()));
+    if (!lacksEvidence) {
+      return AlertHistory.Verdict.of(AlertState.of(condition.overTolerated()));
+    }
+    return isWaiting && lacksOnlySamples(query, value)
+        ? AlertHistory.Verdict.UNSAMPLED
+        : AlertHistory.Verdict.PAUSED;
+  }
+
+  /**
+   * Returns whether a series' own server has said that it has no sample. For an aggregate, some
+   * member must have, and the query must tolerate the missing that have not.
+   */
+  private static boolean lacksOnlySamples(Query query, Value value) {
+    Coverage coverage = value.result().coverage();
+    Stream<String> unsampled =
+        coverage.missing().living().stream().flatMap(MissingMembers.Part::ids);
+    if (lacksItsOwnServer(query, value)) {
+      return unsampled.anyMatch(value.labels().get(Schema.INSTANCE)::equals);
+    }
+    int count = (int) unsampled.distinct().count();
+    return count > 0
+        && coverage.missing().reason() != Reason.ZONE_SILENT
+        && query.tolerance().allows(coverage.missing().count() - count, coverage.members());
   }
 
   /** A short wait leaves out no beat, and no agent knows whether it was heard. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.alert;
 
+import static io.leeway.coordinator.alert.WaitRun.NEVER;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Page;
@@ -18,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  * the whole duration before it. It is firing if the condition certainly held at all of them, and
  * clear if it certainly failed at one.
  *
- * <p>A beat that lacks evidence, or that this coordinator missed, is left out of the window, if the
- * group's row in the catalog is older than that beat. Any coordinator that saw the condition fail
- * then has removed the row. A history that is new begins with the wait that the row records. No
- * beat is left out of the last {@link AnswerTimes#UNBROKEN_WAIT_US} of a window, since the trouble
- * may have ended unseen.
+ * <p>A beat of which an agent says that it had no sample only pauses the wait. One pause that is
+ * longer than the window starts the wait again.
  *
- * <p>Such a beat is left out only if agents cannot tell of it: see {@link Gap} and {@link Replay}.
+ * <p>Agents are asked about a beat that lacks evidence, or that this coordinator missed: see {@link
+ * Gap} and {@link Replay}. If its samples are lost, the wait starts again, but only once. Any other
+ * such beat is left out of the window, if the group's row in the catalog is older than that beat.
+ * Any coordinator that saw the condition fail then has removed the row. None is left out of the
+ * last {@link AnswerTimes#UNBROKEN_WAIT_US} for which the condition has held, since the trouble may
+ * have ended unseen. A history that is new begins with the wait that the row records.
  *
  * <p>Late reports can change a beat's verdict, so the latest few are kept, and the state is worked
  * out from them each time.
@@ -40,10 +43,13 @@ final class AlertHistory {
     /** The beat lacks evidence. A wait may leave out one window's worth of such beats in all. */
     PAUSED,
 
+    /** The members that the beat lacks have said that they had no sample. */
+    UNSAMPLED,
+
     /** It failed over too few members. That breaks a wait, unless the others tell that it held. */
     DOUBTED;
 
-    boolean lacksEvidence() {
+    boolean isUnseen() {
       return this == PAUSED || this == DOUBTED;
     }
 
@@ -56,67 +62,7 @@ final class AlertHistory {
     }
   }
 
-  private static final long NEVER = Long.MIN_VALUE;
   private static final int REVISABLE_BEATS = 8;
-
-  /**
-   * The beats at which it has held, how many of those came after the last pause, the pauses that
-   * may be in the window, how many of those will be the next to leave it, and the last beats that
-   * broke a run.
-   */
-  private record Run(
-      long held,
-      long unbroken,
-      long paused,
-      long pausedEarlier,
-      long failedAtBeat,
-      long restartedAtBeat) {
-    static final Run NONE = new Run(0, 0, 0, 0, NEVER, 0);
-
-    /** Takes a null verdict for a beat that was missed. */
-    Run after(@Nullable Verdict verdict, long beat, long beatsBack, boolean mayPause) {
-      if (verdict == Verdict.HELD) {
-        boolean endsAWindow = (held + 1) % (beatsBack + 1) == 0;
-        long left = endsAWindow ? paused - pausedEarlier : paused;
-        return new Run(
-            held + 1,
-            unbroken + 1,
-            left,
-            endsAWindow ? left : pausedEarlier,
-            failedAtBeat,
-            restartedAtBeat);
-      } else if (verdict == null || verdict.lacksEvidence()) {
-        return afterPause(1, beatsBack, mayPause);
-      }
-      return new Run(0, 0, 0, 0, verdict == Verdict.FAILED ? beat : failedAtBeat, beat);
-    }
-
-    /** Returns the run as of a beat, given an earlier one that is now known to have broken it. */
-    Run brokenAt(long broken, long beat) {
-      long since = Math.max(0, beat - broken);
-      return broken <= restartedAtBeat
-          ? this
-          : new Run(
-              Math.min(held, since),
-              Math.min(unbroken, since),
-              Math.min(paused, Math.max(0, since - unbroken)),
-              0,
-              failedAtBeat,
-              broken);
-    }
-
-    Run doubtingFailureFrom(long beat) {
-      return failedAtBeat < beat
-          ? this
-          : new Run(held, unbroken, paused, pausedEarlier, NEVER, restartedAtBeat);
-    }
-
-    Run afterPause(long beats, long beatsBack, boolean mayPause) {
-      return mayPause && held > 0 && paused + beats <= beatsBack
-          ? new Run(held, 0, paused + beats, pausedEarlier, failedAtBeat, restartedAtBeat)
-          : new Run(0, 0, 0, 0, failedAtBeat, restartedAtBeat);
-    }
-  }
 
   private Timetable timetable = Timetable.DEFAULT;
 
@@ -127,10 +73,16 @@ final class AlertHistory {
   private long firstRecent = NEVER;
 
   /** As of the beat before that. */
-  private Run settled = Run.NONE;
+  private WaitRun settled = new WaitRun(0, 0, 0);
 
   /** As of the latest instant that was observed. */
-  private Run latest = Run.NONE;
+  private WaitRun latest = settled;
+
+  /** The latest beat that was found to have broken the wait after it had been left out. */
+  private long brokenBeat;
+
+  /** The beat whose lost samples last started the wait again. */
+  private long lostBeat = NEVER;
 
   /** The group's row, if that is waiting or open. */
   private @Nullable Page row;
@@ -140,6 +92,7 @@ final class AlertHistory {
 
   private boolean isGapInWindow;
   private boolean asksAgent;
+  private boolean losesGaps;
   private long asksAfterUs = NEVER;
 
   private @Nullable UnseenBeats unseenBeats;
@@ -163,6 +116,11 @@ final class AlertHistory {
     asksAgent = true;
   }
 
+  /** From now on, a beat that is left out has lost its samples, since nobody can be asked. */
+  void loseGaps() {
+    losesGaps = true;
+  }
+
   /** For a silence that counts as holding. Its agent may be dead, or have seen otherwise. */
   void askNothingUpTo(long instantUs) {
     asksAfterUs = instantUs;
@@ -174,7 +132,7 @@ final class AlertHistory {
       return;
     }
     long from = -Math.floorDiv(-instantUs, timetable.beatUs());
-    settled = settled.doubtingFailureFrom(from);
+    settled.failedAtBeat = settled.failedAtBeat < from ? settled.failedAtBeat : NEVER;
     for (long beat = Math.max(from, firstRecent); beat < firstRecent + REVISABLE_BEATS; beat++) {
       if (recent[slotOf(beat)] == Verdict.FAILED) {
         recent[slotOf(beat)] = Verdict.UNDECIDED;
@@ -192,20 +150,22 @@ final class AlertHistory {
 
   Page.Waited waited() {
     return new Page.Waited(
-        latest.held() * timetable.beatUs(),
-        latest.paused() * timetable.beatUs(),
-        timetable.beatUs());
+        latest.held * timetable.beatUs(),
+        latest.unseen * timetable.beatUs(),
+        timetable.beatUs(),
+        hasRestartedBefore(Long.MAX_VALUE));
   }
 
+  /** The row outlasts a failure that one agent has told of, since that agent would tell it again. */
   long restartedUs() {
-    return latest.restartedAtBeat() * timetable.beatUs();
+    return (asksAgent ? latest.restartedAtBeat : latest.beganAfterBeat()) * timetable.beatUs();
   }
 
   AlertHistory copy() {
     AlertHistory copy = new AlertHistory();
     copy.timetable = timetable;
     copy.firstRecent = firstRecent;
-    copy.settled = settled;
+    copy.settled = settled.copy();
     System.arraycopy(recent, 0, copy.recent, 0, REVISABLE_BEATS);
     return copy;
   }
@@ -234,36 +194,65 @@ final class AlertHistory {
     } else if (current.isBeat(instantUs)) {
       revise(beat, verdict);
     }
-    Run run = settled;
+    WaitRun run = settled.copy();
     for (long past = firstRecent; past <= beat; past++) {
-      run = run.after(recent[slotOf(past)], past, beatsBack, mayPause(past));
+      run.add(recent[slotOf(past)], beatsBack, mayPause(past));
     }
-    ReplayedWait told = noteReplayed(first, beat, current.isBeat(instantUs));
-    latest = told == null ? run : run.brokenAt(told.brokenBeat(), beat);
-    Gap unseen = asksAgent ? findGap(run, first, beat) : null;
+    latest = run;
+    ReplayedWait told = noteReplayed(first - run.unsampled, beat, current.isBeat(instantUs));
+    Gap unseen = asksAgent ? findGap(run, first - run.unsampled) : null;
+    takeBreaks(told);
     long firstUnbroken =
         Math.floorDiv(instantUs - Math.min(forUs, AnswerTimes.UNBROKEN_WAIT_US), current.beatUs());
-    boolean held = run.held() > beat - first && run.unbroken() > beat - firstUnbroken;
+    boolean held = run.held > beat - first && run.unbroken > beat - firstUnbroken;
     replays =
         told != null && verdict == Verdict.HELD && current.isBeat(instantUs)
-            ? told.replaysBetween(run.restartedAtBeat(), beat, /* isDue= */ held)
+            ? told.replaysBetween(run.restartedAtBeat, beat, /* isDue= */ held)
             : List.of();
-    if (atInstant == AlertState.CLEAR || first <= run.failedAtBeat()) {
+    if (atInstant == AlertState.CLEAR || first <= run.failedAtBeat) {
       return AlertState.CLEAR;
     }
+    boolean isWhole = Math.max(run.restartedAtBeat, run.unsampledAtBeat) < first;
     if (unseen != null) {
-      long firstUs = first * current.beatUs();
       // An agent knows nothing of maintenance, or of when the query was put.
-      boolean hasWaited = run.restartedAtBeat() < first && mayPause(first + 1);
+      boolean hasWaited = isWhole && mayPause(first + 1);
       held =
-          (hasWaited && unseen.hasHeldFrom(firstUs))
-              || (held && !unseen.mayShowFailureFrom(Math.max(firstUs, asksAfterUs + 1)));
+          (hasWaited && unseen.hasHeldFrom(first * current.beatUs())) || (held && unseen.isTold());
     } else if (told != null) {
       held =
-          (run.restartedAtBeat() < first && told.hasHeld(first, beat))
-              || (held && !told.mayBeBrokenFrom(first));
+          (isWhole && told.hasHeld(first, beat))
+              || (held && !told.awaitsAnyFrom(first - run.unsampled));
     }
     return held ? atInstant : AlertState.UNKNOWN;
+  }
+
+  /** Starts the wait again after the failures that agents have told of, and its first lost beat. */
+  private void takeBreaks(@Nullable ReplayedWait told) {
+    if (told != null) {
+      brokenBeat = Math.max(brokenBeat, told.brokenBeat());
+    } else if (gap != null && gap.failedAtUs() > asksAfterUs) {
+      brokenBeat = Math.max(brokenBeat, Math.floorDiv(gap.failedAtUs(), timetable.beatUs()));
+    }
+    latest.breakAt(brokenBeat);
+    long lost =
+        told != null
+            ? told.lostBeat()
+            : losesGaps && latest.unbroken > 0 ? latest.leftOutBeat : NEVER;
+    boolean hasFired = row != null && row.phase() == Page.Phase.OPEN;
+    if (lost > latest.beganAfterBeat() && !hasFired && !hasRestartedBefore(lost)) {
+      lostBeat = lost;
+      brokenBeat = lost;
+      latest.breakAt(lost);
+    }
+  }
+
+  /** Returns whether the samples of an earlier beat were lost, and have started this wait again. */
+  private boolean hasRestartedBefore(long beat) {
+    return lostBeat >= latest.beganAfterBeat()
+        || (row != null
+            && row.waited().hasRestarted()
+            && restartedUs() <= row.sinceUs()
+            && Math.floorDiv(row.sinceUs(), timetable.beatUs()) < beat);
   }
 
   private @Nullable ReplayedWait noteReplayed(long first, long beat, boolean isBeat) {
@@ -272,12 +261,7 @@ final class AlertHistory {
     } else if (replayed == null) {
       replayed = beginReplayed(unseenBeats, first, beat);
     }
-    replayed.note(
-        beat,
-        requireNonNull(recent[slotOf(beat)]),
-        first,
-        this::mayPause,
-        row != null && row.phase() == Page.Phase.OPEN);
+    replayed.note(beat, requireNonNull(recent[slotOf(beat)]), first, this::mayPause);
     return replayed;
   }
 
@@ -294,17 +278,18 @@ final class AlertHistory {
       long recorded = Math.floorDiv(isUnbroken ? row.atUs() : row.sinceUs(), beatUs);
       seen = Math.max(from - 1, Math.min(beat - 1, recorded));
     }
-    return new ReplayedWait(shared, series, beatUs, from, seen);
+    long judged = row == null ? seen : Math.floorDiv(row.atUs(), beatUs);
+    return new ReplayedWait(shared, series, beatUs, from, seen, judged);
   }
 
-  /** Returns the gap of the window between two beats, if a wait has gone on after one. */
-  private @Nullable Gap findGap(Run run, long first, long beat) {
-    long lastUnseen = beat - run.unbroken();
+  /** Returns the gap of the window that begins at a beat, if a wait has gone on after one. */
+  private @Nullable Gap findGap(WaitRun run, long first) {
+    long lastUnseen = run.unseenAtBeat;
     long lastUnseenUs = lastUnseen * timetable.beatUs();
     boolean wasWaiting =
-        run.held() > run.unbroken() || (run.restartedAtBeat() < lastUnseen && mayPause(lastUnseen));
+        run.held > run.unbroken || (run.restartedAtBeat < lastUnseen && mayPause(lastUnseen));
     isGapInWindow =
-        wasWaiting && run.unbroken() > 0 && first <= lastUnseen && asksAfterUs < lastUnseenUs;
+        wasWaiting && run.unbroken > 0 && first <= lastUnseen && asksAfterUs < lastUnseenUs;
     if (isGapInWindow && (gap == null || gap.lastBeatUs() != lastUnseenUs)) {
       gap = new Gap(lastUnseenUs, gap);
     }
@@ -313,10 +298,11 @@ final class AlertHistory {
 
   private void revise(long beat, Verdict verdict) {
     Verdict earlier = recent[slotOf(beat)];
-    boolean decides = verdict != Verdict.UNDECIDED && !verdict.lacksEvidence();
+    boolean decides = verdict == Verdict.HELD || verdict == Verdict.FAILED;
     if (decides
         || earlier == null
         || earlier == Verdict.PAUSED
+        || earlier == Verdict.UNSAMPLED
         || (earlier == Verdict.DOUBTED && verdict == Verdict.UNDECIDED)) {
       recent[slotOf(beat)] = verdict;
     }
@@ -331,7 +317,9 @@ final class AlertHistory {
       boolean isNew = firstRecent == NEVER;
       timetable = current;
       firstRecent = first;
-      settled = Run.NONE;
+      settled = new WaitRun(first - 1, 0, 0);
+      brokenBeat = 0;
+      lostBeat = NEVER;
       gap = null;
       replayed = null;
       Arrays.fill(recent, null);
@@ -341,12 +329,13 @@ final class AlertHistory {
     }
     long keptUntil = firstRecent + REVISABLE_BEATS;
     for (long past = firstRecent; past < Math.min(first, keptUntil); past++) {
-      settled = settled.after(recent[slotOf(past)], past, beatsBack, mayPause(past));
+      settled.add(recent[slotOf(past)], beatsBack, mayPause(past));
       recent[slotOf(past)] = null;
     }
     if (keptUntil < first) {
-      settled = settled.afterPause(first - keptUntil, beatsBack, mayPause(keptUntil));
+      settled.addUnseen(first - keptUntil, beatsBack, mayPause(keptUntil));
     }
+    settled.breakAt(brokenBeat);
     firstRecent = Math.max(firstRecent, first);
   }
 
@@ -354,7 +343,7 @@ final class AlertHistory {
   private void resume(Page recorded, long beat, long beatsBack) {
     if (recorded.hasFinishedItsWait()) {
       firstRecent = beat;
-      settled = new Run(beatsBack + 1, 0, 0, 0, NEVER, 0);
+      settled = new WaitRun(beat - 1, beatsBack + 1, 0);
       return;
     }
     long beatUs = timetable.beatUs();
@@ -364,7 +353,7 @@ final class AlertHistory {
     long next = Math.floorDiv(recorded.atUs(), beatUs) + 1;
     firstRecent = Math.min(next, beat);
     long held = recorded.waited().heldUs() / beatUs - (next - firstRecent);
-    settled = new Run(Math.max(0, held), 0, recorded.waited().pausedUs() / beatUs, 0, NEVER, 0);
+    settled = new WaitRun(firstRecent - 1, Math.max(0, held), recorded.waited().pausedUs() / beatUs);
   }
 
   private boolean mayPause(long beat) {

@@ -67,8 +67,8 @@ public final class Gap {
     return told == null ? Long.MAX_VALUE : told.heldFromUs();
   }
 
-  /** Returns whether the agent saw it fail at or after this beat, or has yet to say. */
-  boolean mayShowFailureFrom(long beatUs) {
-    return told == null || failedAtUs >= beatUs;
+  /** Returns the latest beat at which the agent has said that it failed, or the least long. */
+  long failedAtUs() {
+    return failedAtUs;
   }
 }

@@ -138,11 +138,11 @@ public final class Replay {
     forget();
   }
 
-  /** Has the waits leave the beats out. */
+  /** Has the waits take the beats for lost. */
   public void giveUp() {
     beats.stream()
         .filter(beat -> beat.outcomes == null)
-        .forEach(beat -> beat.decide(series -> Outcome.UNTOLD));
+        .forEach(beat -> beat.decide(series -> Outcome.LOST));
     forget();
   }
 

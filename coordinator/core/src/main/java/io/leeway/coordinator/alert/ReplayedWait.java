@@ -24,36 +24,45 @@ final class ReplayedWait {
 
   private long untoldBeat;
   private long brokenBeat;
+  private long lostBeat;
+
+  /** The coordinator that recorded the wait has allowed for the beats that were lost up to this. */
+  private final long judgedBeat;
 
   /** Vouches for no beat before the first. */
-  ReplayedWait(UnseenBeats shared, Labels series, long beatUs, long firstBeat, long notedBeat) {
+  ReplayedWait(
+      UnseenBeats shared,
+      Labels series,
+      long beatUs,
+      long firstBeat,
+      long notedBeat,
+      long judgedBeat) {
     this.shared = shared;
     this.series = series;
     this.beatUs = beatUs;
     this.untoldBeat = firstBeat - 1;
     this.notedBeat = notedBeat;
+    this.judgedBeat = judgedBeat;
   }
 
   /**
    * Takes a beat that has been evaluated, perhaps again.
    *
    * @param wasWaiting whether the catalog has had the wait since before a beat
-   * @param hasFired whether the group has an open page
    */
   void note(
       long beat,
       AlertHistory.Verdict verdict,
       long firstOfWindow,
-      LongPredicate wasWaiting,
-      boolean hasFired) {
+      LongPredicate wasWaiting) {
     long oldest = Math.max(firstOfWindow, beat - BeatValues.MAX_BEATS + 1);
     if (notedBeat + 1 < oldest) {
-      untoldBeat = oldest - 1;
+      lose(oldest - 1);
     }
     for (long missed = Math.max(notedBeat + 1, oldest); missed < beat; missed++) {
       await(missed, wasWaiting);
     }
-    if (!verdict.lacksEvidence()) {
+    if (!verdict.isUnseen()) {
       awaited.remove(beat);
     } else if (beat > notedBeat) {
       await(beat, wasWaiting);
@@ -64,13 +73,7 @@ final class ReplayedWait {
     notedBeat = Math.max(notedBeat, beat);
     takeOutcomes();
     while (!awaited.isEmpty() && awaited.firstKey() < oldest) {
-      long old = awaited.firstKey();
-      if (!hasFired && old >= firstOfWindow && isOneSilence(old, beat)) {
-        // Its agents may have read a failure, and have been out of reach until they forgot it.
-        brokenBeat = Math.max(brokenBeat, old);
-      }
-      awaited.remove(old);
-      leaveOut(old);
+      lose(awaited.pollFirstEntry().getKey());
     }
     doubted.retainAll(awaited.keySet());
   }
@@ -90,12 +93,19 @@ final class ReplayedWait {
     return brokenBeat;
   }
 
-  boolean mayBeBrokenFrom(long beat) {
-    return brokenBeat >= beat || awaited.ceilingKey(beat) != null;
+  /** Returns the latest beat whose samples nobody can replay, or zero. */
+  long lostBeat() {
+    return lostBeat;
+  }
+
+  boolean awaitsAnyFrom(long beat) {
+    return awaited.ceilingKey(beat) != null;
   }
 
   boolean hasHeld(long firstBeat, long lastBeat) {
-    return untoldBeat < firstBeat && lastBeat <= notedBeat && !mayBeBrokenFrom(firstBeat);
+    return Math.max(untoldBeat, brokenBeat) < firstBeat
+        && lastBeat <= notedBeat
+        && !awaitsAnyFrom(firstBeat);
   }
 
   private void await(long beat, LongPredicate wasWaiting) {
@@ -106,9 +116,9 @@ final class ReplayedWait {
     }
   }
 
-  private boolean isOneSilence(long firstBeat, long lastBeat) {
-    return awaited.size() > lastBeat - firstBeat
-        && awaited.values().stream().allMatch(unseen -> unseen.lackedTheUnheard);
+  private void lose(long beat) {
+    leaveOut(beat);
+    lostBeat = beat > judgedBeat ? Math.max(lostBeat, beat) : lostBeat;
   }
 
   private void leaveOut(long beat) {
@@ -126,6 +136,8 @@ final class ReplayedWait {
             brokenBeat = Math.max(brokenBeat, beat);
           } else if (outcomeOf(unseen) == UnseenBeat.Outcome.UNTOLD) {
             leaveOut(beat);
+          } else if (outcomeOf(unseen) == UnseenBeat.Outcome.LOST) {
+            lose(beat);
           }
         });
     awaited.values().removeIf(unseen -> unseen.outcomes != null);

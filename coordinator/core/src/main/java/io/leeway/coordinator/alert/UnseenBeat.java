@@ -19,8 +19,11 @@ final class UnseenBeat {
     /** What had been heard is too wide to decide it, so every member must be asked. */
     TOO_WIDE,
 
-    /** Too little is known, and the wait leaves the beat out. */
-    UNTOLD
+    /** Its agents have no readings of it or are gone, and the wait leaves the beat out. */
+    UNTOLD,
+
+    /** Its agents cannot be asked for their readings. */
+    LOST
   }
 
   /** What a term had at the beat. It holds none of the instant's partials, which are large. */
@@ -50,9 +53,6 @@ final class UnseenBeat {
 
   /** By term. It is empty if every member is to be asked. */
   List<Heard> heard = List.of();
-
-  /** Whether it lacked members that could not be heard, and so may have read a failure. */
-  boolean lackedTheUnheard;
 
   @Nullable Replay replay;
 

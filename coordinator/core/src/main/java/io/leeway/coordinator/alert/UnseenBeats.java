@@ -67,8 +67,11 @@ final class UnseenBeats {
     }
     Replayer replayer = Replayer.of(now);
     if (replayer == null) {
-      replaysAmong(beats).forEach(Replay::giveUp);
-      unasked.forEach(beat -> beat.decide(series -> UnseenBeat.Outcome.UNTOLD));
+      // A group may borrow series only for a beat or two, as while a zone is unheard.
+      if (isDue) {
+        replaysAmong(beats).forEach(Replay::giveUp);
+        unasked.forEach(beat -> beat.decide(series -> UnseenBeat.Outcome.LOST));
+      }
       return List.of();
     } else if (!unasked.isEmpty()) {
       Replay replay = new Replay(replayer, unasked, presentUs);
@@ -88,12 +91,6 @@ final class UnseenBeats {
 
   private void keepHeard(UnseenBeat beat) {
     beat.heard = List.of();
-    beat.lackedTheUnheard =
-        present != null
-            && present.missing().stream()
-                .filter(missing -> missing.count() > 0)
-                .map(MissingMembers::reason)
-                .anyMatch(why -> why == Reason.SOURCE_SILENT || why == Reason.ZONE_SILENT);
     if (present != null
         && Replayer.of(present) != null
         && present.missing().stream().allMatch(missing -> missing.count() <= Replay.MAX_QUESTIONS)

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.alert;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -157,6 +160,52 @@ class AlertHistoryTest {
   }
 
   @Test
+  void unsampledBeatsOnlyPauseAWaitHoweverOften() {
+    String eightHeld = "HNNNNNNNN".repeat(7) + "H";
+    assertThat(observeLong(withRow(), 0, eightHeld)).isEqualTo(EITHER);
+    assertThat(observeLong(withRow(), 0, eightHeld + "NH")).isEqualTo(HOLDS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NNNNNNNNN", "PPPPNNNNN", "NNNNNPPPP"})
+  void onePauseThatIsLongerThanTheWindowStartsTheWaitAgain(String pause) {
+    AlertHistory history = withRow();
+    assertThat(observeLong(history, 0, "HHHHHHHH" + pause + "HHHHHHHH")).isEqualTo(EITHER);
+    assertThat(observeLong(history, 25, "H")).isEqualTo(HOLDS);
+  }
+
+  @Test
+  void unsampledBeatsDoNotCountTowardsTheTenSecondsAfterAnUnseenOne() {
+    assertThat(observeLong(withRow(), 0, "HHHHPHHHNNNHHH")).isEqualTo(EITHER);
+    assertThat(observeLong(withRow(), 0, "HHHHPHHHNNNHHHH")).isEqualTo(HOLDS);
+  }
+
+  @Test
+  void aBeatWhoseSamplesAreLostStartsTheWaitAgainOnlyOnce() {
+    AlertHistory history = withRow();
+    history.loseGaps();
+
+    assertThat(observeLong(history, 0, "HHHHHHPHHHHHHHH")).isEqualTo(EITHER);
+    assertThat(history.waited().hasRestarted()).isTrue();
+    assertThat(observeLong(history, 15, "PHHHHHHH")).isEqualTo(HOLDS);
+
+    observeLong(history, 23, "F");
+    assertThat(history.waited().hasRestarted()).isFalse();
+    assertThat(observeLong(history, 24, "HHHHHHPHHHHHHHH")).isEqualTo(EITHER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, UNKNOWN", "true, FIRING"})
+  void anotherCoordinatorKnowsThatTheWaitHasStartedAgain(boolean hasRestarted, AlertState state) {
+    AlertHistory history = new AlertHistory();
+    history.loseGaps();
+    Page.Waited waited = new Page.Waited(5 * BEAT_US, 0, BEAT_US, hasRestarted);
+    history.follow(Page.none(new TreeMap<>()).waiting(BEAT_US, 5 * BEAT_US, waited));
+
+    assertThat(observeLong(history, 8, "HHHHHHH")).isEqualTo(state);
+  }
+
+  @Test
   void beatsOfAnotherLeaseProveNothing() {
     long forUs = 1_000_000;
     AlertHistory history = withRow();
@@ -249,6 +298,7 @@ class AlertHistoryTest {
     return switch (letter) {
       case 'H' -> Verdict.HELD;
       case 'P' -> Verdict.PAUSED;
+      case 'N' -> Verdict.UNSAMPLED;
       case 'F' -> Verdict.FAILED;
       default -> Verdict.UNDECIDED;
     };

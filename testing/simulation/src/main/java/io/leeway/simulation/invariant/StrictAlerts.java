@@ -23,6 +23,9 @@ final class StrictAlerts {
   private final Truth truth;
   private final Map<String, Set<Long>> boundedUs = new HashMap<>();
 
+  /** The instants at which a living member was missing. Its reason is checked elsewhere. */
+  private final Map<String, Set<Long>> unsampledUs = new HashMap<>();
+
   StrictAlerts(Truth truth) {
     this.truth = truth;
   }
@@ -30,6 +33,8 @@ final class StrictAlerts {
   void note(String key, Answer answer) {
     if (answer.status() == Status.BOUNDED) {
       boundedUs.computeIfAbsent(key, first -> new HashSet<>()).add(answer.timestampUs());
+    } else if (TrueAlerts.lacksALivingMember(answer)) {
+      unsampledUs.computeIfAbsent(key, first -> new HashSet<>()).add(answer.timestampUs());
     }
   }
 
@@ -42,6 +47,6 @@ final class StrictAlerts {
     return decision.state() == AlertState.FIRING
         && alert.forUs() > 0
         && TrueAlerts.hasHeldAroundGaps(
-            truth, alert, timestampUs - LONGEST_TRIAL_US, timestampUs, bearsOut, seen::contains);
+            truth, alert, timestampUs - LONGEST_TRIAL_US, timestampUs, bearsOut, seen::contains, unsampledUs.getOrDefault(key, Set.of())::contains);
   }
 }

@@ -1,5 +1,7 @@
 package io.leeway.simulation.invariant;
 
+import java.util.Set;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertState;
@@ -31,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * it failed at one. With no members it is neither. That is judged by what was so, and not by what
  * any coordinator saw. One that says it was decided over the members that reported is judged by
  * those, and must tolerate the rest. Its window may leave out beats for which the coordinator had
- * no evidence and some agent has no record, but must then reach back over as many more.
+ * no evidence and some agent has no record, or at which a member had no value, but must then
+ * reach back over as many more.
  */
 final class TrueAlerts implements Invariant {
   private static final long UNBROKEN_US = 10_000_000;
@@ -40,6 +43,9 @@ final class TrueAlerts implements Invariant {
 
   /** By query and group, whether the last answer for each instant was evidence for the alert. */
   private final Map<List<Object>, NavigableMap<Long, Boolean>> answered = new HashMap<>();
+
+  /** The query, group and instant of each answer that lacked a living member. */
+  private final Set<List<Object>> lackedTheLiving = new HashSet<>();
 
   TrueAlerts(Truth truth) {
     this.truth = truth;
@@ -55,6 +61,9 @@ final class TrueAlerts implements Invariant {
             List.of(claim.answer().query(), claim.labels()), key -> new TreeMap<>());
     if (alert != null && claim.answer().members() > 0) {
       beats.put(claim.answer().timestampUs(), isEvidence(claim, alert));
+      if (lacksALivingMember(claim.answer())) {
+        lackedTheLiving.add(keyOf(claim, claim.answer().timestampUs()));
+      }
     }
     if (alert == null || state == AlertState.UNKNOWN) {
       return;
@@ -87,7 +96,8 @@ final class TrueAlerts implements Invariant {
                     claim.revision().standing().sinceUs(),
                     timestampUs,
                     bearsOut,
-                    atUs -> beats.getOrDefault(atUs, false) || canBeRecalled(claim, atUs))),
+                    atUs -> beats.getOrDefault(atUs, false) || canBeRecalled(claim, atUs),
+ atUs -> wasUnsampled(claim, atUs))),
         "it is wrongly " + state,
         claim);
   }
@@ -117,7 +127,8 @@ final class TrueAlerts implements Invariant {
 
   /**
    * Returns whether it held at a window's worth of beats, between which it was never seen to fail.
-   * At most one window's worth may be left out, and none of the last 10 s.
+   * No pause may be longer than the window. Of the beats that were not unsampled, at most one
+   * window's worth may be left out, and none of the last 10 s for which it held.
    */
   static boolean hasHeldAroundGaps(
       Truth truth,
@@ -125,26 +136,45 @@ final class TrueAlerts implements Invariant {
       long sinceUs,
       long timestampUs,
       LongPredicate holds,
-      LongPredicate wasSeen) {
-
+      LongPredicate wasSeen,
+      LongPredicate wasUnsampled) {
     for (Timetable timetable : truth.catalogHistory().timetablesSince(timestampUs)) {
-      long needed = window(alert, timestampUs, timetable).count();
-      long spare = needed - 1;
+      long beats = window(alert, timestampUs, timetable).count();
       long unbrokenFromUs =
           timetable.beatAtOrBefore(timestampUs - Math.min(alert.forUs(), UNBROKEN_US));
+      long unbroken = 1 - Math.floorDiv(unbrokenFromUs - timestampUs, timetable.beatUs());
+      long held = 0;
+      long leftOut = 0;
+      long pause = 0;
       long atUs = timestampUs;
-      for (; needed > 0 && atUs >= sinceUs; atUs = timetable.beatAtOrBefore(atUs - 1)) {
+      for (; held < beats && atUs >= sinceUs; atUs = timetable.beatAtOrBefore(atUs - 1)) {
         if (holds.test(atUs)) {
-          needed--;
-        } else if (atUs >= unbrokenFromUs || wasSeen.test(atUs) || spare-- == 0) {
+          held++;
+          pause = 0;
+        } else if (wasSeen.test(atUs)
+            || ++pause == beats
+            || (!wasUnsampled.test(atUs) && (held < unbroken || ++leftOut == beats))) {
           break;
         }
       }
-      if (needed == 0) {
+      if (held == beats) {
         return true;
       }
     }
     return false;
+  }
+
+  static boolean lacksALivingMember(Answer answer) {
+    return !answer.result().coverage().missing().living().isEmpty();
+  }
+
+  private boolean wasUnsampled(Claim claim, long beatUs) {
+    return lackedTheLiving.contains(keyOf(claim, beatUs))
+        && claim.momentsAt(truth, beatUs).stream().anyMatch(moment -> moment.unknown() > 0);
+  }
+
+  private static List<Object> keyOf(Claim claim, long instantUs) {
+    return List.of(claim.answer().query(), claim.labels(), instantUs);
   }
 
   private boolean canBeRecalled(Claim claim, long beatUs) {

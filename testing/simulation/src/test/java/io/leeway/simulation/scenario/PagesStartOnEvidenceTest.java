@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page starts when its trouble has lasted, and for no other reason. */
 class PagesStartOnEvidenceTest {
@@ -280,7 +279,6 @@ class PagesStartOnEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1620: a beat that agents no longer have is left out")
   void anAggregateDoesNotFireAcrossADipBeforeALongFailureOfItsExporter() {
     fleet.put("q", "max(temp{instance='server'}) > 80 for 270s tolerate 1 missing");
     show(95);
@@ -375,11 +373,63 @@ class PagesStartOnEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1771: a wait whose exporter fails every 10 s never ends")
   void anAlertWhoseExporterKeepsFailingPages() {
     fleet.put("q", "temp > 80 for 20s tolerate 1 missing");
     crashLoop(10);
 
+    assertThat(fleet.activePages("q")).hasSize(1);
+  }
+
+  @Test
+  void anAggregateWhoseExporterKeepsFailingPagesOnceItHasHeldForItsWait() {
+    fleet.put("q", "max(temp{instance='server'}) > 80 for 20s tolerate 1 missing");
+
+    assertThat(crashLoop(4)).doesNotContain(AlertState.FIRING);
+    assertThat(crashLoop(1)).contains(AlertState.FIRING);
+  }
+
+  @Test
+  void theMinutesOfAnHourlyJobDoNotAddUpToAPage() {
+    fleet.put("q", "temp > 80 for 20s tolerate 1 missing");
+    for (int run = 0; run < 6; run++) {
+      crashLoop(1);
+      fleet.runBeats(9);
+    }
+
+    assertThat(fleet.activePages("q")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"temp", "max(temp{instance='server'})"})
+  void theBeatsBeforeAnUnseenDipDoNotCountHoweverOftenTheWaitPausesAfterIt(String value) {
+    assertThat(pagesAfterAnUnseenDip(value)).isEmpty();
+    fleet.stopShowing(server);
+    fleet.runBeats(12);
+
+    assertThat(crashLoop(1)).doesNotContain(AlertState.FIRING);
+    assertThat(crashLoop(2)).contains(AlertState.FIRING);
+  }
+
+  @Test
+  void aServerIsNotPagedAsDeadAcrossAReturnThatOnlyItsRelaySaw() {
+    fleet.put("q", "leeway_source_up == 0 for 30s tolerate 1 missing");
+    Runnable mendServer = cutOff(server);
+    fleet.runBeats(12);
+    RelayHost relay = fleet.world.relaysOf("ams").get(0);
+    Runnable mendZone =
+        fleet
+            .world
+            .network()
+            .impair((from, to) -> from == relay && !(to instanceof SourceHost), Conditions.CUT);
+    mendServer.run();
+    fleet.runBeats(2);
+    server.kill();
+    fleet.runBeats(2);
+    mendZone.run();
+
+    fleet.runBeats(14);
+    assertThat(fleet.activePages("q")).isEmpty();
+    fleet.runBeats(9);
     assertThat(fleet.activePages("q")).hasSize(1);
   }
 
