@@ -68,4 +68,4 @@ An agent that has restarted does not count as having lost its samples. It was mo
 
 A failure that an agent told of used to count only while it was in the last `for`. With many pauses a wait reaches much further back, so the held beats before the failure would have counted again. `WaitRun` now takes them back, from a bit for each of the last 64 beats.
 
-One guess was wrong. A group that cannot be replayed had its beats taken for lost at once. But after a restart a group borrows series for a beat or two, and `AggregateWaitsAcrossGapsTest` fired a whole wait late. They are now lost only once the alert is due.
+A group that cannot be replayed had its beats given up at once. But just after a restart of the coordinators that can last only a beat or two, and one case of `AggregateWaitsAcrossGapsTest` then fired late. They are now lost only once the alert is due.

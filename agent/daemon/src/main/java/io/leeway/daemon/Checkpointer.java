@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +44,13 @@ final class Checkpointer implements AutoCloseable {
 
   /** Gives a new store what the last run saved, if that can be believed. */
   static void restore(SeriesStore store, DaemonConfig config) {
-    config.stateDir().map(BootTimesFile::in).ifPresent(it -> restoreBootTimes(store, it));
+    config
+        .stateDir()
+        .ifPresent(
+            folder -> {
+              restore(LastingFile.ofBootTimes(folder), store.bootTimes()::restore, "boots");
+              restore(LastingFile.ofSenders(folder), store.knownSenders()::restore, "senders");
+            });
     CheckpointFile file = fileOf(config);
     if (file != null && Files.isRegularFile(file.path())) {
       try {
@@ -58,11 +65,11 @@ final class Checkpointer implements AutoCloseable {
     }
   }
 
-  private static void restoreBootTimes(SeriesStore store, BootTimesFile file) {
+  private static void restore(LastingFile file, Consumer<byte[]> reader, String what) {
     try {
-      file.restore(store.bootTimes());
+      file.restore(reader);
     } catch (IOException | RuntimeException e) {
-      LOG.warn("Earlier boots are unknown, without {}: {}", file.path(), e.getMessage());
+      LOG.warn("Earlier {} are unknown, without {}: {}", what, file.path(), e.getMessage());
     }
   }
 
@@ -91,7 +98,7 @@ final class Checkpointer implements AutoCloseable {
         file.saveNotes(store);
       }
       if (present.stateDir().isPresent()) {
-        BootTimesFile.in(present.stateDir().get()).save(store.bootTimes());
+        saveWhatOutlastsReboots(present.stateDir().get());
       }
       isFailing = false;
     } catch (IOException | RuntimeException e) {
@@ -100,6 +107,18 @@ final class Checkpointer implements AutoCloseable {
             "Windows will not outlast a restart, as state_dir cannot be written: {}", e.toString());
       }
       isFailing = true;
+    }
+  }
+
+  private void saveWhatOutlastsReboots(Path folder) throws IOException {
+    if (!store.bootTimes().isEmpty()) {
+      LastingFile.ofBootTimes(folder).save(store.bootTimes().save());
+    }
+    LastingFile senders = LastingFile.ofSenders(folder);
+    if (store.knownSenders().isEmpty()) {
+      Files.deleteIfExists(senders.path());
+    } else {
+      senders.save(store.knownSenders().save());
     }
   }
 

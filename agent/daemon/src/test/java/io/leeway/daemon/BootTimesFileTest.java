@@ -55,19 +55,19 @@ class BootTimesFileTest {
     }
   }
 
-  private final BootTimesFile file;
+  private final LastingFile file;
 
   BootTimesFileTest(@TempDir Path folder) throws IOException {
-    file = BootTimesFile.in(folder);
+    file = LastingFile.ofBootTimes(folder);
     Boot first = new Boot(0);
     assertThat(first.show(700, 100)).isEmpty();
-    file.save(first.store.bootTimes());
+    file.save(first.store.bootTimes().save());
   }
 
   @Test
   void theUsualRuleForARebootHoldsWhileItsWindowReachesTheEarlierBoot() throws IOException {
     Boot next = new Boot(760);
-    file.restore(next.store.bootTimes());
+    file.restore(next.store.bootTimes()::restore);
 
     assertThat(next.show(1, 200)).isEqualTo("1.0..600000.0");
     assertThat(next.show(520, 200)).isEqualTo("1.0..600000.0");
@@ -80,7 +80,7 @@ class BootTimesFileTest {
   void aRestartALongAbsenceOrAClockThatWentBackShowsNoChange(int wallStartS, int bootTime)
       throws IOException {
     Boot next = new Boot(wallStartS);
-    file.restore(next.store.bootTimes());
+    file.restore(next.store.bootTimes()::restore);
 
     assertThat(next.show(5, bootTime)).isEqualTo("WINDOW_FILLING");
   }
@@ -91,7 +91,8 @@ class BootTimesFileTest {
     for (int length = 0; length < whole.length; length++) {
       Files.write(file.path(), Arrays.copyOf(whole, length));
 
-      assertThatIOException().isThrownBy(() -> file.restore(new Boot(760).store.bootTimes()));
+      assertThatIOException()
+          .isThrownBy(() -> file.restore(new Boot(760).store.bootTimes()::restore));
     }
   }
 }

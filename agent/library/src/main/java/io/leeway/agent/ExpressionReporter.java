@@ -7,6 +7,9 @@ import io.leeway.agent.series.Sheet;
 import io.leeway.agent.series.Streaks;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.ExpressionPiece;
+import io.leeway.protocol.datagram.ForgottenValues;
+import io.leeway.protocol.datagram.ReplayPiece;
+import io.leeway.protocol.datagram.ReplayRequest;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.Streak;
 import io.leeway.protocol.datagram.StreakRequest;
@@ -66,6 +69,10 @@ final class ExpressionReporter {
 
   private final DroppedWindows droppedWindows = new DroppedWindows();
   private final DroppedWindows droppedOfQuestions = new DroppedWindows();
+
+  // The last reply about forgotten senders is kept, so that its pieces fit together.
+  private @Nullable ReplayRequest askedOfSenders;
+  private byte[] toldOfSenders = {};
 
   ExpressionReporter(SeriesStore store, GaugeSeries gauges) {
     this.store = store;
@@ -207,6 +214,31 @@ final class ExpressionReporter {
     return condition == null
         ? Streak.unknown(request, incarnation)
         : condition.streaks().replyTo(request, incarnation);
+  }
+
+  /** Answers a request of {@link ForgottenValues}. It returns null if it cannot at this moment. */
+  @Nullable ReplayPiece replyOfSenders(ReplayRequest request, TimeFix now, long incarnation) {
+    if (request.offset() == 0 || !request.withOffset(0).equals(askedOfSenders)) {
+      ForgottenValues values = readForgotten(request, now);
+      if (values == null) {
+        return null;
+      }
+      askedOfSenders = request.withOffset(0);
+      toldOfSenders = values.toBytes();
+    }
+    return ReplayPiece.of(request, incarnation, toldOfSenders);
+  }
+
+  private @Nullable ForgottenValues readForgotten(ReplayRequest request, TimeFix now) {
+    if (ForgottenValues.areDroppedBy(request)) {
+      store.dropSilentSenders();
+      return ForgottenValues.UNKNOWN;
+    }
+    Ordered ordered = byId.get(request.expression());
+    ServerExpression asked = ordered == null ? null : ordered.decoded().expression().orElse(null);
+    return asked == null
+        ? ForgottenValues.NONE
+        : store.readForgotten(asked, now.monotonicBefore(request.fromUs()));
   }
 
   /** The relay lacks names that earlier reports spelt out. */

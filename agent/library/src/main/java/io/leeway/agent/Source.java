@@ -7,6 +7,7 @@ import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.protocol.datagram.FailingInputs;
+import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
@@ -291,7 +292,7 @@ public final class Source implements StateMachine {
     } else if (datagram instanceof StreakRequest request) {
       port.send(from, expressions.replyTo(request, incarnation));
     } else if (datagram instanceof ReplayRequest request) {
-      port.send(from, pastReports.replyTo(request, incarnation));
+      onReplayRequest(from, request);
     } else if (datagram instanceof ProfileRequest request) {
       sendIfAny(announcer.onRequest(from, request));
     } else if (datagram instanceof MovePause) {
@@ -339,6 +340,18 @@ public final class Source implements StateMachine {
     long sampleAtUs = gaugeSeries.poll(now.monotonicUs(), beatPhase);
     long workAtUs = Math.min(Math.min(reportAtUs, sampleAtUs), pollFilters(now));
     return Math.min(workAtUs, time.nextReadAtUs());
+  }
+
+  private void onReplayRequest(InetSocketAddress from, ReplayRequest request) {
+    if (!ForgottenValues.areAskedBy(request)) {
+      port.send(from, pastReports.replyTo(request, incarnation));
+      return;
+    }
+    TimeFix now = time.read();
+    Datagram reply = now == null ? null : expressions.replyOfSenders(request, now, incarnation);
+    if (reply != null) {
+      port.send(from, reply);
+    }
   }
 
   private void onReportRequest(InetSocketAddress from, ReportRequest request) {

@@ -86,6 +86,25 @@ public final class SourceCommand {
 
   @Command(
       description =
+          "Give up the StatsD and OTLP senders that have fallen silent on sources, so that they hold no page open.",
+      footer = {
+        "%nAn OTLP sender that was refused for splitting its collections is believed again too.",
+        "%nExample:",
+        "  leeway source forget worker-4"
+      })
+  void forget(
+      @Parameters(paramLabel = "ID", arity = "1..*", description = "The sources' ids.")
+          List<String> ids,
+      @Mixin ClientOptions options) {
+    LeewayClient client = options.client();
+    for (String id : ids) {
+      client.forgetSenders(id);
+      options.print(Map.of("id", id), () -> "Forgot the silent senders of %s.".formatted(id));
+    }
+  }
+
+  @Command(
+      description =
           "List the sources that were retired for their silence, and count against the limits on that.")
   void retired(
       @Option(

@@ -223,6 +223,11 @@ public final class LeewayClient implements AutoCloseable {
     return requests.delete(path("sources", id), Retirement.class).effectiveUs();
   }
 
+  /** Has a source's agent give up its silent StatsD and OTLP senders, and the pages they hold. */
+  public void forgetSenders(String id) {
+    requests.delete(path("sources", id) + "/silent-senders", Object.class);
+  }
+
   /** Maintenance, the inventory and automatic retirement. */
   public FleetClient fleet() {
     return new FleetClient(requests);

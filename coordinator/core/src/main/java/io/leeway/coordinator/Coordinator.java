@@ -256,6 +256,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             health,
             registry,
             latestAnswers,
+            pages,
             sharing,
             rounds,
             statisticsRequests,

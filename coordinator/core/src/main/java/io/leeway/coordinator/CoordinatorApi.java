@@ -14,6 +14,7 @@ import io.leeway.coordinator.ClusterOverview.CoordinatorStatus;
 import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.admission.Admission;
 import io.leeway.coordinator.admission.Quote;
+import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.cluster.Health;
@@ -69,6 +70,7 @@ public final class CoordinatorApi {
   private final Health health;
   private final TermRegistry registry;
   private final LatestAnswers latestAnswers;
+  private final PageKeeper pages;
   private final Sharing sharing;
   private final Rounds rounds;
   private final StatisticsRequests statisticsRequests;
@@ -89,6 +91,7 @@ public final class CoordinatorApi {
       Health health,
       TermRegistry registry,
       LatestAnswers latestAnswers,
+      PageKeeper pages,
       Sharing sharing,
       Rounds rounds,
       StatisticsRequests statisticsRequests,
@@ -103,6 +106,7 @@ public final class CoordinatorApi {
     this.health = health;
     this.registry = registry;
     this.latestAnswers = latestAnswers;
+    this.pages = pages;
     this.sharing = sharing;
     this.rounds = rounds;
     this.statisticsRequests = statisticsRequests;
@@ -347,6 +351,11 @@ public final class CoordinatorApi {
         members -> refreshBudget.tryTake(members, roster, now.monotonicUs()),
         now,
         done);
+  }
+
+  /** As {@link PageKeeper#dropSilentSenders}. */
+  public void dropSilentSenders(String server, int zone, Consumer<Boolean> done) {
+    pages.dropSilentSenders(server, zone, done);
   }
 
   /** As {@link Questions#ask}. */

@@ -353,6 +353,7 @@ class ApiTest implements ClusterMode {
           DELETE | /v1/metrics/load             |                                     | 409 | total
           PUT    | /v1/metrics/__deleted        | {"min":0,"max":1,"resolution":1}    | 400 | reserved
           PUT    | /v1/settings                 | {"lease_ms":2000,"retire_after_ms":0} | 200 | 2000
+          DELETE | /v1/sources/s1/silent-senders |                                    | 200 | s1
           GET    | /v1/sources                  |                                     | 200 | ams
           DELETE | /v1/coordinators/c1/drain    |                                     | 200 | false
           GET    | /v1/status                   |                                     | 200 | c1
@@ -391,6 +392,7 @@ class ApiTest implements ClusterMode {
           GET    | /v1/watch?after_us=soon      |                                     | 400 | whole number
           POST   | /v1/watch                    | {"queries":"total"}                 | 400 | list of strings
           GET    | /v1/queries/never/history    |                                     | 404 | register it
+          DELETE | /v1/sources/never/silent-senders |                                 | 404 | not_found
           DELETE | /v1/sources/never            |                                     | 404 | not_found
           GET    | /v2/queries                  |                                     | 404 | openapi
           POST   | /v1/queries/q                |                                     | 405 | openapi

@@ -100,6 +100,7 @@ public final class StatsdInput implements Input {
   @Override
   public void addFeeds(SeriesStore store) {
     feed = store.addFeed(feedConfig);
+    feed.takeFromSenders("");
   }
 
   @Override
@@ -122,7 +123,10 @@ public final class StatsdInput implements Input {
     if (followsLoss) {
       startAgain();
     }
-    Scrape.Builder scrape = requireNonNull(feed).newScrape();
+    if (requireNonNull(feed).takeOrderToDropSenders()) {
+      series.dropSilent(atUs);
+    }
+    Scrape.Builder scrape = feed.newScrape();
     List<String> refused = series.collect(scrape, atUs);
     series.tellForgotten(feed);
     sample.putSeries(scrape.build(), atUs, 0);

@@ -44,6 +44,7 @@ final class StatsdSeries {
       new SeriesTable<>(Entry::bytes, entry -> onDropped(entry.metric, entry.id, entry.heard));
   private final AwaitedSenders awaited;
   private final PushRounds rounds;
+  private final Set<String> heardGauges = new HashSet<>();
   private final Set<String> forgottenGauges = new HashSet<>();
   private final Set<String> forgottenTotals = new HashSet<>();
 
@@ -79,6 +80,7 @@ final class StatsdSeries {
     } else {
       if (id.type() == Type.GAUGE) {
         awaited.onKept(metric, id);
+        heardGauges.add(metric);
       }
       entry.take(line, arrival);
       table.reweigh(metric, id);
@@ -92,6 +94,11 @@ final class StatsdSeries {
         .map(entry -> entry.gauge)
         .filter(Objects::nonNull)
         .forEach(StatsdGauge::forget);
+  }
+
+  /** Forgets at once the series that are silent, which are then not among the forgotten. */
+  synchronized void dropSilent(long nowUs) {
+    table.removeIf(entry -> entry.isSilent(nowUs));
   }
 
   /** Adds the series to a scrape, and returns a sentence about each metric that was refused. */
@@ -117,15 +124,22 @@ final class StatsdSeries {
     return refusals;
   }
 
-  /** Tells which metrics lost a series to silence in the last {@link #collect}. */
+  /**
+   * Tells which gauges have been heard, and which metrics lost a series to silence in the last
+   * {@link #collect}.
+   */
   void tellForgotten(Feed feed) {
     Set<String> gauges;
     Set<String> totals;
+    Set<String> heard;
     synchronized (this) {
+      heard = Set.copyOf(heardGauges);
+      heardGauges.clear();
       gauges = Set.copyOf(forgottenGauges);
       totals = Set.copyOf(forgottenTotals);
     }
-    feed.noteForgotten(gauges, staleness.forgetAfterUs());
+    feed.noteSent(heard);
+    feed.noteForgotten(gauges, staleness.forgetAfterUs(), Long.MIN_VALUE);
     feed.noteForgottenTotals(totals, staleness.forgetAfterUs());
   }
 

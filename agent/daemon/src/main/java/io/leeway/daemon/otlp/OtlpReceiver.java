@@ -122,6 +122,9 @@ final class OtlpReceiver {
       requireNonNull(feeds).unheard().noteDrop();
       isLossNews = false;
     }
+    if (requireNonNull(feeds).unheard().takeOrderToDropSenders()) {
+      dropSilentSenders(nowUs);
+    }
     senders.values().forEach(sender -> sender.publish(nowUs));
     Scrape.Builder unheard = new Scrape.Builder(metric -> false);
     if (lacksARequest(nowUs)) {
@@ -179,6 +182,13 @@ final class OtlpReceiver {
             other.onRivalReturned(sender);
           }
         });
+  }
+
+  /** Closes the senders that may have ended, and believes again those that have split. */
+  private void dropSilentSenders(long nowUs) {
+    splitters.clear();
+    senders.values().stream().filter(sender -> sender.mayHaveEnded(nowUs)).forEach(Sender::close);
+    senders.values().removeIf(sender -> sender.mayHaveEnded(nowUs));
   }
 
   private boolean lacksARequest(long nowUs) {

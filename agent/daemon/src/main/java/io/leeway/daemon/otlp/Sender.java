@@ -197,6 +197,10 @@ final class Sender implements AutoCloseable {
         () -> due.forEach(this::publish));
   }
 
+  boolean mayHaveEnded(long nowUs) {
+    return conduct.mayHaveEnded(nowUs);
+  }
+
   boolean isForgotten(long nowUs) {
     return nowUs - heardAtUs > config.staleness().forgetAfterUs();
   }
@@ -217,10 +221,9 @@ final class Sender implements AutoCloseable {
   /** Closes a sender that has long been silent. Only a successor suggests that it was to end. */
   void forget() {
     if (feed != null) {
-      feed.noteForgottenProcess(
+      feed.noteForgotten(
           metricsOf(series.names()),
           config.staleness().forgetAfterUs(),
-          job(),
           succession.successorAtUs());
     }
     close();
@@ -260,10 +263,11 @@ final class Sender implements AutoCloseable {
     if (feed == null) {
       feed = store.addFeed(feedConfig);
       feed.profileAs(Labels.of("job", job()).from(config.labels()));
-      feed.noteNewProcess(job());
+      feed.takeFromSenders(job());
       // Points are forgotten by when they arrived, and windows go by when they were made.
       feed.forgetCountersAfter(config.staleness().forgetAfterUs() - EXPORT_US);
     }
+    feed.noteSent(metricsOf(series.names()));
     TimeInterval madeAt = collection.madeAt();
     feed.publish(collection.scrape(), madeAt.earliestUs(), madeAt.widthUs());
   }

@@ -1,11 +1,13 @@
 package io.leeway.daemon.input;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
@@ -17,22 +19,27 @@ import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.time.TimeInterval;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StatsdSeriesTest {
   private final StatsdSeries series = new StatsdSeries(Staleness.DEFAULT);
   private final SeriesProbe probe = new SeriesProbe();
   private final Feed feed = probe.store.addFeed(PushRounds.feedConfig(Duration.ofSeconds(2)));
+
+  StatsdSeriesTest() {
+    feed.takeFromSenders("");
+  }
 
   @Test
   void nothingIsKnownUntilEverySenderHasHadTimeToBeHeard() {
@@ -229,14 +236,14 @@ class StatsdSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2792: a rule that the coordinator computes goes on without a dead sender")
-  void aSeriesThatTheCoordinatorTestsStaysInDoubtWhenItsSenderDies() {
+  void aSeriesThatTheCoordinatorTestsIsToldOfWhenItsSenderDies() {
     ServerExpression sum =
         new Aggregation(
             Aggregation.Function.SUM, LabelChoice.only(List.of("q")), SeriesSelector.of("depth"));
     keepSending(20, sum, "depth:200|g|#q:a", "depth:1|g|#q:b");
 
-    assertThat(keepSending(600, sum, "depth:1|g|#q:b")).contains(SeriesProbe.IN_DOUBT);
+    assertThat(keepSending(600, sum, "depth:1|g|#q:b")).isEqualTo("[b]=1.0");
+    assertThat(forgottenOf(sum)).containsExactly(KeyedValue.of(new Key(List.of("a")), 200, 200));
   }
 
   private void assertDoubtLastsUntilAHealthyReturn(ServerExpression condition) {
@@ -335,7 +342,6 @@ class StatsdSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2348: an aggregate goes on without a dead sender's series")
   void aServersMaximumStaysInDoubtWhenItsSenderDies() {
     ServerExpression deepest = Aggregation.of(Aggregation.Function.MAX, SeriesSelector.of("depth"));
     ServerExpression deep = SeriesProbe.eachAbove(deepest, new Constant(100));
@@ -345,13 +351,51 @@ class StatsdSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2348: a dead sender's series are taken to have ended after forget_after")
-  void aDeadSendersGaugeStaysUnknown() {
-    readAfter(0, "depth");
-    send("depth:200|g");
+  void aDeadSendersGaugeIsToldOfForADay() {
+    ServerExpression max = Aggregation.of(Aggregation.Function.MAX, SeriesSelector.of("depth"));
+    keepSending(20, max, "depth:200|g");
 
-    assertThat(readAfter(11, "depth")).isEqualTo("INPUT_FAILED");
-    assertThat(readAfter(300, "depth")).isEqualTo("INPUT_FAILED");
+    assertThat(readAfter(11, max)).isEqualTo("INPUT_FAILED");
+    assertThat(readAfter(300, max)).isEmpty();
+    readAfter(86_000, max);
+    assertThat(forgottenOf(max)).containsExactly(KeyedValue.of(Key.NONE, 200, 200));
+    readAfter(500, max);
+    assertThat(forgottenOf(max)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 400})
+  void anOperatorEndsTheDoubtAboutASilentSenderAndLeavesALivingOne(int silentS) {
+    ServerExpression deep = eachOf(tooDeep());
+    keepSending(20, deep, "depth:200|g|#q:a", "depth:300|g|#q:b");
+    keepSending(silentS, deep, "depth:300|g|#q:b");
+
+    probe.store.dropSilentSenders();
+    assertThat(feed.takeOrderToDropSenders()).isTrue();
+    series.dropSilent(probe.nowUs);
+
+    assertThat(keepSending(6, deep, "depth:300|g|#q:b")).isEqualTo("[q, b]=300.0");
+    assertThat(feed.takeOrderToDropSenders()).isFalse();
+  }
+
+  @Test
+  void aLaterRunAwaitsTheGaugesOfAnEarlierOneButNotItsCounters() {
+    keepSending(20, SeriesSelector.of("depth"), "depth:200|g", "errors:1|c");
+    StatsdSeriesTest next = new StatsdSeriesTest();
+    next.probe.nowUs = probe.nowUs;
+    next.probe.store.knownSenders().restore(probe.store.knownSenders().save());
+    Function<String, ForgottenValues> told =
+        metric -> next.probe.store.readForgotten(SeriesSelector.of(metric), probe.nowUs);
+
+    next.keepSending(600, SeriesSelector.of("depth"));
+    assertThat(told.apply("depth")).isEqualTo(ForgottenValues.UNKNOWN);
+    assertThat(told.apply("errors")).isEqualTo(ForgottenValues.NONE);
+    next.keepSending(1, SeriesSelector.of("depth"), "depth:1|g");
+    assertThat(told.apply("depth")).isEqualTo(ForgottenValues.NONE);
+  }
+
+  private List<KeyedValue> forgottenOf(ServerExpression expression) {
+    return requireNonNull(probe.store.readForgotten(expression, 0)).values();
   }
 
   @Test

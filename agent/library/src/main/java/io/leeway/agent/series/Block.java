@@ -107,6 +107,10 @@ final class Block {
     return roots;
   }
 
+  @Nullable Root rootOf(Demand demand) {
+    return roots.stream().filter(root -> root.demand().equals(demand)).findAny().orElse(null);
+  }
+
   boolean isAwake() {
     return isAwake;
   }

@@ -1,5 +1,8 @@
 package io.leeway.agent.series;
 
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.expression.NameSeries;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -17,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -89,6 +93,10 @@ final class Evaluator {
   private LostTime lost;
   private boolean hadEarlierRun;
   private volatile boolean isIdNew;
+  private final KnownSenders knownSenders;
+  private volatile boolean hasForgottenSenders;
+  private final AtomicInteger drops = new AtomicInteger();
+  private int obeyedDrops;
 
   /** It stays set if a change throws, after which no node can be trusted. */
   private boolean isChanging;
@@ -102,6 +110,7 @@ final class Evaluator {
   Evaluator(Clock clock, ClockSlips slips, Labels server) {
     this.clock = clock;
     this.slips = slips;
+    this.knownSenders = new KnownSenders(clock);
     this.server = server;
     this.budget = new WorkBudget(clock.monotonicUs());
     this.wasted = new WastedWork(clock.monotonicUs());
@@ -318,15 +327,71 @@ final class Evaluator {
         });
   }
 
-  void onForgotten(Set<String> metrics, Departure departure, long silenceUs) {
+  void onForgotten(Feed feed, Set<String> metrics, Departure departure) {
+    hasForgottenSenders = true;
     change(
         () ->
-            roots.forEach(
-                root -> root.onForgotten(metrics, departure, silenceUs, clock.monotonicUs())));
+            graph
+                .forgottenSeriesOf(metrics::contains)
+                .forEach(series -> series.onForgotten(feed, departure)));
   }
 
   void onSenderStarted(String job) {
-    change(() -> roots.forEach(root -> root.onSenderStarted(job, clock.monotonicUs())));
+    change(
+        () ->
+            graph
+                .forgottenSeriesOf(any -> true)
+                .forEach(series -> series.onSenderStarted(job, clock.monotonicUs())));
+  }
+
+  KnownSenders knownSenders() {
+    return knownSenders;
+  }
+
+  /**
+   * Returns what the senders that were forgotten since a time would add to an expression. It never
+   * waits, and returns null if it cannot tell at this moment.
+   */
+  @Nullable ForgottenValues readForgotten(Demand demand, long sinceUs) {
+    if (knownSenders.isAnyUnheard(demand.metrics(), clock.monotonicUs() - sinceUs)) {
+      return ForgottenValues.UNKNOWN;
+    } else if (!hasForgottenSenders) {
+      return ForgottenValues.NONE;
+    } else if (!lock.tryLock()) {
+      return null;
+    }
+    try {
+      Block block =
+          Arrays.stream(blocks).filter(it -> it.rootOf(demand) != null).findAny().orElse(null);
+      if (block == null || isChanging) {
+        return null;
+      }
+      block.settle();
+      budget.beginEvaluation(false);
+      budget.beginTurn(false, false, demand.token, clock.monotonicUs());
+      return requireNonNull(block.rootOf(demand)).readForgotten(graph, sinceUs);
+    } catch (WorkBudget.Overrun e) {
+      return null;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Gives up every forgotten sender from the next scrape on, and takes no lock to do so. */
+  void dropSilentSenders() {
+    knownSenders.clear();
+    drops.incrementAndGet();
+  }
+
+  int dropsOfSenders() {
+    return drops.get();
+  }
+
+  private void obeyDrops() {
+    if (obeyedDrops != drops.get()) {
+      obeyedDrops = drops.get();
+      graph.forgottenSeriesOf(any -> true).forEach(ForgottenSeries::clear);
+    }
   }
 
   Stream<String> metricsOfFeeds() {
@@ -408,6 +473,7 @@ final class Evaluator {
         adopted = null;
       }
       isChanging = true;
+      obeyDrops();
       step.run();
       isChanging = false;
     } finally {

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.stream.Collectors.toSet;
 
@@ -30,6 +31,11 @@ public final class Feed implements AutoCloseable {
   private volatile long intervalUs = Long.MAX_VALUE;
   private volatile long memoryUs = Long.MAX_VALUE;
   private final boolean isOfGauges;
+
+  /** Only a feed of pushed series has one, which may be empty. */
+  private volatile @Nullable String jobOfSender;
+
+  private volatile int obeyedDrops;
 
   private final FeedJobs jobs = new FeedJobs();
   private volatile Runnable namesListener = () -> {};
@@ -73,6 +79,7 @@ public final class Feed implements AutoCloseable {
 
   Feed(Evaluator evaluator, FeedConfig config, boolean isOfGauges) {
     this.evaluator = evaluator;
+    this.obeyedDrops = evaluator.dropsOfSenders();
     this.config = config;
     this.isOfGauges = isOfGauges;
     this.profileLabels = config.labels();
@@ -233,36 +240,62 @@ public final class Feed implements AutoCloseable {
     dropped = listsAllItsMetrics || dropped != null ? mayBeLost : null;
   }
 
-  /** Says that series of these metrics are about to go only since they were silent for so long. */
-  public void noteForgotten(Set<String> ofSilentSenders, long silenceUs) {
-    noteForgottenProcess(ofSilentSenders, silenceUs, "", Long.MIN_VALUE);
-  }
-
   /**
-   * As {@link #noteForgotten}, for one process of a job.
+   * Says that the feed's series are pushed, by senders that the input forgets if they fall silent.
+   * Call it before the first scrape.
    *
-   * @param successorAtUs when the latest that may have taken its place started, or {@link
-   *     Long#MIN_VALUE}
+   * @param job that of the one process whose feed this is, which may be taking the place of a
+   *     forgotten one. It is empty if the input cannot tell processes apart.
    */
-  public void noteForgottenProcess(
-      Set<String> names, long silenceUs, String job, long successorAtUs) {
-    if (!names.isEmpty()) {
-      evaluator.onForgotten(names, new Departure(false, job, successorAtUs), silenceUs);
-    }
-  }
-
-  /** Says that this feed is of a new process, which may take the place of a forgotten one. */
-  public void noteNewProcess(String job) {
+  public void takeFromSenders(String job) {
+    jobOfSender = job;
     if (!job.isEmpty()) {
       evaluator.onSenderStarted(job);
     }
   }
 
-  /** As {@link #noteForgotten}, for totals that a live sender leaves silent between events. */
+  /**
+   * Returns true once after each {@link SeriesStore#dropSilentSenders}. The input must then forget
+   * its silent senders, and not say so.
+   */
+  public boolean takeOrderToDropSenders() {
+    int obeyed = obeyedDrops;
+    obeyedDrops = evaluator.dropsOfSenders();
+    return obeyed != obeyedDrops;
+  }
+
+  /** Says that senders have just pushed these metrics, which they never leave idle. */
+  public void noteSent(Set<String> names) {
+    evaluator.knownSenders().note(names, jobOfSender());
+  }
+
+  /**
+   * Says that series of these metrics are about to go only since they were silent for so long.
+   *
+   * @param successorAtUs when the latest process that may have taken their sender's place started,
+   *     or {@link Long#MIN_VALUE}
+   */
+  public void noteForgotten(Set<String> names, long silenceUs, long successorAtUs) {
+    noteForgotten(names, new Departure(false, silenceUs, jobOfSender(), successorAtUs));
+  }
+
+  /** The same, for totals that a live sender leaves silent between events. */
   public void noteForgottenTotals(Set<String> idle, long silenceUs) {
-    if (!idle.isEmpty()) {
-      evaluator.onForgotten(idle, new Departure(true, "", Long.MIN_VALUE), silenceUs);
+    noteForgotten(idle, new Departure(true, silenceUs, jobOfSender(), Long.MIN_VALUE));
+  }
+
+  private void noteForgotten(Set<String> names, Departure departure) {
+    if (!names.isEmpty()) {
+      evaluator.onForgotten(this, names, departure);
     }
+  }
+
+  boolean hasSenders() {
+    return jobOfSender != null;
+  }
+
+  String jobOfSender() {
+    return requireNonNullElse(jobOfSender, "");
   }
 
   private void publishUnknown() {

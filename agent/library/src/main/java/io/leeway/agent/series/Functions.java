@@ -30,14 +30,6 @@ final class Functions {
     };
   }
 
-  /** Whether a function gives each series of its first operand a new value, and does no more. */
-  static boolean mapsEachSeries(Function function) {
-    return switch (function) {
-      case ABS, CEIL, FLOOR, SGN, SQRT, EXP, LN, LOG2, LOG10, ROUND, CLAMP_MIN, CLAMP_MAX -> true;
-      case TIME, SCALAR, ABSENT, ABOVE, HISTOGRAM_QUANTILE, VECTOR, CLAMP -> false;
-    };
-  }
-
   static Range sqrt(Range value) {
     return ofValue(Function.SQRT, value, List.of());
   }

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The nodes of all the expressions that are evaluated, with one node for equal parts. */
@@ -92,9 +93,16 @@ final class Graph {
     return feeds;
   }
 
-  /** Returns whether some input may be pushed its series. */
-  boolean mayHaveSenders() {
-    return feeds.stream().anyMatch(feed -> feed.config().gainsMetricsUnread());
+  WorkBudget budget() {
+    return budget;
+  }
+
+  /** Returns the forgotten series of each leaf that has any sender's, and one of these metrics. */
+  Stream<ForgottenSeries> forgottenSeriesOf(Predicate<String> metrics) {
+    return leaves()
+        .filter(leaf -> metrics.test(leaf.metric()))
+        .map(SelectorNode::forgotten)
+        .filter(Objects::nonNull);
   }
 
   void add(Feed feed) {
@@ -372,7 +380,8 @@ final class Graph {
 
   private SelectorNode leafOf(ServerExpression expression, SeriesSelector selector) {
     SelectorNode leaf =
-        new SelectorNode(new Selection(expression, selector, isGauge(selector), server, budget));
+        new SelectorNode(
+            new Selection(expression, selector, isGauge(selector), server, budget), clock);
     losses.tell(leaf);
     return leaf;
   }

@@ -240,20 +240,6 @@ public final class Labels {
     return toMap().toString();
   }
 
-  /**
-   * Returns whether each label that both have has the same value, but for those that may differ.
-   */
-  boolean agreeWith(Labels other, Predicate<String> mayDiffer) {
-    String[] pairs = pairs();
-    for (int i = 0; i < pairs.length; i += 2) {
-      String value = other.get(pairs[i]);
-      if (!value.isEmpty() && !value.equals(pairs[i + 1]) && !mayDiffer.test(pairs[i])) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   private boolean hasANameIn(Labels other) {
     String[] pairs = pairs();
     for (int i = 0; i < pairs.length; i += 2) {

@@ -70,36 +70,12 @@ final class Operands {
     List<Node> nodes = new ArrayList<>();
     budget.beginTurn(false, reading.clock().monotonicUs());
     try {
-      compute(expression, given, graph, budget, nodes);
+      GivenNode.computeAbove(expression, given, graph, nodes);
     } catch (WorkBudget.Overrun e) {
       return logOf(Unknown.TOO_MUCH_WORK, reading);
     }
     new Root(again, nodes, reading.server(), 0).logResult(graph);
     return again.log();
-  }
-
-  /** Computes a part from those that are given, and lists each node after its operands. */
-  private static Node compute(
-      ServerExpression part,
-      Map<ServerExpression, Node> given,
-      Graph graph,
-      WorkBudget budget,
-      List<Node> nodes) {
-    Node node = given.get(part);
-    if (node == null) {
-      List<Node> operands = new ArrayList<>();
-      for (ServerExpression operand : part.operands()) {
-        operands.add(compute(operand, given, graph, budget, nodes));
-      }
-      node = graph.create(part, operands);
-    }
-    if (node instanceof LabelReplaceNode replace) {
-      budget.spend(replace.compilingWork());
-    }
-    budget.spend(node.pendingWork());
-    node.update();
-    nodes.add(node);
-    return node;
   }
 
   private void add(ServerExpression part, Node node, long nowUs) {
@@ -118,20 +94,5 @@ final class Operands {
     Values copy = new Values(values.size());
     copy.copy(0, values, 0, values.size());
     return copy;
-  }
-
-  /** A part whose value is known already. */
-  private static final class GivenNode extends Node {
-    GivenNode(Labels[] series, Values values) {
-      super(List.of());
-      this.series = series;
-      this.values = values;
-    }
-
-    @Override
-    void bind() {}
-
-    @Override
-    void compute() {}
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.datagram.Streak;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
@@ -11,9 +12,12 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Readings;
+import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -57,10 +61,13 @@ final class Root {
 
   private boolean hasPlainValues;
 
-  /** Only a condition on each series has these. */
-  private final List<SilentFaults> silentFaults;
+  private final boolean isCondition;
 
+  /** The series of which a condition held, and would still if no sender had been forgotten. */
   private List<Labels> doubted = List.of();
+
+  /** For a condition, since when each series of the last result has been in it. */
+  private long[] listedAtUs = {};
 
   /** When doubts are next reviewed if no series changes. A review goes through every series. */
   private long reviewAtUs;
@@ -79,10 +86,7 @@ final class Root {
     this.server = server;
     this.log = demand.log();
     this.rank = rank;
-    this.silentFaults =
-        Streak.isKeptOf(expression)
-            ? TestedPart.allOf(expression).stream().map(SilentFaults::new).toList()
-            : List.of();
+    this.isCondition = Streak.isKeptOf(expression);
   }
 
   Demand demand() {
@@ -184,12 +188,27 @@ final class Root {
     }
   }
 
-  void onForgotten(Set<String> metrics, Departure departure, long silenceUs, long nowUs) {
-    silentFaults.forEach(part -> part.onForgotten(metrics, departure, silenceUs, nowUs));
-  }
-
-  void onSenderStarted(String job, long nowUs) {
-    silentFaults.forEach(part -> part.onSenderStarted(job, reachUs(), nowUs));
+  /** Returns what senders that were forgotten since a time would add, or null if it is unknown. */
+  @Nullable ForgottenValues readForgotten(Graph graph, long sinceUs) {
+    WithForgotten supposed = new WithForgotten(graph, sinceUs);
+    if (isSuspended() || top().problem != null) {
+      return null;
+    }
+    Node added =
+        !isCondition && expression instanceof Aggregation top && supposed.affectsAnyOf(nodes)
+            ? supposed.addedTo(top, top())
+            : null;
+    List<KeyedValue> values = new ArrayList<>();
+    for (int i = 0; added != null && i < added.series.length; i++) {
+      Range value = added.values.find(i);
+      if (value != null && !Arithmetic.isNaN(value)) {
+        int surely = Arithmetic.isUnknown(value) ? 0 : 1;
+        values.add(new KeyedValue(keyOf(added.series[i]), value.lo(), value.hi(), surely, 1));
+      }
+    }
+    return values.size() > ExpressionReading.MAX_KEYS
+        ? ForgottenValues.UNKNOWN
+        : new ForgottenValues(false, values);
   }
 
   /** Logs the expression's result, if that is new. */
@@ -222,10 +241,7 @@ final class Root {
 
   /** Logs the node's series and those in doubt, which may have any value or none. */
   private void logValues(Node top, Graph graph) {
-    doubted =
-        !silentFaults.isEmpty() && !top.readsGauge() && graph.mayHaveSenders()
-            ? seriesInDoubt(top, graph.nowUs())
-            : List.of();
+    doubted = isCondition && !top.readsGauge() ? seriesInDoubt(top, graph) : List.of();
     if (doubted.isEmpty()) {
       logPresent(top.series, top.values, graph);
       return;
@@ -240,22 +256,33 @@ final class Root {
     logPresent(all, values, graph);
   }
 
-  private List<Labels> seriesInDoubt(Node top, long nowUs) {
-    Set<Labels> found = new LinkedHashSet<>();
-    silentFaults.forEach(part -> found.addAll(part.take(top, reachUs(), nowUs)));
-    if (found.isEmpty()) {
+  private List<Labels> seriesInDoubt(Node top, Graph graph) {
+    if (present.length == 0 || Arrays.stream(nodes).noneMatch(WithForgotten::hasForgotten)) {
       return List.of();
     }
-    Set<Labels> holding = SilentFaults.presentIn(top);
-    found.removeAll(holding);
-    return found.stream().limit(ExpressionReading.MAX_KEYS - holding.size()).toList();
+    Set<Labels> holding = presentIn(top);
+    List<Labels> ended = new ArrayList<>();
+    long sinceUs = Long.MAX_VALUE;
+    for (int i = 0; i < present.length; i++) {
+      if (!holding.contains(series[present[i]])) {
+        ended.add(series[present[i]]);
+        sinceUs = Math.min(sinceUs, listedAtUs[i]);
+      }
+    }
+    WithForgotten supposed = new WithForgotten(graph, sinceUs);
+    if (ended.isEmpty() || !supposed.affectsAnyOf(nodes)) {
+      return List.of();
+    }
+    Node again = supposed.evaluate(expression, top);
+    // A report must keep its room for the series that are heard.
+    return ended.stream()
+        .filter((again.problem == null ? presentIn(again) : Set.copyOf(doubted))::contains)
+        .limit(Math.max(0, ExpressionReading.MAX_KEYS - holding.size()))
+        .toList();
   }
 
-  private long reachUs() {
-    return Arrays.stream(nodes)
-        .mapToLong(node -> node instanceof SelectorNode leaf ? leaf.reachUs() : 0)
-        .max()
-        .orElse(0);
+  private static Set<Labels> presentIn(Node node) {
+    return new HashSet<>(at(node.values.presentIndexes(), node.series));
   }
 
   /** Logs only the series that are present, so that the log holds no more than a report can. */
@@ -267,7 +294,7 @@ final class Root {
         log.addUnknown(Unknown.TOO_MANY_KEYS);
         return;
       }
-      findKeys(all, indexes);
+      findKeys(all, indexes, graph.nowUs());
     }
     if (problemWithKeys != null) {
       log.addUnknown(problemWithKeys);
@@ -286,11 +313,15 @@ final class Root {
   }
 
   /** A series that stays keeps its key, which the log and the reports' dictionary also hold. */
-  private void findKeys(Labels[] next, int[] indexes) {
+  private void findKeys(Labels[] next, int[] indexes, long nowUs) {
     List<Labels> labels = at(indexes, next);
     int[] origins = Origins.of(labels, at(present, series));
     Key[] found = new Key[indexes.length];
     Arrays.setAll(found, i -> origins[i] < 0 ? keyOf(labels.get(i)) : keys[origins[i]]);
+    if (isCondition) {
+      long[] before = listedAtUs;
+      listedAtUs = Arrays.stream(origins).mapToLong(it -> it < 0 ? nowUs : before[it]).toArray();
+    }
     series = next;
     present = indexes;
     boolean areDistinct =

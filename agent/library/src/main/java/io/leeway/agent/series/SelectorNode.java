@@ -2,6 +2,7 @@ package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,8 +40,14 @@ final class SelectorNode extends Node {
   private final boolean mayNeedAnEarlierRun;
   private @Nullable Gauge gauge;
 
-  SelectorNode(Selection selection) {
+  private final Clock clock;
+
+  /** Only a leaf that has had a sender's series has these. */
+  private @Nullable ForgottenSeries forgotten;
+
+  SelectorNode(Selection selection, Clock clock) {
     super(List.of());
+    this.clock = clock;
     this.selection = selection;
     this.mayNeedAnEarlierRun = Loss.OF_AN_EARLIER_RUN.mayAffect(selection);
   }
@@ -52,8 +59,12 @@ final class SelectorNode extends Node {
     return known;
   }
 
-  long reachUs() {
-    return selection.reachUs();
+  String metric() {
+    return selection.metric();
+  }
+
+  @Nullable ForgottenSeries forgotten() {
+    return forgotten;
   }
 
   int windowCount() {
@@ -100,6 +111,7 @@ final class SelectorNode extends Node {
     if (!selection.isUnaffectedBy(server)) {
       return false;
     }
+    forgotten = selection.server().equals(server) ? forgotten : null;
     selection = selection.withServer(server);
     Arrays.stream(byFeed).forEach(selected -> selected.relabel(selection));
     changed = true;
@@ -209,7 +221,7 @@ final class SelectorNode extends Node {
 
   @Override
   long cells() {
-    long cells = super.cells();
+    long cells = super.cells() + (forgotten == null ? 0 : forgotten.cells());
     for (FeedPart selected : byFeed) {
       cells += selected.cells();
     }
@@ -219,6 +231,9 @@ final class SelectorNode extends Node {
   @Override
   void bind() {
     List<FeedPart> having = Arrays.stream(byFeed).filter(it -> it.series().length > 0).toList();
+    if (forgotten == null && having.stream().anyMatch(part -> part.feed().hasSenders())) {
+      forgotten = new ForgottenSeries(selection);
+    }
     sole = having.size() == 1 && !having.get(0).feed().isOfGauges() ? having.get(0) : null;
     values = sole == null ? Values.NONE : sole.values();
     setSeries(
@@ -260,6 +275,13 @@ final class SelectorNode extends Node {
     if (mayLackSamples && problem == null) {
       dependOn(Unknown.WINDOW_FILLING, Long.MAX_VALUE);
     }
+    noteLastValues();
+  }
+
+  private void noteLastValues() {
+    if (forgotten != null && problem == null) {
+      forgotten.take(this, byFeed, clock.monotonicUs());
+    }
   }
 
   @Override
@@ -299,6 +321,7 @@ final class SelectorNode extends Node {
     for (FeedPart part : byFeed) {
       changed |= part.settle(program);
     }
+    noteLastValues();
   }
 
   private boolean reachesALoss(LostTime lost, long nowUs) {

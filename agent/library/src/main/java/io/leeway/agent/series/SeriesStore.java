@@ -2,6 +2,7 @@ package io.leeway.agent.series;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -158,6 +159,26 @@ public final class SeriesStore {
 
   public BootTimes bootTimes() {
     return evaluator.bootTimes();
+  }
+
+  public KnownSenders knownSenders() {
+    return evaluator.knownSenders();
+  }
+
+  /**
+   * Returns what the silent senders that were forgotten since a monotonic time would add to an
+   * expression that is set. It never waits, and returns null if it cannot tell at this moment.
+   */
+  public @Nullable ForgottenValues readForgotten(ServerExpression expression, long sinceUs) {
+    return evaluator.readForgotten(new Demand(expression, clock), sinceUs);
+  }
+
+  /**
+   * Has the senders that are silent or forgotten count for nothing, as an operator has asked. It
+   * never waits, and takes effect as each input is next read.
+   */
+  public void dropSilentSenders() {
+    evaluator.dropSilentSenders();
   }
 
   public ClockSlips slips() {

@@ -318,7 +318,7 @@ public record Page(
         PHASES.indexOf(phase)
             | (serverLabels.isEmpty() ? 0 : HAS_SERVER_LABELS)
             | (value == null ? 0 : HAS_VALUE)
- | (waited.hasRestarted ? HAS_RESTARTED : 0);
+            | (waited.hasRestarted ? HAS_RESTARTED : 0);
     out.unsigned(version).octet(marked).signed(sinceUs).signed(atUs);
     out.shared(excused, Excused::write).unsigned(members);
     out.unsigned(waited.heldUs)

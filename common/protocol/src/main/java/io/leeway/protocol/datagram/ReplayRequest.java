@@ -4,7 +4,7 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
 /**
- * "What did you read at these past beats?"
+ * "What did you read at these past beats?" It also carries the requests of {@link ForgottenValues}.
  *
  * @param asker the coordinator that wants to know
  * @param zone the number of the zone whose relay may reply

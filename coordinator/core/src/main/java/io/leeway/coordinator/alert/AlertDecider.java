@@ -9,6 +9,7 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Condition;
 import io.leeway.coordinator.answer.Coverage;
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.Value;
@@ -19,7 +20,6 @@ import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.coordinator.answer.MissingMembers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +108,7 @@ final class AlertDecider {
         overTolerated.restartedUs(),
         value.labels(),
         silence != null && overlooks(value, condition, silence) ? silence : null,
+        value.holds() ? null : silence,
         overTolerated.gap(),
         overTolerated.replays(),
         condition.failsButLacksData());

@@ -156,7 +156,9 @@ final class AlertHistory {
         hasRestartedBefore(Long.MAX_VALUE));
   }
 
-  /** The row outlasts a failure that one agent has told of, since that agent would tell it again. */
+  /**
+   * The row outlasts a failure that one agent has told of, since that agent would tell it again.
+   */
   long restartedUs() {
     return (asksAgent ? latest.restartedAtBeat : latest.beganAfterBeat()) * timetable.beatUs();
   }
@@ -353,7 +355,8 @@ final class AlertHistory {
     long next = Math.floorDiv(recorded.atUs(), beatUs) + 1;
     firstRecent = Math.min(next, beat);
     long held = recorded.waited().heldUs() / beatUs - (next - firstRecent);
-    settled = new WaitRun(firstRecent - 1, Math.max(0, held), recorded.waited().pausedUs() / beatUs);
+    settled =
+        new WaitRun(firstRecent - 1, Math.max(0, held), recorded.waited().pausedUs() / beatUs);
   }
 
   private boolean mayPause(long beat) {

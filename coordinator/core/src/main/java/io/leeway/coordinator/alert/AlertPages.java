@@ -21,6 +21,7 @@ import io.leeway.model.query.ResultForm;
 import io.leeway.model.query.Schema;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,8 +35,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds one alert's latest answer against its rows, and says what to tell and what to write. */
 final class AlertPages {
-  /** The answer that clients may be given, and the rows that should replace the catalog's. */
-  record Review(Answer told, List<Page> writes) {}
+  /**
+   * The answer that clients may be given, and the rows that should replace the catalog's.
+   *
+   * @param named the rows that should name other servers
+   */
+  record Review(Answer told, List<Page> writes, List<Page> named) {}
+
+  private static final int MAX_HOLDING_SERVERS = 5;
 
   private record Unwritten(
       SortedMap<String, String> group, Sighting firing, @Nullable Range value) {}
@@ -57,12 +64,19 @@ final class AlertPages {
   /** When each row that is closing was first seen here, by its version. */
   private final Map<Long, Long> closingSinceUs = new HashMap<>();
 
+  private final ForgottenSenders senders;
   private long lackedAGroupAtUs;
 
   /** The row that was last seen to end. */
   private @Nullable Page lastEnded;
 
-  AlertPages(Query query, Recalls recalls, SeriesTurns turns, GapInquiries agents) {
+  AlertPages(
+      Query query,
+      Recalls recalls,
+      SeriesTurns turns,
+      GapInquiries agents,
+      ForgottenSenders senders) {
+    this.senders = senders;
     this.unlistedSeries = UnlistedSeries.of(query, turns);
     this.unlistedWaits = new UnlistedWaits(agents);
     this.silentTargets = new SilentTargets(recalls);
@@ -104,6 +118,7 @@ final class AlertPages {
     List<Answer.Group> groups = sightings.groups();
     Collection<Page> rows = catalog.pages().of(query.id()).values();
     rows.forEach(row -> onRow(row, nowUs));
+    senders.follow(answer, rows, catalog.settings().timetable().beatUs());
     if (!closingSinceUs.isEmpty()) {
       closingSinceUs.keySet().retainAll(rows.stream().map(Page::version).collect(toSet()));
     }
@@ -125,7 +140,7 @@ final class AlertPages {
                         .equals(Finding.NONE))) {
       absentees.stopFollowing();
       roomlessSinceUs = Map.of();
-      return new Review(Verdicts.checked(query, answer), List.of());
+      return new Review(Verdicts.checked(query, answer), List.of(), List.of());
     } else if (!query.query().tolerance().isNone()) {
       absentees.follow(answer, catalog);
     }
@@ -167,6 +182,7 @@ final class AlertPages {
     private final OwnServers ownServers;
     private final Page overflow;
     private final Map<Labels, Page> writes = new TreeMap<>();
+    private final List<Page> named = new ArrayList<>(0);
     private boolean isOverflowClear;
 
     Pass(StandingQuery query, Answer answer, Catalog catalog, Sightings sightings) {
@@ -205,7 +221,8 @@ final class AlertPages {
       writeFirings();
       return new Review(
           Verdicts.checked(query, told),
-          answer.reason() == Reason.CATALOG_UNCONFIRMED ? List.of() : List.copyOf(writes.values()));
+          answer.reason() == Reason.CATALOG_UNCONFIRMED ? List.of() : List.copyOf(writes.values()),
+          named);
     }
 
     /**
@@ -236,6 +253,11 @@ final class AlertPages {
       Page row = pages.rowOf(query.id(), group.labels());
       Sighting seen = sightings.of(group.result());
       OptionalLong endUs = endOf(row, seen);
+      boolean mayEnd =
+          endUs.isPresent() || (seen.finding().holds() == Truth.FALSE && !seen.fires());
+      if (row.isActive() && mayEnd && isHeldByASender(row, seen.finding())) {
+        return AlertDecision.UNKNOWN;
+      }
       advance(row, endUs.isPresent() ? Sighting.clear(endUs.getAsLong()) : seen);
       if (row.isActive()) {
         return tell(seen, under(row, seen));
@@ -260,6 +282,16 @@ final class AlertPages {
                   || sightings.failsAsLastReported(row, seen))
           ? OptionalLong.of(seen.instantUs())
           : ownServers.endOf(row);
+    }
+
+    /** A page names the servers that hold it, which also tells other coordinators whom to ask. */
+    private boolean isHeldByASender(Page row, Finding found) {
+      ForgottenSenders.Hold hold = senders.holdOn(row, found, catalog);
+      List<String> servers = hold.servers().stream().limit(MAX_HOLDING_SERVERS).toList();
+      if (!row.servers().containsAll(servers) && row.labels().get(Schema.INSTANCE).isEmpty()) {
+        named.add(row.naming(servers));
+      }
+      return hold.keepsPage();
     }
 
     private AlertState underOverflow(Sighting seen) {

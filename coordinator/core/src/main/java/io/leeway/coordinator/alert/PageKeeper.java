@@ -21,6 +21,7 @@ import io.leeway.link.evidence.SeriesTold;
 import io.leeway.link.evidence.StreakAsked;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.query.Alert;
+import io.leeway.protocol.datagram.ForgottenValues;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +31,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -59,6 +61,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   }
 
   private final CatalogReplica replica;
+  private final String self;
   private final Recalls recalls;
   private final GapInquiries gaps;
   private final SeriesTurns turns;
@@ -74,6 +77,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   private final Map<String, Iterator<PageChange.Row>> due = new LinkedHashMap<>();
 
   private boolean isWriting;
+  private boolean isNaming;
   private boolean isReconsidering;
 
   /** Takes a clock that gives the latest that the time may be. */
@@ -84,6 +88,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       LongSupplier latestTimeUs,
       FailureListener failures) {
     this.replica = replica;
+    this.self = self;
     this.recalls = new Recalls(self, links);
     this.gaps = new GapInquiries(self, links);
     this.turns = new SeriesTurns(self, links);
@@ -107,7 +112,9 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     if (followed == null || followed.sinceUs != query.sinceUs()) {
       followed =
           new Followed(
-              query.sinceUs(), new AlertPages(query.query(), recalls, turns, gaps), answer);
+              query.sinceUs(),
+              new AlertPages(query.query(), recalls, turns, gaps, sendersOf(query.id())),
+              answer);
       byQuery.put(query.id(), followed);
     } else if (answer.timestampUs() < followed.latest.timestampUs()) {
       return undecided(answer);
@@ -121,6 +128,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
               replica.catalog(),
               latestTimeUs.getAsLong());
       queue(query, review.writes());
+      name(query, review.named());
       if (query.query().waitsOnEachSeries()) {
         gaps.askAbout(query.query(), answer, replica.catalog());
       }
@@ -133,6 +141,19 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       failures.onFailure("reviewing the alert " + query.id(), e);
       return undecided(answer);
     }
+  }
+
+  /**
+   * Has a server's agent give up its silent senders. It calls back at most once, with whether the
+   * agent knows how to, and never if the request or its reply is lost.
+   */
+  public void dropSilentSenders(String server, int zone, Consumer<Boolean> done) {
+    long nowUs = latestTimeUs.getAsLong();
+    replays.askOfSenders(
+        ForgottenValues.requestToDrop(server, self, zone, nowUs),
+        nowUs,
+        replica.catalog().settings().timetable(),
+        reply -> done.accept(!reply.isNone()));
   }
 
   public void onWritten(PageChange.Write write) {
@@ -261,6 +282,33 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     if (!rows.isEmpty()) {
       isWriting = true;
       replica.submitUrgently(new PageChange.Write(rows), outcome -> isWriting = false);
+    }
+  }
+
+  private ForgottenSenders sendersOf(String query) {
+    return new ForgottenSenders(
+        (asked, atUs, reply) ->
+            replays.askOfSenders(
+                ForgottenValues.requestOf(
+                    asked.server(), self, asked.zone(), asked.expression(), asked.sinceUs(), atUs),
+                atUs,
+                replica.catalog().settings().timetable(),
+                reply),
+        () -> stale.add(query));
+  }
+
+  /**
+   * One such write is under way at a time. Each review asks again for what is still to be named.
+   */
+  private void name(StandingQuery query, List<Page> named) {
+    if (!named.isEmpty() && !isNaming) {
+      isNaming = true;
+      List<PageChange.Row> rows =
+          named.stream()
+              .limit(FEW_GROUPS)
+              .map(row -> PageChange.Row.of(query, row.stored(row.version(), Excused.NOBODY, 0)))
+              .toList();
+      replica.submitUrgently(new PageChange.NameServers(rows), outcome -> isNaming = false);
     }
   }
 

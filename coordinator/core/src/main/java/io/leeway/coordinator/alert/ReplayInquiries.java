@@ -13,6 +13,7 @@ import io.leeway.link.evidence.ReplaysAsked;
 import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.protocol.datagram.BeatValues;
 import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.datagram.ReplayPiece;
 import io.leeway.protocol.datagram.ReplayRequest;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -25,11 +26,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -64,16 +66,12 @@ final class ReplayInquiries {
 
   /** One agent's values as they come, piece by piece, for all that want them. */
   private static final class Fetch {
-    final Replay.Question question;
-    final Set<Inquiry> inquiries = new LinkedHashSet<>();
+    final Map<Inquiry, Replay.Question> inquiries = new LinkedHashMap<>();
+    final List<Consumer<ForgottenValues>> readers = new ArrayList<>(0);
     final List<Bytes> pieces = new ArrayList<>();
     int offset;
     int totalBytes;
     long askedAtUs;
-
-    Fetch(Replay.Question question) {
-      this.question = question;
-    }
   }
 
   private final String self;
@@ -113,6 +111,20 @@ final class ReplayInquiries {
     for (Answer.Group group : answer.groups()) {
       askAbout(
           group.result(), absentAtUs, () -> catalog.pages().rowOf(answer.query(), group.labels()));
+    }
+  }
+
+  /** Makes a request of {@link ForgottenValues}. If it or its reply is lost, nobody is told. */
+  void askOfSenders(
+      ReplayRequest request,
+      long instantUs,
+      Timetable timetable,
+      Consumer<ForgottenValues> reader) {
+    advanceTo(instantUs, timetable);
+    Fetch fetch = fetches.computeIfAbsent(request, first -> new Fetch());
+    fetch.readers.add(reader);
+    if (fetch.readers.size() == 1) {
+      request(request, fetch);
     }
   }
 
@@ -194,8 +206,8 @@ final class ReplayInquiries {
     inquiry.awaited.addAll(questions);
     for (Replay.Question question : questions) {
       ReplayRequest request = requestFor(question, replay);
-      Fetch fetch = fetches.computeIfAbsent(request, first -> new Fetch(question));
-      fetch.inquiries.add(inquiry);
+      Fetch fetch = fetches.computeIfAbsent(request, first -> new Fetch());
+      fetch.inquiries.put(inquiry, question);
       if (fetch.askedAtUs != beatUs) {
         request(request, fetch);
       }
@@ -242,15 +254,19 @@ final class ReplayInquiries {
       return;
     }
     fetches.remove(first);
-    Map<Long, List<KeyedValue>> byBeat =
-        fits && fetch.offset == fetch.totalBytes ? decode(fetch.pieces) : Map.of();
-    for (Inquiry inquiry : fetch.inquiries) {
-      if (!inquiry.replay.isOver() && inquiry.awaited.remove(fetch.question)) {
-        inquiry.replay.onTold(fetch.question, byBeat);
-        inquiry.bytes += fetch.offset;
-        finishIfAnswered(inquiry);
-      }
+    boolean isWhole = fits && fetch.offset == fetch.totalBytes;
+    Map<Long, List<KeyedValue>> byBeat = isWhole ? decode(fetch.pieces) : Map.of();
+    if (isWhole) {
+      fetch.readers.forEach(reader -> reader.accept(ForgottenValues.of(byBeat)));
     }
+    fetch.inquiries.forEach(
+        (inquiry, question) -> {
+          if (!inquiry.replay.isOver() && inquiry.awaited.remove(question)) {
+            inquiry.replay.onTold(question, byBeat);
+            inquiry.bytes += fetch.offset;
+            finishIfAnswered(inquiry);
+          }
+        });
   }
 
   /** An agent whose reply is malformed has told nothing. */

@@ -50,11 +50,7 @@ final class ReplayedWait {
    *
    * @param wasWaiting whether the catalog has had the wait since before a beat
    */
-  void note(
-      long beat,
-      AlertHistory.Verdict verdict,
-      long firstOfWindow,
-      LongPredicate wasWaiting) {
+  void note(long beat, AlertHistory.Verdict verdict, long firstOfWindow, LongPredicate wasWaiting) {
     long oldest = Math.max(firstOfWindow, beat - BeatValues.MAX_BEATS + 1);
     if (notedBeat + 1 < oldest) {
       lose(oldest - 1);

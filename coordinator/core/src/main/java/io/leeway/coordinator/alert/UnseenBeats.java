@@ -1,7 +1,5 @@
 package io.leeway.coordinator.alert;
 
-import io.leeway.coordinator.answer.MissingMembers;
-import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Silence;
 import io.leeway.protocol.datagram.BeatValues;
 import io.leeway.protocol.time.Timetable;

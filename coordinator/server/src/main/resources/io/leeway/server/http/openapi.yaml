@@ -454,6 +454,23 @@ paths:
                   effective_us: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/sources/{id}/silent-senders:
+    parameters: [$ref: "#/components/parameters/Id"]
+    delete:
+      operationId: forgetSenders
+      summary: Have a source's agent give up the StatsD and OTLP senders that have fallen silent, so that they hold no page open.
+      responses:
+        "200":
+          description: The agent has confirmed it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id]
+                properties:
+                  id: {type: string}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/retirements:
     get:
       operationId: listRetirements

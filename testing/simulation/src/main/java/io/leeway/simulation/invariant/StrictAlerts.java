@@ -47,6 +47,12 @@ final class StrictAlerts {
     return decision.state() == AlertState.FIRING
         && alert.forUs() > 0
         && TrueAlerts.hasHeldAroundGaps(
-            truth, alert, timestampUs - LONGEST_TRIAL_US, timestampUs, bearsOut, seen::contains, unsampledUs.getOrDefault(key, Set.of())::contains);
+            truth,
+            alert,
+            timestampUs - LONGEST_TRIAL_US,
+            timestampUs,
+            bearsOut,
+            seen::contains,
+            unsampledUs.getOrDefault(key, Set.of())::contains);
   }
 }

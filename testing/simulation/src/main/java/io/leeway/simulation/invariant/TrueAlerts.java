@@ -1,7 +1,5 @@
 package io.leeway.simulation.invariant;
 
-import java.util.Set;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertState;
@@ -19,9 +17,11 @@ import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * it failed at one. With no members it is neither. That is judged by what was so, and not by what
  * any coordinator saw. One that says it was decided over the members that reported is judged by
  * those, and must tolerate the rest. Its window may leave out beats for which the coordinator had
- * no evidence and some agent has no record, or at which a member had no value, but must then
- * reach back over as many more.
+ * no evidence and some agent has no record, or at which a member had no value, but must then reach
+ * back over as many more.
  */
 final class TrueAlerts implements Invariant {
   private static final long UNBROKEN_US = 10_000_000;
@@ -97,7 +97,7 @@ final class TrueAlerts implements Invariant {
                     timestampUs,
                     bearsOut,
                     atUs -> beats.getOrDefault(atUs, false) || canBeRecalled(claim, atUs),
- atUs -> wasUnsampled(claim, atUs))),
+                    atUs -> wasUnsampled(claim, atUs))),
         "it is wrongly " + state,
         claim);
   }

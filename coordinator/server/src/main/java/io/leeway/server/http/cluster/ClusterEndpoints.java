@@ -17,6 +17,7 @@ import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiException;
+import io.leeway.server.http.request.ApiException.Code;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
@@ -78,6 +79,8 @@ public final class ClusterEndpoints {
 
   record Draining(String id, boolean draining) {}
 
+  private static final long AGENT_PATIENCE_US = 2_000_000;
+
   private final CoordinatorGateway gateway;
   private final RedundancyChecks redundancy;
   private final ApiClock clock;
@@ -92,6 +95,7 @@ public final class ClusterEndpoints {
     routes.add(GET, "/v1/status", request -> status(request, routes));
     routes.add(GET, "/v1/sources", request -> listSources(request, routes));
     routes.add(DELETE, "/v1/sources/:id", this::retire);
+    routes.add(DELETE, "/v1/sources/:id/silent-senders", this::forgetSenders);
     routes.add(GET, "/v1/retirements", request -> listRetirements());
     routes.add(DELETE, "/v1/retirements", this::confirmRetirements);
     routes.add(PUT, "/v1/coordinators/:id/drain", request -> drain(request, true));
@@ -152,6 +156,29 @@ public final class ClusterEndpoints {
     return gateway
         .write(request, new Command.Retire(List.of(id)))
         .map(done -> Reply.json(new Retirement(id, done.effectiveUs())));
+  }
+
+  private Future<Reply> forgetSenders(ApiRequest request) {
+    String id = request.pathPart("id");
+    Names.checkText("source id", id);
+    return gateway
+        .read(catalog -> Optional.ofNullable(catalog.rosters().zoneOf(id)).map(Zone::number))
+        .map(zone -> zone.orElseThrow(() -> new ApiException(Code.NOT_FOUND, "no source " + id)))
+        .compose(
+            zone ->
+                gateway.<Boolean>visitWithin(
+                    AGENT_PATIENCE_US, (api, reply) -> api.dropSilentSenders(id, zone, reply)))
+        .map(
+            isDone -> {
+              if (isDone.isEmpty()) {
+                throw ApiException.unavailable(
+                    "the agent of " + id + " did not reply; if its server is gone, retire it");
+              } else if (!isDone.get()) {
+                throw new ApiException(
+                    Code.CONFLICT, "the agent of " + id + " is too old for this; restart it");
+              }
+              return Reply.json(Map.of("id", id));
+            });
   }
 
   private Future<Reply> listRetirements() {

@@ -464,6 +464,23 @@ public final class CoordinatorGateway {
     return result.future().andThen(done -> waiting--);
   }
 
+  /** Asks something that may never be answered, and gives nothing after so long. */
+  public <T> Future<Optional<T>> visitWithin(
+      long patienceUs, BiConsumer<CoordinatorApi, Consumer<T>> errand) {
+    Promise<Optional<T>> result = Promise.promise();
+    return change(
+            api -> {
+              errand.accept(
+                  api, value -> apiLoop.execute(() -> result.tryComplete(Optional.of(value))));
+              return true;
+            })
+        .compose(
+            begun -> {
+              rest(patienceUs).onComplete(late -> result.tryComplete(Optional.empty()));
+              return result.future();
+            });
+  }
+
   private Future<Snapshot> readAnswers(Set<String> ids) {
     return visit(
         (coordinatorApi, reply) ->

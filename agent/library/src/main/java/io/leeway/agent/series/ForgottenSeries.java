@@ -1,0 +1,189 @@
+package io.leeway.agent.series;
+
+import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.number.Range;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The series that one leaf has lost since their senders fell silent, with their last values. That
+ * silence is no evidence that their trouble has ended, so they still count for an open page.
+ *
+ * <p>Each is kept until it is heard again or has a successor, and for a day at most. A successor is
+ * a newer series of the leaf or a new process of its job, which began no earlier than shortly
+ * before the silence. A total that is merely idle is kept as one without events.
+ */
+final class ForgottenSeries {
+  static final long LONGEST_US = 86_400_000_000L;
+
+  /** Beyond so many, those that were forgotten first are given up. */
+  private static final int MOST = 1_000;
+
+  private static final int CELLS_OF_ONE_KEPT = 12;
+  private static final int CELLS_OF_ONE_HEARD = Values.CELLS + 2;
+
+  /**
+   * @param succeededFromUs a series that has arrived since then is its successor
+   */
+  private record Kept(
+      Range value, Departure departure, long forgottenAtUs, long succeededFromUs, long untilUs) {
+    String job() {
+      return departure.job();
+    }
+
+    Kept endingBy(long endUs) {
+      return new Kept(value, departure, forgottenAtUs, succeededFromUs, Math.min(untilUs, endUs));
+    }
+  }
+
+  private final boolean countsEvents;
+  private final long reachUs;
+  private final Map<Labels, Kept> kept = new LinkedHashMap<>(0);
+
+  /** The feeds whose series go only by being forgotten. */
+  private final Map<Feed, Departure> departures = new HashMap<>(0);
+
+  // These describe the leaf's series as they were when it was last known.
+  private Labels[] series = Node.NO_SERIES;
+  private Values values = Values.NONE;
+  private Feed[] feeds = {};
+  private long[] arrivedAtUs = {};
+
+  /** The silence after which series were last forgotten. */
+  private long silenceUs;
+
+  ForgottenSeries(Selection selection) {
+    this.reachUs = selection.reachUs();
+    this.countsEvents =
+        selection.expression() instanceof WindowCall call
+            && switch (call.function()) {
+              case RATE, IRATE, INCREASE, DELTA, IDELTA, DERIV, CHANGES, RESETS -> true;
+              default -> false;
+            };
+  }
+
+  void onForgotten(Feed feed, Departure departure) {
+    departures.put(feed, departure);
+    silenceUs = departure.silenceUs();
+  }
+
+  /** A new process succeeds those of its job, once it has had time to show their trouble. */
+  void onSenderStarted(String job, long nowUs) {
+    departures.values().removeIf(departure -> departure.job().equals(job));
+    kept.replaceAll(
+        (labels, one) -> one.job().equals(job) ? one.endingBy(nowUs + reachUs + silenceUs) : one);
+  }
+
+  /** Gives up the series that are kept, and those that are on their way out. */
+  void clear() {
+    kept.clear();
+    departures.clear();
+  }
+
+  /** Takes the leaf, whose value is known, and the parts that give its series in turn. */
+  void take(Node leaf, FeedPart[] parts, long nowUs) {
+    if (leaf.series != series) {
+      int[] origins = Origins.of(leaf.series, series);
+      keepTheGone(leaf, Origins.of(series, leaf.series), nowUs);
+      long[] before = arrivedAtUs;
+      arrivedAtUs = Arrays.stream(origins).mapToLong(it -> it < 0 ? nowUs : before[it]).toArray();
+      series = leaf.series;
+      values = new Values(series.length);
+      feeds =
+          Arrays.stream(parts)
+              .flatMap(part -> Stream.generate(part::feed).limit(part.series().length))
+              .toArray(Feed[]::new);
+    } else if (!departures.isEmpty()) {
+      int[] places = new int[series.length];
+      Arrays.setAll(places, i -> i);
+      keepTheGone(leaf, places, nowUs);
+    }
+    values.copy(0, leaf.values, 0, series.length);
+    if (!departures.isEmpty()) {
+      departures.keySet().removeIf(feed -> feed.isClosed() && !List.of(feeds).contains(feed));
+    }
+    if (!kept.isEmpty()) {
+      dropTheSucceeded(nowUs);
+    }
+  }
+
+  boolean isEmpty() {
+    return kept.isEmpty();
+  }
+
+  /** Returns whether it keeps any series that counts for trouble that began at a time. */
+  boolean hasAnySince(long sinceUs, long nowUs) {
+    return kept.values().stream().anyMatch(one -> counts(one, sinceUs, nowUs));
+  }
+
+  /** Returns the leaf with the series that count for such trouble, at their last values. */
+  Node addedTo(Node leaf, long sinceUs, long nowUs) {
+    List<Map.Entry<Labels, Kept>> added =
+        kept.entrySet().stream().filter(it -> counts(it.getValue(), sinceUs, nowUs)).toList();
+    int[] present = leaf.values.presentIndexes();
+    Labels[] all = new Labels[present.length + added.size()];
+    Values allValues = new Values(all.length);
+    for (int i = 0; i < present.length; i++) {
+      all[i] = leaf.series[present[i]];
+      allValues.copy(i, leaf.values, present[i], 1);
+    }
+    for (int i = 0; i < added.size(); i++) {
+      all[present.length + i] = added.get(i).getKey();
+      allValues.set(present.length + i, added.get(i).getValue().value());
+    }
+    return new GivenNode(all, allValues);
+  }
+
+  long cells() {
+    return (long) series.length * CELLS_OF_ONE_HEARD + (long) kept.size() * CELLS_OF_ONE_KEPT;
+  }
+
+  /** A process that started during the trouble, or just before it, is a successor too. */
+  private boolean counts(Kept one, long sinceUs, long nowUs) {
+    Departure departure = one.departure();
+    return sinceUs <= one.forgottenAtUs()
+        && nowUs <= one.untilUs()
+        && departure.successorAtUs() + reachUs + departure.silenceUs() <= sinceUs;
+  }
+
+  /** Takes the place that each earlier series has in the leaf now, or -1 if it has none. */
+  private void keepTheGone(Node leaf, int[] places, long nowUs) {
+    for (int i = 0; i < series.length; i++) {
+      boolean isGone = values.isPresent(i) && (places[i] < 0 || !leaf.values.isPresent(places[i]));
+      Departure departure = isGone ? departures.get(feeds[i]) : null;
+      if (departure == null) {
+        continue;
+      }
+      // A window loses a series late, and a successor may start before the sender stops.
+      long shortlyBeforeUs = nowUs - 2 * (reachUs + departure.silenceUs());
+      if (departure.successorAtUs() <= shortlyBeforeUs) {
+        kept.put(
+            series[i],
+            new Kept(
+                departure.mayBeIdle() && countsEvents ? Arithmetic.ZERO : values.get(i),
+                departure,
+                nowUs,
+                Math.max(arrivedAtUs[i], shortlyBeforeUs),
+                nowUs + LONGEST_US));
+      }
+    }
+    kept.keySet().removeIf(oldest -> kept.size() > MOST);
+  }
+
+  private void dropTheSucceeded(long nowUs) {
+    Map<String, Long> newestByJob = new HashMap<>();
+    for (int i : values.presentIndexes()) {
+      kept.remove(series[i]);
+      newestByJob.merge(feeds[i].jobOfSender(), arrivedAtUs[i], Math::max);
+    }
+    kept.values()
+        .removeIf(
+            one ->
+                one.untilUs() < nowUs
+                    || newestByJob.getOrDefault(one.job(), Long.MIN_VALUE) > one.succeededFromUs());
+  }
+}

@@ -1,0 +1,249 @@
+package io.leeway.simulation.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Page;
+import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.SourceHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A page stays open when the sender at fault dies, and its agent then forgets it. */
+class PagesOutlastSendersTest {
+  private static final int SILENT_BEATS = 6;
+
+  private final ExporterFleet fleet = new ExporterFleet(2);
+  private final SourceHost worker = fleet.addServer("worker", "ams");
+  private final SourceHost other = fleet.addServer("other", "fra");
+
+  /** What the worker's living senders push, by their queues. */
+  private final Map<String, Double> pushed = new TreeMap<>(Map.of("a", 5.0, "b", 5.0));
+
+  private Feed feed = newFeed();
+
+  PagesOutlastSendersTest() {
+    fleet.show(other, "depth", "queue", Map.of("a", 5.0));
+  }
+
+  static List<String> rules() {
+    return List.of(
+        "depth > 100",
+        "max(depth) > 100",
+        "max(depth) > 100 tolerate 1 missing",
+        "max(depth) > 100 for 4s tolerate 1 missing",
+        "min(-depth) < -100",
+        "sum(depth) > 100",
+        "avg(depth) > 100",
+        "count(depth > 100) > 0",
+        "quantile(1, depth) > 100",
+        "topk(1, depth) > 100",
+        "sum by (queue) (depth) > 100 tolerate 1 missing",
+        "sum by (site) (depth) > 100",
+        "sum by (instance) (depth) > 100",
+        "sum(depth{queue='a'}) > 100",
+        "sum(max by (instance) (depth)) > 100",
+        "sum(depth{queue='a'}) / sum(depth{queue='b'}) > 20",
+        "max(depth) > 100 or min(depth) < 0",
+        "depth > 100 and on () hour() >= 0 tolerate 1 missing");
+  }
+
+  @ParameterizedTest
+  @MethodSource("rules")
+  void aPageOutlastsTheSenderAtFaultAndEndsWhenThatIsBackAndWell(String rule) {
+    pageFor(rule);
+    die("a");
+    run(10);
+    assertThat(pages()).hasSize(1);
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.UNKNOWN);
+
+    pushed.put("a", 5.0);
+    run(6);
+    assertThat(pages()).isEmpty();
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
+  }
+
+  @ParameterizedTest
+  @MethodSource("rules")
+  void aSenderThatWasWellHoldsNoPage(String rule) {
+    pushed.put("c", 5.0);
+    pageFor(rule);
+    die("c");
+    run(6);
+    pushed.put("a", 5.0);
+    run(4);
+
+    assertThat(pages()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("rules")
+  void thePageOutlastsTheCoordinatorsAndEndsAtAnOperatorsWord(String rule) {
+    pageFor(rule);
+    die("a");
+    run(3);
+    fleet.world.coordinators().forEach(CoordinatorHost::kill);
+    fleet.world.coordinators().forEach(CoordinatorHost::start);
+    run(14);
+    assertThat(pages()).hasSize(1);
+
+    assertThat(forgetSenders()).containsExactly(true);
+    run(6);
+    assertThat(pages()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("rules")
+  void thePageOutlastsTheAgentIfThatKnowsItsEarlierSenders(String rule) {
+    fleet.show(other, "depth", "queue", Map.of("a", 5.0, "b", 5.0));
+    pageFor(rule);
+    byte[] saved = worker.source().series().knownSenders().save();
+    worker.kill();
+    worker.start();
+    worker.source().series().knownSenders().restore(saved);
+    feed = newFeed();
+    pushed.clear();
+    beUnknownForAWhile();
+    run(10);
+    assertThat(pages()).hasSize(1);
+
+    pushed.putAll(Map.of("a", 5.0, "b", 5.0));
+    run(6);
+    assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  void aNewerSeriesSucceedsTheSender() {
+    pageFor("max(depth) > 100");
+    die("a");
+    run(6);
+    assertThat(pages()).extracting(Page::servers).containsExactly(List.of("worker"));
+
+    pushed.put("new", 5.0);
+    run(4);
+    assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  void retiringItsServerEndsThePage() {
+    pageFor("max(depth) > 100");
+    die("a");
+    run(6);
+    worker.kill();
+    run(6);
+    assertThat(pages()).hasSize(1);
+
+    fleet.submit(new Command.Retire(List.of("worker")));
+    run(6);
+    assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  void aSenderThatWasForgottenBeforeAPageOpenedDoesNotHoldIt() {
+    fleet.put("sum", "max(depth) within 1%");
+    pushed.put("c", 500.0);
+    run(4);
+    die("c");
+    run(2);
+    pageFor("max(depth) > 100");
+    beUnknownForAWhile();
+    pushed.put("a", 5.0);
+    run(4);
+
+    assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  void aSumThatIsNoAlertLeavesTheSenderOut() {
+    fleet.put("sum", "sum(depth) within 1%");
+    pageFor("sum(depth) > 100");
+    die("a");
+    run(4);
+
+    assertThat(requireNonNull(fleet.latest("sum").range()).hi()).isBetween(10.0, 10.1);
+  }
+
+  @Test
+  void aSenderOfMoreGroupsThanFitADatagramHoldsOnlyThePageThatIsItsOwn() {
+    List<String> many = IntStream.range(0, 90).mapToObj(n -> "a-long-queue-name-" + n).toList();
+    many.forEach(queue -> pushed.put(queue, 1.0));
+    pushed.put("b", 500.0);
+    pageFor("sum by (queue) (depth) > 100");
+    pushed.keySet().removeAll(many);
+    pushed.put("b", 5.0);
+    die("a");
+    run(6);
+
+    assertThat(pages()).extracting(page -> page.group().get("queue")).containsExactly("a");
+  }
+
+  private Feed newFeed() {
+    Feed added = worker.source().series().addFeed(FeedConfig.of(Duration.ofSeconds(3)));
+    added.takeFromSenders("");
+    return added;
+  }
+
+  private void pageFor(String rule) {
+    fleet.put("q", rule);
+    run(3);
+    pushed.put("a", 500.0);
+    run(7);
+    assertThat(pages()).isNotEmpty();
+  }
+
+  /** Does what StatsD's input does when a sender of a gauge stops. */
+  private void die(String queue) {
+    pushed.remove(queue);
+    beUnknownForAWhile();
+    feed.noteForgotten(Set.of("depth"), SILENT_BEATS * 1_800_000L, Long.MIN_VALUE);
+  }
+
+  private void beUnknownForAWhile() {
+    for (int beat = 0; beat < SILENT_BEATS; beat++) {
+      beat(feed.newScrape().unknown("depth", Unknown.INPUT_FAILED));
+    }
+  }
+
+  private void run(int beats) {
+    for (int beat = 0; beat < beats; beat++) {
+      Scrape.Builder scrape = feed.newScrape();
+      pushed.forEach((queue, depth) -> scrape.add("depth", Labels.of("queue", queue), depth));
+      feed.noteSent(pushed.isEmpty() ? Set.of() : Set.of("depth"));
+      beat(scrape);
+    }
+  }
+
+  private void beat(Scrape.Builder scrape) {
+    feed.publish(scrape.build(), fleet.world.timeline().nowUs());
+    fleet.runBeats(1);
+  }
+
+  private List<Boolean> forgetSenders() {
+    List<Boolean> replies = new ArrayList<>();
+    CoordinatorApi api = fleet.world.coordinators().get(0).coordinatorApi();
+    int zone = requireNonNull(api.catalog().rosters().zoneOf("worker")).number();
+    api.dropSilentSenders("worker", zone, replies::add);
+    run(1);
+    return replies;
+  }
+
+  private List<Page> pages() {
+    return fleet.activePages("q");
+  }
+}
