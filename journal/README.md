@@ -119,6 +119,7 @@ These explain today's design.
 | [placement-by-distance](placement-by-distance.md) | Zones go to near coordinators, and relays keep a link open to the successor. |
 | [far-recovery](far-recovery.md) | Six fixes for recovery at 80 ms. *Mostly superseded by the previous two and answer-deadline.* |
 | [busy-not-dead](busy-not-dead.md) | Long work sends the heartbeats itself, so a busy coordinator is not evicted. |
+| [shedding](shedding.md) | In an overload the cluster sheds whole queries, the least important first, by a level that heartbeats carry. |
 | [hosting-machines](hosting-machines.md) | A process reads its sockets before it acts on a timeout. |
 
 ## The catalog

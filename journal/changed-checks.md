@@ -236,6 +236,16 @@ These await a second reader.
 | the marked tests of 405 and 1613 | They still fail, and their marks now call that an assumption. |
 | `PageDeliveryTest.letThePageAge` | It counts the posts since the first read, and not the latest, since reads now recur. One test calls it after its coordinator has stopped, so that only the next one's post can count. |
 
+## Overload
+
+These changes await a second reader.
+
+| check | change, and the rule that it follows |
+| --- | --- |
+| `QuestionLifeTest.aCoordinatorThatStaysLateRefusesNewWorkUntilItKeepsUp` (1630) | It paused a coordinator with one query for 0.3 s in each second, and expected a question to be refused after 18 s. [Admission by headroom](shedding.md) replaces that rule, and such a coordinator has time to spare. `OverloadTest.whileQueriesAreShedOnlyWhatWouldBeServedIsAdmitted` expects the refusal of a question and of a put in a real overload, and admission once it ends. |
+| the tests of settings, and `upgrade.py` | They expect `controller_tokens` too. |
+| the simulation's `Writes` | It sends a write again after `BUSY`, as clients do. |
+
 ## Gaps and pushed series
 
 These changes await a second reader.

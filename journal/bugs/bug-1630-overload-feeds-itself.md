@@ -1,7 +1,7 @@
 # Bug 1630: an overload fed itself
 
-**Partly open.** While coordinators have more work than processor time, they may give no usable answer at all, and evict each other. Keep
-each under two thirds of a core.
+**Mended by [shedding](../shedding.md),** which also replaces the refusal after 18 s that is described below. What is still open is a cluster
+whose coordinators are all paused for seconds at a time.
 
 Found by runs of the bench, and again by an independent test of the limits.
 
@@ -25,8 +25,7 @@ to none, and all answers were usable 5 s afterwards at one coordinator, where it
 since they still stood down for want of the catalog's replies. The rule would also delay a busy cluster's failover from a peer that hangs,
 so it was not kept. To answer anything in that state, a coordinator would have to give up whole queries, which has not been tried.
 
-**Test.** `QuestionLifeTest.aCoordinatorThatStaysLateRefusesNewWorkUntilItKeepsUp` shows the refusal. The simulation does not model the cost
-of work, so no test shows the recovery. `QuestionLifeTest.coordinatorsThatAreAllOverloadedStillGiveSomeUsableAnswers` plays what is left as
-pauses, and is expected to fail.
+**Test.** `OverloadTest.aThirdOfTheProcessorStillGivesAThirdOfTheAnswers` failed before shedding.
+`QuestionLifeTest.coordinatorsThatAreAllOverloadedStillGiveSomeUsableAnswers` plays what is left as pauses, and is expected to fail.
 
 **Cost.** While a coordinator is late, its estimates lack some moves.

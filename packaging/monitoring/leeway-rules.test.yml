@@ -17,6 +17,8 @@ tests:
       - {series: 'leeway_sources{job="leeway", instance="c1"}', values: 1000x20}
       - {series: 'leeway_silent_sources{job="leeway", instance="c1"}', values: 10x20}
       - {series: 'leeway_query_memory_used_bytes{job="leeway", instance="c1"}', values: 70x20}
+      - {series: 'leeway_headroom_ratio{job="leeway", instance="c1"}', values: 0.5x10 0 0.5x9}
+      - {series: 'leeway_shed_queries{job="leeway", instance="c1", rank="unwatched"}', values: 0x20}
       - {series: 'leeway_query_memory_capacity_bytes{job="leeway", instance="c1"}', values: 100x20}
     promql_expr_test:
       - expr: count by (alertname, name) (ALERTS{alertstate="firing"})
@@ -92,6 +94,10 @@ tests:
       - {series: 'leeway_query_memory_used_bytes{job="leeway", instance="c1"}', values: 90x20}
       - {series: 'leeway_query_memory_capacity_bytes{job="leeway", instance="c1"}', values: 100x20}
       - {series: 'leeway_suspended_queries{job="leeway", instance="c1"}', values: 1x20}
+      - {series: 'leeway_headroom_ratio{job="leeway", instance="c1"}', values: 0.1x20}
+      - {series: 'leeway_shed_queries{job="leeway", instance="c1", rank="unwatched"}', values: 9x20}
+      - {series: 'leeway_budget_used{job="leeway", instance="c1", budget="search_steps"}', values: 90x20}
+      - {series: 'leeway_budget_limit{job="leeway", instance="c1", budget="search_steps"}', values: 100x20}
     promql_expr_test:
       - expr: count by (alertname, name) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -102,3 +108,6 @@ tests:
           - {labels: '{alertname="LeewayValuesOutOfRange"}', value: 1}
           - {labels: '{alertname="LeewayQueryMemoryNearlyFull"}', value: 1}
           - {labels: '{alertname="LeewayQueriesSuspended"}', value: 1}
+          - {labels: '{alertname="LeewayHeadroomLow"}', value: 1}
+          - {labels: '{alertname="LeewayQueriesShed"}', value: 1}
+          - {labels: '{alertname="LeewayBudgetNearlyUsed"}', value: 1}

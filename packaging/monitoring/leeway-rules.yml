@@ -87,6 +87,27 @@ groups:
         annotations:
           summary: A metric's declared range is too narrow to be assumed of silent servers.
 
+      - alert: LeewayHeadroomLow
+        expr: min by (job) (avg_over_time(leeway_headroom_ratio[5m])) < 0.3
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A coordinator has under 30% of headroom, so a failover may shed queries.
+
+      - alert: LeewayQueriesShed
+        expr: max by (job) (sum without (rank) (leeway_shed_queries)) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The coordinators are overloaded, and shed {{ $value }} queries."
+
+      - alert: LeewayBudgetNearlyUsed
+        expr: max by (job, budget) (leeway_budget_used{budget!="memory_bytes"} / leeway_budget_limit) > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Queries use over 80% of the budget {{ $labels.budget }}."
+
       - alert: LeewayQueryMemoryNearlyFull
         expr: max by (job) (leeway_query_memory_used_bytes / leeway_query_memory_capacity_bytes) > 0.8
         for: 10m

@@ -55,7 +55,8 @@ def stored(backup: Any) -> dict[str, object]:
         "sources": {source["id"]: (zone["name"], source["labels"])
                     for zone in backup["zones"] for source in zone["sources"]},
         "inventory": {source["id"]: source["labels"] for source in backup["inventory"]},
-        "settings": {"passing_labels": ["exported_instance", "instance", "pod"]}
+        "settings": {"passing_labels": ["exported_instance", "instance", "pod"],
+                     "controller_tokens": []}
         | backup["settings"],
         **{part: backup[part] for part in ("metrics", "maintenance")},
     }

@@ -189,6 +189,12 @@ class Client:
                     return self._attempt(address, method, path, body, limit_s, headers)
                 except FAILURES as failure:
                     failures[address] = str(failure)
+                    if isinstance(failure, Unavailable) and failure.retry_after_s is not None:
+                        # The whole cluster is busy, so another coordinator would do no better.
+                        if local_s() + failure.retry_after_s >= deadline_s:
+                            raise
+                        time.sleep(failure.retry_after_s)
+                        break
                     self._coordinators.failed(address)
             attempt_s += _ATTEMPT_S
             time.sleep(_PAUSE_BETWEEN_ROUNDS_S)

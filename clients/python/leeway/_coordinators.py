@@ -183,6 +183,9 @@ def _refusal(response: HTTPResponse) -> LeewayError:
     except (ValueError, KeyError, TypeError):
         return Unavailable(f"HTTP {response.status}, and not from a Leeway coordinator")
     if response.status // 100 != 4:
-        return Unavailable(*details)
+        unavailable = Unavailable(*details)
+        wait = response.getheader("Retry-After", "")
+        unavailable.retry_after_s = int(wait) if wait.isdecimal() else None
+        return unavailable
     kinds = {401: Denied, 403: Denied, 404: NotFound, 409: Conflict}
     return kinds.get(response.status, BadRequest)(*details)

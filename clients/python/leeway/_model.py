@@ -361,4 +361,9 @@ class Conflict(LeewayError):
 
 
 class Unavailable(LeewayError):
-    """No coordinator served the request in time. A write may still have taken effect."""
+    """No coordinator served the request in time. A write may still have taken effect.
+
+    If the cluster had no time for it, `retry_after_s` says how long to wait before trying again.
+    """
+
+    retry_after_s: int | None = None

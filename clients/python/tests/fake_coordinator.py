@@ -38,6 +38,7 @@ class FakeCoordinator(ThreadingHTTPServer):
         self.keys: list[str | None] = []  # The idempotency key of each request.
         self.sequence = 0  # A write that does not follow this many others is refused as stale.
         self.authorization: str | None = None  # Of the last request.
+        self.busy_replies = 0  # So many requests are told to come back in a second.
         self.healthy = True
         self.paused = False
         self.round_trip_s = 0.0  # How far it seems to a probe.
@@ -68,8 +69,13 @@ class _Handler(BaseHTTPRequestHandler):
         after = int(self.headers.get("Leeway-After-Sequence", -1))
         if self.server.sequence > max(after, 0):
             status, body = 503, {"error": {"code": "stale_write", "message": "stale"}}
+        is_busy = len(self.server.keys) <= self.server.busy_replies
+        if is_busy:
+            status, body = 503, {"error": {"code": "unavailable", "message": "busy"}}
         with contextlib.suppress(ConnectionError):
             self.send_response(status)
+            if is_busy:
+                self.send_header("Retry-After", "1")
             self.send_header("Leeway-Now-Us", str(now_us()))
             self.send_header("Leeway-Sequence", str(self.server.sequence))
             self.end_headers()

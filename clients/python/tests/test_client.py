@@ -85,6 +85,16 @@ class RequestsTest(WithTwoCoordinators):
         self.assertEqual(self.first.keys, [self.first.keys[0]] * 2)
         self.assertEqual(self.second.keys, [])
 
+    def test_a_busy_cluster_is_asked_again_when_it_says(self) -> None:
+        self.first.busy_replies = 1
+        began_s = time.monotonic()
+
+        self.client.delete_query("q")
+
+        self.assertGreaterEqual(time.monotonic() - began_s, 1)
+        self.assertEqual(self.first.keys, [self.first.keys[0]] * 2)
+        self.assertEqual(self.second.keys, [])
+
     def test_a_refusal_is_final_and_says_where(self) -> None:
         self.first.reply = 400, {"error": {"code": "syntax", "message": "expected )", "column": 6}}
 

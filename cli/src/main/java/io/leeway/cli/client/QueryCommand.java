@@ -196,7 +196,9 @@ public final class QueryCommand {
     if (answer.reason() != null) {
       table.row("reason", answer.reason());
     }
-    if ("too_slow".equals(answer.reason())) {
+    if ("overloaded".equals(answer.reason())) {
+      table.row("advice", "it is shed until the coordinators have time: see leeway status");
+    } else if ("too_slow".equals(answer.reason())) {
       table.row(
           "advice", "it is suspended: simplify it, or delete other costly queries of its token");
     }

@@ -5,6 +5,8 @@ import io.leeway.client.LeewayClient;
 import io.leeway.client.Settings;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,13 +46,22 @@ public final class SettingsCommand implements Runnable {
           "The labels whose groups go with their servers, as those of pods do. A tolerance must hold within any other group. The list replaces the old one, and '' empties it.")
   @Nullable List<String> passingLabels;
 
+  @Option(
+      names = "--controller-tokens",
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "The names of the API tokens whose queries are shed last in an overload, as alerts are. The list replaces the old one, and '' empties it.")
+  @Nullable List<String> controllerTokens;
+
   @Mixin ClientOptions options;
 
   @Override
   public void run() {
     LeewayClient client = options.client();
     Settings after =
-        lease == null && retireAfter == null && estimateBudget == null && passingLabels == null
+        Stream.of(lease, retireAfter, estimateBudget, passingLabels, controllerTokens)
+                .allMatch(Objects::isNull)
             ? client.getSettings()
             : client.updateSettings(this::change);
     Table table =
@@ -64,7 +75,8 @@ public final class SettingsCommand implements Runnable {
                 after.estimateBudget() == 0
                     ? "off"
                     : AnswerText.number(after.estimateBudget()) + " a minute for each source")
-            .row("passing-labels", namesOf(after.passingLabels()));
+            .row("passing-labels", namesOf(after.passingLabels()))
+            .row("controller-tokens", namesOf(after.controllerTokens()));
     options.print(after, table::toString);
   }
 
@@ -73,9 +85,12 @@ public final class SettingsCommand implements Runnable {
         lease == null ? before.leaseMs() : lease.toMillis(),
         retireAfter == null ? before.retireAfterMs() : retireAfter.toMillis(),
         estimateBudget == null ? before.estimateBudget() : estimateBudget,
-        passingLabels == null
-            ? before.passingLabels()
-            : passingLabels.stream().map(String::strip).filter(name -> !name.isEmpty()).toList());
+        passingLabels == null ? before.passingLabels() : withoutBlanks(passingLabels),
+        controllerTokens == null ? before.controllerTokens() : withoutBlanks(controllerTokens));
+  }
+
+  private static List<String> withoutBlanks(List<String> names) {
+    return names.stream().map(String::strip).filter(name -> !name.isEmpty()).toList();
   }
 
   private static String namesOf(@Nullable List<String> labels) {

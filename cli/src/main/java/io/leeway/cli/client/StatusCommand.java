@@ -9,6 +9,7 @@ import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -29,6 +30,9 @@ import picocli.CommandLine.Option;
       "  leeway status --safe-to-restart ams/r1 --wait 5m && systemctl restart leeway-relay"
     })
 public final class StatusCommand implements Callable<Integer> {
+  /** A budget of which less than this share is used is only in the JSON. */
+  private static final double LEAST_BUDGET_SHOWN = 0.01;
+
   private static final long POLL_MS = 500;
 
   /** With more, only the relays that are not safe to restart are listed. */
@@ -150,7 +154,33 @@ public final class StatusCommand implements Callable<Integer> {
                     status.queries(), answers.bounded(), answers.widened(), answers.unavailable()));
     addAbsences(table, status);
     ClusterStatus.QueryMemory memory = status.queryMemory();
-    return memory == null ? table : table.row("query memory", describe(memory));
+    if (memory != null) {
+      table.row("query memory", describe(memory));
+    }
+    if (status.load() != null) {
+      addLoad(table, status.load());
+    }
+    return table;
+  }
+
+  private static void addLoad(Table table, ClusterStatus.Load load) {
+    table.row("headroom", load.headroomPercent() + "% at the busiest coordinator");
+    ClusterStatus.Shed shed = load.shed();
+    if (!shed.equals(new ClusterStatus.Shed(0, 0, 0, 0))) {
+      table.row(
+          "SHED",
+          "%d questions, %d unwatched, %d watched, %d alerts and controllers' queries"
+              .formatted(shed.questions(), shed.unwatched(), shed.watched(), shed.critical()));
+    }
+    load.budgets().stream()
+        .filter(budget -> budget.used() >= budget.limit() * LEAST_BUDGET_SHOWN)
+        .forEach(budget -> table.row("budget", describe(budget)));
+  }
+
+  private static String describe(ClusterStatus.Budget budget) {
+    String use =
+        String.format(Locale.ROOT, "%s: %,d of %,d", budget.name(), budget.used(), budget.limit());
+    return budget.token().isEmpty() ? use : use + ", by " + budget.token();
   }
 
   private static void addAbsences(Table table, ClusterStatus status) {
@@ -189,14 +219,15 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static Table coordinators(ClusterStatus status) {
-    Table table = new Table("COORDINATOR", "STATE", "ZONES", "SOURCES", "HTTP");
+    Table table = new Table("COORDINATOR", "STATE", "ZONES", "SOURCES", "HTTP", "HEADROOM");
     for (ClusterStatus.Coordinator coordinator : status.coordinators()) {
       table.row(
           coordinator.id(),
           stateOf(coordinator),
           coordinator.zones(),
           coordinator.sources(),
-          coordinator.http());
+          coordinator.http(),
+          coordinator.headroomPercent() == null ? "" : coordinator.headroomPercent() + "%");
     }
     return table;
   }

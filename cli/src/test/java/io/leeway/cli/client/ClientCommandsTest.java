@@ -178,6 +178,20 @@ class ClientCommandsTest {
   }
 
   @Test
+  void controllerTokensAreKeptUnlessTheyAreReplaced() {
+    coordinator.reply(
+        "GET /v1/settings",
+        200,
+        "{\"lease_ms\":2000,\"retire_after_ms\":0,\"controller_tokens\":[\"scaler\"]}");
+    coordinator.reply("PUT /v1/settings", 200, "{}");
+
+    coordinator.leeway("settings", "--lease", "4s");
+    assertThat(coordinator.received.get("PUT /v1/settings")).endsWith("[\"scaler\"]}");
+    coordinator.leeway("settings", "--controller-tokens", "dns, lb");
+    assertThat(coordinator.received.get("PUT /v1/settings")).endsWith("[\"dns\",\"lb\"]}");
+  }
+
+  @Test
   void anInventoryIsJoinedFromYamlAndJsonAndNotSentIfAPartIsDamaged(@TempDir Path dir)
       throws IOException {
     String yaml = Files.writeString(dir.resolve("a.yml"), "- targets: ['a:9100']").toString();

@@ -33,6 +33,7 @@ public record ClusterStatus(
     int queries,
     AnswerCounts answers,
     @Nullable QueryMemory queryMemory,
+    @Nullable Load load,
     List<Coordinator> coordinators,
     List<Zone> zones,
     List<ProcessStatus> processes,
@@ -79,6 +80,27 @@ public record ClusterStatus(
   public record QueryMemory(
       long capacityBytes, long usedBytes, long tokenLimitBytes, int suspendedQueries) {}
 
+  /**
+   * How much time the coordinators have left, and what they give up for lack of it.
+   *
+   * @param headroomPercent the least that any active coordinator had at the last beat
+   */
+  public record Load(int headroomPercent, Shed shed, List<Budget> budgets) {}
+
+  /**
+   * How many queries of each rank are shed.
+   *
+   * @param critical alerts, and the queries of controller tokens
+   */
+  public record Shed(int questions, int unwatched, int watched, int critical) {}
+
+  /**
+   * The use of one limit on queries.
+   *
+   * @param token for a limit of each token, the one that uses most; otherwise empty
+   */
+  public record Budget(String name, String token, long used, long limit) {}
+
   /** A coordinator, with the number of zones and of sources that it owns. */
   public record Coordinator(
       String id,
@@ -87,7 +109,8 @@ public record ClusterStatus(
       boolean draining,
       boolean reachable,
       int zones,
-      int sources) {}
+      int sources,
+      @Nullable Integer headroomPercent) {}
 
   /** A zone, with its number of sources and how many of them are silent. */
   public record Zone(String name, @Nullable String owner, int sources, int silent) {}

@@ -1,6 +1,9 @@
 package io.leeway.client;
 
+import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** A request that was refused, or that no coordinator could serve. The message says what to do. */
 public final class LeewayException extends RuntimeException {
@@ -25,9 +28,16 @@ public final class LeewayException extends RuntimeException {
   private final Kind kind;
   private final String code;
   private final int column;
+  private final @Nullable Duration retryAfter;
 
   LeewayException(Kind kind, String code, String message, int column) {
+    this(kind, code, message, column, null);
+  }
+
+  private LeewayException(
+      Kind kind, String code, String message, int column, @Nullable Duration retryAfter) {
     super(message);
+    this.retryAfter = retryAfter;
     this.kind = kind;
     this.code = code;
     this.column = column;
@@ -35,6 +45,18 @@ public final class LeewayException extends RuntimeException {
 
   static LeewayException unavailable(String message) {
     return new LeewayException(Kind.UNAVAILABLE, "unavailable", message, 0);
+  }
+
+  LeewayException withRetryAfter(Duration wait) {
+    return new LeewayException(kind, code, String.valueOf(getMessage()), column, wait);
+  }
+
+  /**
+   * Returns how long to wait before trying again, if the cluster had no time for the request until
+   * the client's timeout.
+   */
+  public Optional<Duration> retryAfter() {
+    return Optional.ofNullable(retryAfter);
   }
 
   public Kind kind() {

@@ -197,6 +197,32 @@ final class Requests {
       coordinators.probeIfDue();
     }
     long deadlineUs = clock.nowUs() + timeoutUs;
+    try {
+      while (true) {
+        try {
+          return tryCoordinators(request, path, type, attemptUs, deadlineUs);
+        } catch (LeewayException refusal) {
+          awaitRetry(refusal, deadlineUs);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw LeewayException.unavailable("interrupted while waiting for a coordinator");
+    }
+  }
+
+  /** Waits for as long as a busy cluster has asked, or throws any refusal that is final. */
+  private void awaitRetry(LeewayException refusal, long deadlineUs) throws InterruptedException {
+    long waitUs = MICROSECONDS.convert(refusal.retryAfter().orElseThrow(() -> refusal));
+    if (waitUs >= deadlineUs - clock.nowUs()) {
+      throw refusal;
+    }
+    MICROSECONDS.sleep(waitUs);
+  }
+
+  private <T> Reply<T> tryCoordinators(
+      HttpRequest.Builder request, String path, Class<T> type, long attemptUs, long deadlineUs)
+      throws InterruptedException {
     Map<URI, String> failures = new LinkedHashMap<>();
     try (HedgedRequest attempts = new HedgedRequest(transport.http(), clock)) {
       for (int round = 1; clock.nowUs() < deadlineUs; round++) {
@@ -240,9 +266,6 @@ final class Requests {
         }
         MICROSECONDS.sleep(PAUSE_BETWEEN_ROUNDS_US);
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw LeewayException.unavailable("interrupted while waiting for a coordinator");
     }
     StringBuilder message = new StringBuilder("no coordinator could serve the request");
     failures.forEach((coordinator, why) -> message.append("\n  " + coordinator + ": " + why));
@@ -281,6 +304,12 @@ final class Requests {
           new ServerTime(ended.sentUs(), serverUs));
     }
     LeewayException refusal = refusal(response.statusCode(), response.body());
+    // A proxy's Retry-After is about one coordinator, and a coordinator's about the whole cluster.
+    String retryAfter = response.headers().firstValue("Retry-After").orElse("");
+    if (retryAfter.matches("[1-9][0-9]{0,5}")
+        && response.headers().firstValue(SERVER_TIME_HEADER).isPresent()) {
+      throw refusal.withRetryAfter(Duration.ofSeconds(Long.parseLong(retryAfter)));
+    }
     // A 409 is final, even if it leaves open whether the write was made.
     if (refusal.kind() == Kind.UNAVAILABLE && response.statusCode() != 409) {
       throw new IOException(refusal.getMessage());

@@ -12,11 +12,17 @@ import org.jspecify.annotations.Nullable;
  *     0 for no estimates
  * @param passingLabels the labels whose groups go with their servers, as those of pods do, or null
  *     for the default ones
+ * @param controllerTokens the names of the API tokens whose queries are shed last in an overload,
+ *     or null for none
  */
 public record Settings(
-    long leaseMs, long retireAfterMs, double estimateBudget, @Nullable List<String> passingLabels) {
-  /** Makes settings with the default passing labels. */
+    long leaseMs,
+    long retireAfterMs,
+    double estimateBudget,
+    @Nullable List<String> passingLabels,
+    @Nullable List<String> controllerTokens) {
+  /** Makes settings with the default passing labels, and no controller tokens. */
   public Settings(long leaseMs, long retireAfterMs, double estimateBudget) {
-    this(leaseMs, retireAfterMs, estimateBudget, null);
+    this(leaseMs, retireAfterMs, estimateBudget, null, null);
   }
 }

@@ -47,6 +47,11 @@ final class FakeCoordinator implements AutoCloseable {
   /** How long it takes over each request. */
   volatile long slownessMs;
 
+  /** So many of its first requests are told to come back later. */
+  volatile int busyReplies;
+
+  volatile int retryAfterSeconds = 1;
+
   /** How far it seems to a probe. */
   volatile long roundTripMs;
 
@@ -143,6 +148,13 @@ final class FakeCoordinator implements AutoCloseable {
     }
     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(slownessMs));
     exchange.getResponseHeaders().add("Leeway-Now-Us", Long.toString(nowUs()));
+    if (requests.size() <= busyReplies) {
+      exchange.getResponseHeaders().add("Retry-After", Integer.toString(retryAfterSeconds));
+      exchange.sendResponseHeaders(503, 0);
+      write(exchange, "{\"error\":{\"code\":\"unavailable\",\"message\":\"busy\"}}");
+      exchange.close();
+      return;
+    }
     exchange.sendResponseHeaders(replyStatus, 0);
     if (replyStatus == 200 && exchange.getRequestURI().getPath().equals("/v1/watch")) {
       streams.add(exchange);

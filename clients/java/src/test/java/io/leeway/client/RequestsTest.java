@@ -45,6 +45,28 @@ class RequestsTest {
   }
 
   @Test
+  void aBusyClusterIsAskedAgainWhenItSays() {
+    first.busyReplies = 1;
+    first.replyWith(200, REGISTERED);
+    long beganUs = nowUs();
+
+    assertThat(client.putQuery("q", "sum(x) within 1").revision()).isEqualTo(9);
+
+    assertThat(nowUs() - beganUs).isGreaterThanOrEqualTo(1_000_000);
+    assertThat(first.requests).hasSize(2).containsOnly(first.requests.get(0));
+  }
+
+  @Test
+  void aClusterThatStaysBusyPastTheTimeoutSaysWhenToTryAgain() {
+    first.busyReplies = Integer.MAX_VALUE;
+    first.retryAfterSeconds = 3_600;
+
+    assertThatExceptionOfType(LeewayException.class)
+        .isThrownBy(() -> client.putQuery("q", "sum(x) within 1"))
+        .satisfies(e -> assertThat(e.retryAfter()).hasValue(Duration.ofHours(1)));
+  }
+
+  @Test
   void aSlowAttemptStillCountsAfterTheNextHasBegun() {
     first.slownessMs = 1_500;
     first.replyWith(200, REGISTERED);

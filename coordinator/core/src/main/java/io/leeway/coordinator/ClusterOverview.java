@@ -1,9 +1,11 @@
 package io.leeway.coordinator;
 
 import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.coordinator.admission.BudgetUse;
 import io.leeway.coordinator.admission.MemoryUse;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
+import io.leeway.coordinator.load.LoadStatus;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
@@ -30,6 +32,8 @@ public record ClusterOverview(
     Map<Status, Integer> answers,
     int usableAnswers,
     MemoryUse queryMemory,
+    List<BudgetUse> budgets,
+    LoadStatus load,
     List<CoordinatorStatus> coordinators,
     List<ZoneState> zones,
     List<Breach> outOfRange,

@@ -9,6 +9,7 @@ import io.leeway.catalog.state.Command.DeclareHeap;
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.admission.Admission;
 import io.leeway.coordinator.admission.Capacity;
+import io.leeway.coordinator.admission.PutPacer;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.alert.Alerts;
@@ -36,6 +37,7 @@ import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.RecordedZones;
+import io.leeway.coordinator.load.Shedding;
 import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.notice.CatalogConfirmations;
 import io.leeway.coordinator.notice.SpikeNotifier;
@@ -105,6 +107,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final ProfileKeeper profiles;
   private final BusyHeartbeats busyHeartbeats;
   private final Sharing sharing;
+  private final Shedding shedding;
   private final Rounds rounds;
   private final PageKeeper pages;
   private final Alerts alerts;
@@ -198,6 +201,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
             answerListener,
             pages,
             wiring::answerTimes);
+    PutPacer pacer = new PutPacer(budget);
+    this.shedding = new Shedding(clock, peers, registry, sharing.answered(), pacer);
+    latestAnswers.setObserver(shedding::onAnswers);
     this.retries = new Retries(latestAnswers);
     this.rounds = new Rounds(wiring, registry, latestAnswers);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
@@ -224,6 +230,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             health,
             rounds,
             sharing,
+            shedding,
             estimator,
             spikeGate,
             statisticsRequests,
@@ -251,7 +258,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
             config.id(),
             wallClock,
             replica,
-            new Admission(replica, budget, () -> peers.isOverwhelmed(clock.monotonicUs())),
+            new Admission(replica, budget, pacer, clock),
+            shedding,
             peers,
             health,
             registry,
@@ -280,6 +288,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
   @Override
   public void onFrame(Link link, Frame frame) {
+    shedding.onWork();
     TimeFix now = wallClock.read();
     String peer = peers.senderOn(link);
     if (peer == null) {
@@ -313,6 +322,13 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
   @Override
   public long poll() {
+    shedding.onWork();
+    long dueUs = doWhatIsDue();
+    shedding.onPolled(dueUs);
+    return dueUs;
+  }
+
+  private long doWhatIsDue() {
     if (loader.isLoading()) {
       loader.takeTurn();
       busyHeartbeats.onStep();
@@ -320,8 +336,10 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
     TimeFix now = wallClock.read();
     busyHeartbeats.onPoll(now.monotonicUs());
+    peers.onPoll(now.monotonicUs());
     peers.setHistory(replica.history());
     long nextUs = health.poll(now);
+    shedding.poll(now, replica.catalog(), health.isLoaded());
     nextUs =
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));
     updateSubscription(now);
@@ -357,6 +375,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
         new RecordedZones(outliers.recordedZones(replica.catalog().rosters().latest()));
     return Stream.of(
             Stream.of(recorded),
+            shedding.greeting(),
             rounds.listsInForce(),
             lastReports.greeting().stream(),
             published.stream())
@@ -385,7 +404,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
     maintainedBeatUs = beatUs;
 
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
-    planner.onBeatClosed(beatUs);
+    if (!shedding.isBehind() || PlanningTimes.isFullyPlanned(beatUs, timetable())) {
+      planner.onBeatClosed(beatUs);
+    }
     lastReports.onBeatClosed(beatUs, replica.catalog().placement());
     sharing.onBeatClosed(beatUs, replica.catalog(), now);
     profiles.onBeatClosed(beatUs, relayManager::isPresent, now.monotonicUs());
@@ -442,6 +463,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public void onProgress() {
+      shedding.onWork();
       busyHeartbeats.onStep();
     }
 
@@ -515,6 +537,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
       if (relaySession != null) {
         sendToRelay(relaySession, frame);
       }
+    }
+
+    @Override
+    public boolean isShedding() {
+      return shedding.isActive();
     }
 
     @Override

@@ -25,6 +25,7 @@ import io.leeway.coordinator.explain.QueryStatistics;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.coordinator.frame.Refresh;
+import io.leeway.coordinator.load.Shedding;
 import io.leeway.coordinator.question.QuestionResult;
 import io.leeway.coordinator.question.Questions;
 import io.leeway.coordinator.round.Rounds;
@@ -66,6 +67,7 @@ public final class CoordinatorApi {
   private final WallClock wallClock;
   private final CatalogReplica replica;
   private final Admission admission;
+  private final Shedding shedding;
   private final Peers peers;
   private final Health health;
   private final TermRegistry registry;
@@ -87,6 +89,7 @@ public final class CoordinatorApi {
       WallClock wallClock,
       CatalogReplica replica,
       Admission admission,
+      Shedding shedding,
       Peers peers,
       Health health,
       TermRegistry registry,
@@ -102,6 +105,7 @@ public final class CoordinatorApi {
     this.wallClock = wallClock;
     this.replica = replica;
     this.admission = admission;
+    this.shedding = shedding;
     this.peers = peers;
     this.health = health;
     this.registry = registry;
@@ -157,9 +161,8 @@ public final class CoordinatorApi {
 
   /** Changes the catalog unless that might undo a later write, and calls back once. */
   public void submit(WriteKey key, Command command, Consumer<Outcome> done) {
-
+    shedding.onWork();
     if (!health.trustsClock()) {
-
       done.accept(
           Outcome.failed(Outcome.Kind.UNCERTAIN, "try another coordinator: " + health.problem()));
 
@@ -327,6 +330,7 @@ public final class CoordinatorApi {
     LiveQuery query = registry.query(queryId);
     Roster roster = rounds.rosterInFocus(now);
     if (query == null
+        || query.isShed()
         || !health.isHealthy()
         || !refreshBudget.tryTake(costOfRefreshing(query, roster), roster, now.monotonicUs())) {
       return OptionalLong.empty();
@@ -443,6 +447,8 @@ public final class CoordinatorApi {
         answers,
         counts.usable(),
         admission.use(),
+        admission.budgets(),
+        shedding.status(),
         coordinatorStatuses,
         zones,
         rounds.outliers().breaches(silentSources.roster()),

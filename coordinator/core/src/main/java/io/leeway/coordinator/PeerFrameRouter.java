@@ -26,6 +26,8 @@ import io.leeway.coordinator.frame.Subscription;
 import io.leeway.coordinator.frame.SurveyReply;
 import io.leeway.coordinator.frame.SurveyRequest;
 import io.leeway.coordinator.frame.UnservedZones;
+import io.leeway.coordinator.frame.WatchedQueries;
+import io.leeway.coordinator.load.Shedding;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.survey.Surveyor;
@@ -47,6 +49,7 @@ record PeerFrameRouter(
     Health health,
     Rounds rounds,
     Sharing sharing,
+    Shedding shedding,
     Estimator estimator,
     SpikeGate spikeGate,
     StatisticsRequests statisticsRequests,
@@ -90,6 +93,8 @@ record PeerFrameRouter(
     } else if (frame instanceof Subscription subscription) {
       sharing.subscribers().onSubscription(peer, subscription, rounds::ownPartials);
       estimator.onSubscribed(subscription.added());
+    } else if (frame instanceof WatchedQueries watched) {
+      shedding.onWatched(peer, watched);
     } else if (frame instanceof AnswerCounts counts) {
       sharing.counts().onCounts(peer, counts);
     } else if (frame instanceof DarkZones dark) {

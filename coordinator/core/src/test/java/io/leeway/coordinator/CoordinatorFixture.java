@@ -13,6 +13,7 @@ import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
+import io.leeway.coordinator.frame.LoadReport;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.coordinator.share.Answering;
 import io.leeway.link.Frame;
@@ -162,7 +163,8 @@ final class CoordinatorFixture implements Clock, CatalogLog {
         peerSpokeAtUs = nowUs;
         Echo echo = new Echo(nowUs, 0, new TimeInterval(wallUs(), wallUs()));
         coordinator.onFrame(
-            fromPeer, new PeerHeartbeat(nowUs, echo, true, List.of(), peersHistory));
+            fromPeer,
+            new PeerHeartbeat(nowUs, echo, true, List.of(), peersHistory, LoadReport.IDLE));
       }
       if (nowUs - relaySpokeAtUs >= 1_000 * MS) {
         relaySpokeAtUs = nowUs;

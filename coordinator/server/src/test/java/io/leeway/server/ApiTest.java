@@ -302,7 +302,8 @@ class ApiTest implements ClusterMode {
                 2_000,
                 0,
                 DEFAULT_ESTIMATE_BUDGET,
-                List.of("exported_instance", "instance", "pod")));
+                List.of("exported_instance", "instance", "pod"),
+                List.of()));
     assertThat(client.status().coordinators()).hasSize(2 + peers());
     assertThat(cluster.meter.total(Counter.COORDINATOR_REPORTS))
         .isGreaterThan(cluster.meter.total(Counter.COORDINATOR_MESSAGES));

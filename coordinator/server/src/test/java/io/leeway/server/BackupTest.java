@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupTest {
   private static final int QUERIES = 25;
   private static final Settings SETTINGS =
-      new Settings(2_200, 3_600_000, 1.5, List.of("pod", "task"));
+      new Settings(2_200, 3_600_000, 1.5, List.of("pod", "task"), List.of("autoscaler"));
 
   @TempDir Path dir;
 

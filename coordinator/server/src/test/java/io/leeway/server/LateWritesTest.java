@@ -179,12 +179,18 @@ class LateWritesTest {
     client.updateSettings(
         read -> {
           if (read.estimateBudget() == 1) {
-            other.putSettings(new Settings(2_000, 0, 2, List.of("task")));
+            other.putSettings(new Settings(2_000, 0, 2, List.of("task"), List.of()));
           }
-          return new Settings(read.leaseMs(), hourMs, read.estimateBudget(), read.passingLabels());
+          return new Settings(
+              read.leaseMs(),
+              hourMs,
+              read.estimateBudget(),
+              read.passingLabels(),
+              read.controllerTokens());
         });
 
-    assertThat(client.getSettings()).isEqualTo(new Settings(2_000, hourMs, 2, List.of("task")));
+    assertThat(client.getSettings())
+        .isEqualTo(new Settings(2_000, hourMs, 2, List.of("task"), List.of()));
   }
 
   @Test

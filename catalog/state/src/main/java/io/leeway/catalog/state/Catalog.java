@@ -542,7 +542,7 @@ public final class Catalog {
     pages.write(out);
     fleet.runs().writeRestored(draft);
     draft.now().list(List.<PageChange.ExplainAbsence>of(), PageChange.ExplainAbsence::write);
-    draft.now().texts(settings.passingLabels());
+    settings.writeLists(draft.now());
     profiles.write(draft);
     return draft;
   }
@@ -580,7 +580,7 @@ public final class Catalog {
       in.list(PageChange.ExplainAbsence::read);
     }
     if (in.hasRemaining()) {
-      catalog.settings = catalog.settings.withPassingLabels(in.texts());
+      catalog.settings = catalog.settings.withLists(in);
     }
     if (in.hasRemaining()) {
       catalog.profiles.read(in);

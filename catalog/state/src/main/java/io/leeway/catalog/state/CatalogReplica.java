@@ -98,6 +98,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   private HistoryId history = HistoryId.UNKNOWN;
   private long askedAtUs;
+  private long polledAtUs = Long.MAX_VALUE / 2;
 
   /** One confirmation at a time is timed, to measure {@link #writeTime}. */
   private long timedToken;
@@ -321,8 +322,16 @@ public final class CatalogReplica implements CatalogLog.Listener {
     }
   }
 
+  /**
+   * A read is not given up for this replica's own lateness. Its time counts only from when it was
+   * sent, and only until the last poll, since a reply that came later may be waiting unread.
+   */
   private long pollReads(long nowUs) {
-    while (!reads.isEmpty() && reads.element().deadlineUs() <= nowUs) {
+    long listenedUntilUs = Math.min(nowUs, polledAtUs + CatalogTimes.RETRY_US);
+    polledAtUs = nowUs;
+    while (!reads.isEmpty()
+        && reads.element().token() <= lastToken
+        && reads.element().deadlineUs() <= listenedUntilUs) {
       reads.remove().done().accept(false);
     }
     if (reads.isEmpty()) {
@@ -335,9 +344,21 @@ public final class CatalogReplica implements CatalogLog.Listener {
         timedToken = lastToken + 1;
         timedFromUs = nowUs;
       }
+      postponeUnsentReads(nowUs + giveUpUs() - CatalogTimes.RETRY_US);
       log.confirm(++lastToken);
     }
-    return nextConfirmationAtUs();
+    return listenedUntilUs < nowUs && reads.element().deadlineUs() <= nowUs
+        ? nowUs + 1
+        : nextConfirmationAtUs();
+  }
+
+  private void postponeUnsentReads(long untilUs) {
+    Deque<Read> unsent = new ArrayDeque<>();
+    while (!reads.isEmpty() && reads.getLast().token() > lastToken) {
+      Read read = reads.removeLast();
+      unsent.addFirst(new Read(read.token(), Math.max(read.deadlineUs(), untilUs), read.done()));
+    }
+    reads.addAll(unsent);
   }
 
   /** A caller that came after the last confirmation was sent does not wait for its reply. */

@@ -44,10 +44,7 @@ public interface Command extends MessageCodec.Message {
           .with(5, Retire.class, in -> new Retire(in.texts()))
           // Only older logs have the first of these tags. A kind is written with its last.
           .with(6, Configure.class, in -> new Configure(Settings.readNumbers(in)))
-          .with(
-              66,
-              Configure.class,
-              in -> new Configure(Settings.readNumbers(in).withPassingLabels(in.texts())))
+          .with(66, Configure.class, in -> new Configure(Settings.readNumbers(in).withLists(in)))
           .with(7, Announce.class, Announce::read)
           .with(8, Activate.class, in -> new Activate(in.text()))
           .with(9, Evict.class, in -> new Evict(in.text(), in.text(), in.unsigned(), in.flag()))
@@ -234,7 +231,7 @@ public interface Command extends MessageCodec.Message {
     @Override
     public void write(WireWriter out) {
       settings.writeNumbers(out);
-      out.texts(settings.passingLabels());
+      settings.writeLists(out);
     }
   }
 

@@ -7,7 +7,8 @@ import io.leeway.protocol.wire.WireWriter;
  * What became of a command.
  *
  * @param revision of the query that was put, or else the command's place in the log
- * @param effectiveUs the beat from which a change to the roster counts, or 0
+ * @param effectiveUs the beat from which a change to the roster counts, or 0; for {@code BUSY}, the
+ *     {@linkplain #retryAfterUs wait}
  * @param problem empty if it was done, and otherwise what to do about it
  */
 public record Outcome(Kind kind, long revision, long effectiveUs, String problem) {
@@ -21,7 +22,9 @@ public record Outcome(Kind kind, long revision, long effectiveUs, String problem
     /** This try was refused by {@link WriteOrder}. A new one, under the same id, may succeed. */
     STALE,
     /** Like {@code STALE}, for a try that named no sequence. */
-    NEEDS_SEQUENCE
+    NEEDS_SEQUENCE,
+    /** A coordinator had no time for this try, and did not send it to the catalog. */
+    BUSY
   }
 
   static Outcome done(long revision) {
@@ -30,6 +33,16 @@ public record Outcome(Kind kind, long revision, long effectiveUs, String problem
 
   public static Outcome failed(Kind kind, String problem) {
     return new Outcome(kind, 0, 0, problem);
+  }
+
+  /** Returns the refusal of a write that may succeed if it is sent again after a wait. */
+  public static Outcome busy(String problem, long retryAfterUs) {
+    return new Outcome(Kind.BUSY, 0, retryAfterUs, problem);
+  }
+
+  /** Returns how long a {@code BUSY} write should wait before it is sent again. */
+  public long retryAfterUs() {
+    return effectiveUs;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import io.leeway.model.query.Query;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
@@ -14,9 +15,14 @@ import java.util.List;
  *     0 for no estimates
  * @param passingLabels the labels whose groups go with their servers, as those of pods do, so that
  *     a tolerance need not hold in each of those groups
+ * @param controllerTokens the names of the API tokens whose queries are shed last, as alerts are
  */
 public record Settings(
-    Timetable timetable, long retireAfterUs, double estimateBudget, List<String> passingLabels) {
+    Timetable timetable,
+    long retireAfterUs,
+    double estimateBudget,
+    List<String> passingLabels,
+    List<String> controllerTokens) {
   public static final List<String> DEFAULT_PASSING_LABELS =
       List.of("exported_instance", "instance", "pod");
   public static final double DEFAULT_ESTIMATE_BUDGET = 3.3;
@@ -31,6 +37,7 @@ public record Settings(
   private static final double MAX_ESTIMATE_BUDGET = 120;
 
   private static final int MOST_PASSING_LABELS = 32;
+  private static final int MOST_CONTROLLER_TOKENS = 100;
 
   public Settings {
     if (passingLabels.size() > MOST_PASSING_LABELS) {
@@ -39,6 +46,12 @@ public record Settings(
     }
     passingLabels.forEach(name -> Names.checkIdentifier("passing label", name));
     passingLabels = passingLabels.stream().distinct().sorted().toList();
+    if (controllerTokens.size() > MOST_CONTROLLER_TOKENS) {
+      throw new IllegalArgumentException(
+          "there may be at most " + MOST_CONTROLLER_TOKENS + " controller tokens");
+    }
+    controllerTokens.forEach(name -> Names.checkText("controller token's name", name));
+    controllerTokens = controllerTokens.stream().distinct().sorted().toList();
     if (retireAfterUs != 0 && retireAfterUs < 2 * timetable.leaseUs()) {
       throw new IllegalArgumentException(
           "sources can be retired after no less than two leases; give 0 for never");
@@ -50,18 +63,29 @@ public record Settings(
   }
 
   public Settings(Timetable timetable, long retireAfterUs, double estimateBudget) {
-    this(timetable, retireAfterUs, estimateBudget, DEFAULT_PASSING_LABELS);
+    this(timetable, retireAfterUs, estimateBudget, DEFAULT_PASSING_LABELS, List.of());
   }
 
   public Settings(Timetable timetable, long retireAfterUs) {
     this(timetable, retireAfterUs, DEFAULT_ESTIMATE_BUDGET);
   }
 
-  Settings withPassingLabels(List<String> names) {
-    return new Settings(timetable, retireAfterUs, estimateBudget, names);
+  /** Returns whether a query is among the last to be shed: an alert, or a controller's. */
+  public boolean isCritical(Query query, String owner) {
+    return !owner.equals(StandingQuery.QUESTION_OWNER)
+        && (query.alert() != null || controllerTokens.contains(owner));
   }
 
-  /** Writes all but the passing labels, which older catalogs lack. */
+  /** Returns the same numbers, with the lists that {@link #writeLists} wrote. */
+  Settings withLists(WireReader in) {
+    return new Settings(timetable, retireAfterUs, estimateBudget, in.texts(), in.texts());
+  }
+
+  void writeLists(WireWriter out) {
+    out.texts(passingLabels).texts(controllerTokens);
+  }
+
+  /** Writes all but the lists, which older catalogs lack. */
   void writeNumbers(WireWriter out) {
     out.unsigned(timetable.leaseUs()).unsigned(retireAfterUs).float64(estimateBudget);
   }

@@ -235,7 +235,8 @@ public final class RandomCommands {
         timetable,
         pick(0L, 0L, 2 * timetable.leaseUs()),
         pick(0.0, 3.3, 120.0),
-        names("pod", pick(0, 1, 32)));
+        names("pod", pick(0, 1, 32)),
+        names("token", pick(0, 1, 100)));
   }
 
   private Member member() {

@@ -55,10 +55,18 @@ public record LivenessTimes(long roundTripUs) {
   /** A coordinator counts as overloaded for this long after it was a whole heartbeat late. */
   public static final long OVERLOAD_US = 2_000_000;
 
-  /** A coordinator that has been overloaded for this long takes no new query until that ends. */
-  public static final long LONGEST_RUSH_US = 18_000_000;
+  /**
+   * A coordinator measures its load up to this long before each beat, so that its peers hear of it.
+   */
+  public static final long LOAD_NOTICE_US = 2 * PEER_HEARTBEAT_US;
 
-  /** And for this long after a new cluster's first query, while its code is being compiled. */
+  /** An idle host's timers may fire this late, and any later counts as being busy. */
+  public static final long TIMER_SLACK_US = 2_000;
+
+  /** A put that is refused because queries are shed is to be sent again after this long. */
+  public static final long OVERLOADED_RETRY_US = 3_600_000;
+
+  /** All may be busy for this long after a new cluster's first query, while code is compiled. */
   public static final long FIRST_QUERIES_US = 4_000_000;
 
   /** A coordinator that is only behind with a flood of writes keeps its zones for this long. */

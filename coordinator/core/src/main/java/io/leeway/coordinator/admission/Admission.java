@@ -16,10 +16,10 @@ import io.leeway.model.query.Specialiser;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.time.Clock;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,30 +36,32 @@ public final class Admission {
 
   private static final Outcome OVERLOADED =
       Outcome.failed(Kind.UNCERTAIN, "too many puts are waiting; retry shortly");
-  private static final Outcome OVERWHELMED =
-      Outcome.failed(
-          Kind.UNCERTAIN,
-          "this coordinator is overloaded, and takes no new query until it keeps up");
   private static final Outcome UNCONFIRMED =
       Outcome.failed(Kind.UNCERTAIN, "the catalog did not answer in time; retry");
 
   private final CatalogReplica replica;
   private final QueryBudget budget;
-  private final BooleanSupplier isOverwhelmed;
+  private final PutPacer pacer;
+  private final Clock clock;
 
   /** The puts that have been admitted here, and have no outcome yet. */
   private final Ledger pending = new Ledger();
 
   private int waitingCharacters;
 
-  public Admission(CatalogReplica replica, QueryBudget budget, BooleanSupplier isOverwhelmed) {
-    this.isOverwhelmed = isOverwhelmed;
+  public Admission(CatalogReplica replica, QueryBudget budget, PutPacer pacer, Clock clock) {
+    this.pacer = pacer;
+    this.clock = clock;
     this.replica = replica;
     this.budget = budget;
   }
 
   public MemoryUse use() {
     return budget.use();
+  }
+
+  public List<BudgetUse> budgets() {
+    return budget.budgets();
   }
 
   /** The catalog must have no problem with the query's expression. */
@@ -103,9 +105,6 @@ public final class Admission {
     if (waitingCharacters + characters > MAX_WAITING_CHARACTERS) {
       done.accept(OVERLOADED);
       return;
-    } else if (isOverwhelmed.getAsBoolean() && !replica.catalog().queries().containsKey(put.id())) {
-      done.accept(OVERWHELMED);
-      return;
     }
     waitingCharacters += characters;
     Consumer<Outcome> finish =
@@ -129,10 +128,6 @@ public final class Admission {
 
   /** Puts a question. It is a {@link Kind#CONFLICT} if all that it lacks is room. */
   public void submitQuestion(PutQuery put, Consumer<Outcome> done) {
-    if (isOverwhelmed.getAsBoolean()) {
-      done.accept(OVERWHELMED);
-      return;
-    }
     String problem =
         hasRoomForQuestions()
             ? trySubmit(WriteKey.unchecked(""), put, done)
@@ -166,18 +161,32 @@ public final class Admission {
     }
   }
 
-  /** Returns why it was not submitted, or null if it was. */
+  /** Returns why it cannot be submitted, or null if it has been, or has been told to wait. */
   private @Nullable String trySubmit(WriteKey key, PutQuery asTyped, Consumer<Outcome> done) {
     return tryAdmit(
         asTyped,
         (put, release) ->
-            replica.submit(
+            submitIfThereIsTime(
                 key,
                 put,
                 outcome -> {
                   release.run();
                   done.accept(outcome);
                 }));
+  }
+
+  private void submitIfThereIsTime(WriteKey key, PutQuery put, Consumer<Outcome> done) {
+    StandingQuery old = replica.catalog().queries().get(put.id());
+    boolean isCritical = replica.catalog().settings().isCritical(put.query(), put.owner());
+    Outcome busy =
+        old != null && costsNoMore(put, old)
+            ? null
+            : pacer.refusalOf(put.owner(), isCritical, pending.total(), clock.monotonicUs());
+    if (busy == null) {
+      replica.submit(key, put, done);
+    } else {
+      done.accept(busy);
+    }
   }
 
   /** Returns why a put would be refused as things stand, or null if it would be admitted. */

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
@@ -158,6 +160,17 @@ final class ExpressionLimits {
 
   Crowds crowds() {
     return crowds;
+  }
+
+  /** Returns the use of the limits on distinct expressions, in all and for a token. */
+  List<BudgetUse> budgets() {
+    return List.of(
+        new BudgetUse("server_expressions", "", ofAll.counts.size(), MAX_IN_ALL),
+        BudgetUse.ofLargest(
+            "token_server_expressions",
+            byOwner.keySet(),
+            owner -> requireNonNull(byOwner.get(owner)).counts.size(),
+            MAX_IN_ALL / 2));
   }
 
   void add(Query query, String owner) {

@@ -7,6 +7,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -84,6 +85,12 @@ public final class QueryBudget {
         && hasMemory(id)
         && searches.serves(id)
         && !TimeBudget.isTooCostly(entry.standing().query(), entry.cost());
+  }
+
+  /** Returns the memory that a query would need alone, or 0 if there is no such query. */
+  public long bytesOf(String id) {
+    Cost cost = costOf(id);
+    return cost == null ? 0 : cost.aloneBytes();
   }
 
   public TimeBudget time() {
@@ -189,6 +196,30 @@ public final class QueryBudget {
   /** With those that are suspended, so that a token cannot pile them up. */
   Account registeredBy(String owner) {
     return registered.of(owner);
+  }
+
+  int registeredQueries() {
+    return entries.size();
+  }
+
+  Account registeredInAll() {
+    return registered.total();
+  }
+
+  /** Returns the use of each limit, by all queries and by the token that uses most. */
+  List<BudgetUse> budgets() {
+    List<BudgetUse> all = new ArrayList<>();
+    all.add(new BudgetUse("memory_bytes", "", served.total().bytes(), capacityBytes()));
+    all.add(
+        BudgetUse.ofLargest(
+            "token_memory_bytes",
+            registered.owners(),
+            owner -> registered.of(owner).bytes(),
+            tokenLimitBytes()));
+    all.addAll(time.budgets());
+    all.addAll(searches.budgets());
+    all.addAll(expressions.budgets());
+    return all;
   }
 
   SearchBudget searches() {

@@ -38,6 +38,10 @@ final class SearchBudget {
     return shares.serves(id);
   }
 
+  List<BudgetUse> budgets() {
+    return shares.budgets("search_steps");
+  }
+
   Set<String> suspended() {
     return shares.suspended();
   }

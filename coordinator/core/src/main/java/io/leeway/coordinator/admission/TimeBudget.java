@@ -139,6 +139,10 @@ public final class TimeBudget {
     shares.update(standing, chargeOf(standing));
   }
 
+  List<BudgetUse> budgets() {
+    return shares.budgets("evaluation_steps");
+  }
+
   boolean hasRoomForAnyQuery() {
     return shares.hasRoomFor("", chargeFor(STEPS_PER_QUERY));
   }

@@ -64,6 +64,14 @@ final class TimeShares {
     return servedByOwner.getOrDefault(owner, 0L);
   }
 
+  /** Returns the use of all the steps, and of a token's. */
+  List<BudgetUse> budgets(String name) {
+    return List.of(
+        new BudgetUse(name, "", servedInAll, SHARES * stepsPerToken),
+        BudgetUse.ofLargest(
+            "token_" + name, servedByOwner.keySet(), this::servedOf, stepsPerToken));
+  }
+
   boolean hasRoomFor(String owner, long steps) {
     return servedInAll + steps <= SHARES * stepsPerToken
         && (owner.isEmpty() || servedOf(owner) + steps <= stepsPerToken);

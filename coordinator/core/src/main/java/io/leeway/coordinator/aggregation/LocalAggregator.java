@@ -193,7 +193,7 @@ public final class LocalAggregator {
   }
 
   private void request(LiveTerm term, List<Request> requests) {
-    if (!term.existsIn(roster)) {
+    if (!term.existsIn(roster) || term.isShed()) {
       return;
     }
     float demand = (float) term.statistics().ownDemand();

@@ -32,6 +32,11 @@ public final class Recalls implements PastValues {
     void sendToZone(int zone, Frame frame);
 
     void sendToPeer(String peer, Frame frame);
+
+    /** Returns whether queries are being shed, so that what can be done without is not asked. */
+    default boolean isShedding() {
+      return false;
+    }
   }
 
   /** An answer for which so many later instants have been asked about has been replaced. */

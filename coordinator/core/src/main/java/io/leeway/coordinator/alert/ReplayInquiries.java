@@ -186,7 +186,7 @@ final class ReplayInquiries {
 
   private void ask(Inquiry inquiry, boolean isOfOpenPage) {
     Replay replay = inquiry.replay;
-    if (replay.size() > Replay.MAX_QUESTIONS) {
+    if (links.isShedding() || replay.size() > Replay.MAX_QUESTIONS) {
       replay.giveUp();
       return;
     }

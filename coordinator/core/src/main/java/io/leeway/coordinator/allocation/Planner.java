@@ -110,7 +110,7 @@ public final class Planner {
 
   private static boolean isDue(LiveTerm term, boolean isFull) {
     TermStatistics statistics = term.statistics();
-    if (statistics.latest() == null || term.isUnused()) {
+    if (statistics.latest() == null || term.isUnused() || term.isShed()) {
       return false;
     }
     return statistics.needsPlan()

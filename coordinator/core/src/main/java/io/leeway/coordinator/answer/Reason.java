@@ -68,6 +68,11 @@ public enum Reason {
   /** The query takes too much of a coordinator's time, alone or with its token's older queries. */
   TOO_SLOW,
 
+  /**
+   * The coordinators have more work than time, and have shed this query for more important ones.
+   */
+  OVERLOADED,
+
   /** The coordinator could not confirm that it knows the latest queries and roster. */
   CATALOG_UNCONFIRMED,
 

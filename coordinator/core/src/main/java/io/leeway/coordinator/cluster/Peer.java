@@ -4,6 +4,7 @@ import static io.leeway.protocol.time.LivenessTimes.RETRY_US;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.HistoryId;
+import io.leeway.coordinator.frame.LoadReport;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
@@ -105,6 +106,10 @@ final class Peer {
     return heartbeat != null && heartbeat.healthy();
   }
 
+  LoadReport load() {
+    return heartbeat == null ? LoadReport.IDLE : heartbeat.load();
+  }
+
   /** Whether its last heartbeat said that it has lost touch with a third coordinator. */
   boolean findsSilent(String other) {
     return heartbeat != null && heartbeat.silent().contains(other);
@@ -150,13 +155,18 @@ final class Peer {
   }
 
   void sendHeartbeat(
-      TimeFix now, long listenedUntilUs, boolean healthy, List<String> silent, HistoryId ours) {
+      TimeFix now,
+      long listenedUntilUs,
+      boolean healthy,
+      List<String> silent,
+      HistoryId ours,
+      LoadReport load) {
     long nowUs = now.monotonicUs();
     Echo echo =
         isHeard(listenedUntilUs)
             ? new Echo(requireNonNull(heartbeat).sentAtUs(), nowUs - heardAtUs, now.time())
             : null;
-    send(new PeerHeartbeat(nowUs, echo, healthy, silent, ours));
+    send(new PeerHeartbeat(nowUs, echo, healthy, silent, ours, load));
   }
 
   /** Returns the link that this one replaces, now closed. */

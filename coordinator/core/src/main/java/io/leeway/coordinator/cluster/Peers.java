@@ -8,6 +8,7 @@ import io.leeway.catalog.state.HistoryId;
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.cluster.Peer.Comparison;
 import io.leeway.coordinator.cluster.Peer.State;
+import io.leeway.coordinator.frame.LoadReport;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
@@ -37,12 +38,15 @@ public final class Peers {
   private final Map<Link, String> senders = new IdentityHashMap<>();
   private List<String> silent = List.of();
   private HistoryId history = HistoryId.UNKNOWN;
+  private LoadReport load = LoadReport.IDLE;
   private long heartbeatAtUs = Long.MIN_VALUE;
   private long heartbeats;
-  private boolean anyNewlyInTouch;
+
+  /** Whether a peer is newly in touch, or the level of shedding has changed. */
+  private boolean hasUntoldNews;
+
   private long strainedUntilUs = Long.MIN_VALUE;
   private long lateUntilUs = Long.MIN_VALUE;
-  private long lateSinceUs;
   private long sentAtUs = Long.MIN_VALUE / 2;
   private long polledAtUs = Long.MIN_VALUE / 2;
 
@@ -106,13 +110,37 @@ public final class Peers {
     boolean wasInTouch = isInTouch(sender, now.monotonicUs());
     peer.onHeartbeat(heartbeat, now);
     if (!wasInTouch && isInTouch(sender, now.monotonicUs())) {
-      anyNewlyInTouch = true;
+      hasUntoldNews = true;
     }
   }
 
   /** Sets the catalog's history that this coordinator's heartbeats name. */
   public void setHistory(HistoryId history) {
     this.history = history;
+  }
+
+  /** Sets the load that this coordinator's heartbeats report. */
+  public void setLoad(LoadReport present) {
+    hasUntoldNews |= present.level() != load.level();
+    load = present;
+  }
+
+  /** Returns the worst that any active peer has last reported of its load. */
+  public LoadReport worstLoad(Placement placement) {
+    LoadReport worst = LoadReport.IDLE;
+    for (Map.Entry<String, Peer> peer : peers.entrySet()) {
+      worst = placement.isActive(peer.getKey()) ? worst.worst(peer.getValue().load()) : worst;
+    }
+    return worst;
+  }
+
+  /** Returns the headroom of this coordinator and of each peer that is in touch, by their ids. */
+  public Map<String, Integer> headroomPercents(long nowUs) {
+    Map<String, Integer> byId = new TreeMap<>(Map.of(self, load.headroomPercent()));
+    peers.keySet().stream()
+        .filter(id -> isInTouch(id, nowUs))
+        .forEach(id -> byId.put(id, peer(id).load().headroomPercent()));
+    return byId;
   }
 
   public HistoryId historyOf(String id) {
@@ -184,11 +212,22 @@ public final class Peers {
   }
 
   /**
-   * Whether its silence may be no more than the rush that is making this coordinator late too, as
-   * when thousands of queries are put at once. To move its zones would add to everyone's work.
+   * Returns whether a peer's silence may be only its load, as it last reported that, or a rush that
+   * is making this coordinator late too. To move its zones would add to everyone's work.
    */
   public boolean mayOnlyBeBusy(String id, long nowUs) {
-    return nowUs < strainedUntilUs && peers.containsKey(id) && peer(id).isConnected();
+    Peer peer = peers.get(id);
+    return peer != null
+        && peer.isConnected()
+        && (nowUs < strainedUntilUs || peer.load().isStrained());
+  }
+
+  /** Notes that a poll has begun, which is late if a whole heartbeat has been missed. */
+  public void onPoll(long nowUs) {
+    if (heartbeatAtUs != Long.MIN_VALUE && nowUs - heartbeatAtUs >= PEER_HEARTBEAT_US) {
+      lateUntilUs = nowUs + LivenessTimes.OVERLOAD_US;
+      expectStrainUntil(lateUntilUs);
+    }
   }
 
   /** Returns until when this coordinator counts as overloaded, since a poll of its came late. */
@@ -199,11 +238,6 @@ public final class Peers {
   /** Whether this coordinator has just been late, and so should leave out what work it can. */
   public boolean isLate(long nowUs) {
     return nowUs < lateUntilUs;
-  }
-
-  /** Whether it has been late again and again, for longer than a rush lasts. */
-  public boolean isOverwhelmed(long nowUs) {
-    return isLate(nowUs) && nowUs - lateSinceUs > LivenessTimes.LONGEST_RUSH_US;
   }
 
   /** Every coordinator may be in a rush until then, whether or not this one is made late by it. */
@@ -284,15 +318,10 @@ public final class Peers {
             ? List.of()
             : peers.keySet().stream().filter(id -> isSilent(id, nowUs)).toList();
     // The others may be waiting for this second opinion.
-    boolean hasNews = anyNewlyInTouch || !silent.containsAll(nowSilent);
+    boolean hasNews = hasUntoldNews || !silent.containsAll(nowSilent);
     boolean heartbeatDue = hasNews || nowUs >= heartbeatAtUs;
-    anyNewlyInTouch = false;
+    hasUntoldNews = false;
     silent = nowSilent;
-    if (heartbeatAtUs != Long.MIN_VALUE && nowUs - heartbeatAtUs >= PEER_HEARTBEAT_US) {
-      lateSinceUs = heartbeatAtUs < lateUntilUs ? lateSinceUs : nowUs;
-      lateUntilUs = nowUs + LivenessTimes.OVERLOAD_US;
-      expectStrainUntil(lateUntilUs);
-    }
     if (heartbeatDue) {
       heartbeatAtUs = nowUs + PEER_HEARTBEAT_US;
       sentAtUs = nowUs;
@@ -306,7 +335,7 @@ public final class Peers {
         greeting.apply(id).forEach(peer::send);
       }
       if (dialled || hasNews || recipients.contains(id)) {
-        peer.sendHeartbeat(now, listenedUntil(nowUs), healthy, silent, history);
+        peer.sendHeartbeat(now, listenedUntil(nowUs), healthy, silent, history, load);
       }
       nextUs = Math.min(nextUs, peer.silentAtUs(listenedUntil(nowUs)));
     }
@@ -322,7 +351,7 @@ public final class Peers {
   public void sendHeartbeats(TimeFix now, boolean healthy) {
     sentAtUs = now.monotonicUs();
     for (String id : takeTurn(sentAtUs)) {
-      peer(id).sendHeartbeat(now, listenedUntil(sentAtUs), healthy, silent, history);
+      peer(id).sendHeartbeat(now, listenedUntil(sentAtUs), healthy, silent, history, load);
     }
   }
 

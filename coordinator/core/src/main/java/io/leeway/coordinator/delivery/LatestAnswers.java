@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class LatestAnswers {
   private final Map<String, Long> expiresAtUs = new HashMap<>();
 
   private List<Answer> batch = new ArrayList<>();
+  private Consumer<List<Answer>> observer = answers -> {};
 
   /** The last timestamp of each query that was lately deleted, since its id may be put again. */
   private final Map<String, Long> deletedAtUs = new LinkedHashMap<>();
@@ -116,6 +118,11 @@ public final class LatestAnswers {
     answerListener.onDeleted(query);
   }
 
+  /** Sets who is shown each batch of answers as it is given. */
+  public void setObserver(Consumer<List<Answer>> observer) {
+    this.observer = observer;
+  }
+
   public void onPut(StandingQuery query) {
     answerListener.onCharged(query.id(), query.owner());
   }
@@ -182,6 +189,7 @@ public final class LatestAnswers {
     batch.forEach(one -> expiresAtUs.put(one.query(), now.monotonicBefore(one.expiresUs())));
     batch.removeIf(one -> now.monotonicBefore(one.expiresUs()) <= madeAtUs);
     if (!batch.isEmpty()) {
+      observer.accept(batch);
       answerListener.onAnswers(batch);
       batch = new ArrayList<>();
     }

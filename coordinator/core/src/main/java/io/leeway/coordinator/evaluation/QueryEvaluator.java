@@ -406,6 +406,10 @@ public final class QueryEvaluator {
   }
 
   private void answer(LiveQuery query, AnswerBuilder builder, Pacing pacing) {
+    if (query.isShed()) {
+      giveUp(query, Reason.OVERLOADED);
+      return;
+    }
     boolean mayWait = deadline.isOverdue() && !isBadNews(query) && !staysUnconfirmed(query);
     if (awaitsTheCatalog(query)
         || isNewToAPeer(query)

@@ -84,8 +84,14 @@ final class QueryQueue {
   /** One turn's queries. Those that share a term come together, so that it is merged only once. */
   List<LiveQuery> takeSome(TermRegistry registry) {
     BitSet candidates = (BitSet) waiting.clone();
+    candidates.andNot(registry.shed());
+    if (candidates.isEmpty()) {
+      candidates.or(waiting);
+    }
     int rank = keepLowestRank(candidates);
-    if (candidates.intersects(watched)) {
+    if (candidates.intersects(registry.critical())) {
+      candidates.and(registry.critical());
+    } else if (candidates.intersects(watched)) {
       candidates.and(watched);
     }
     List<LiveQuery> taken = new ArrayList<>();

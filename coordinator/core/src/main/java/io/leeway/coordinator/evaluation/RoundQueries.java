@@ -35,7 +35,8 @@ public final class RoundQueries {
 
   /** Returns whether that is one more query. */
   public boolean add(String id) {
-    return !beat && wanted.add(id);
+    LiveQuery query = registry.query(id);
+    return !beat && query != null && !query.isShed() && wanted.add(id);
   }
 
   /** Never a query that was put after the instant. */

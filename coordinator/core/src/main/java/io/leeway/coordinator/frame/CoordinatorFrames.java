@@ -25,6 +25,7 @@ public final class CoordinatorFrames {
           .with(69, Confirmation.class, Confirmation::read)
           .with(70, SurveyRequest.class, SurveyRequest::read)
           .with(71, SurveyReply.class, SurveyReply::read)
+          .with(91, WatchedQueries.class, WatchedQueries::read)
           .with(131, ReportChanges.class, ReportChanges::read)
           .with(132, LastTallies.class, LastTallies::read)
           .with(72, RecordedZones.class, RecordedZones::read);

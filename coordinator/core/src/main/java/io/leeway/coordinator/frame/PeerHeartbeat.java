@@ -17,16 +17,27 @@ import org.jspecify.annotations.Nullable;
  * @param history the catalog's history that it has read
  */
 public record PeerHeartbeat(
-    long sentAtUs, @Nullable Echo echo, boolean healthy, List<String> silent, HistoryId history)
+    long sentAtUs,
+    @Nullable Echo echo,
+    boolean healthy,
+    List<String> silent,
+    HistoryId history,
+    LoadReport load)
     implements Frame {
   @Override
   public void write(WireWriter out) {
     out.signed(sentAtUs).optional(echo, Echo::write).flag(healthy).texts(silent);
     history.write(out);
+    load.write(out);
   }
 
   static PeerHeartbeat read(WireReader in) {
     return new PeerHeartbeat(
-        in.signed(), in.optional(Echo::read), in.flag(), in.texts(), HistoryId.read(in));
+        in.signed(),
+        in.optional(Echo::read),
+        in.flag(),
+        in.texts(),
+        HistoryId.read(in),
+        LoadReport.read(in));
   }
 }

@@ -13,4 +13,7 @@ public sealed interface QuestionResult {
 
   /** Another try, or another coordinator, may answer it. */
   record Failed(String problem) implements QuestionResult {}
+
+  /** The cluster has no time for it now, and it may be asked again after a wait. */
+  record Busy(String problem, long retryAfterUs) implements QuestionResult {}
 }

@@ -227,6 +227,8 @@ public final class Questions {
       sweepAtUs = Long.MIN_VALUE;
     } else if (outcome.kind() == Outcome.Kind.INVALID) {
       question.finish(new QuestionResult.Refused(outcome.problem()));
+    } else if (outcome.kind() == Outcome.Kind.BUSY) {
+      question.finish(new QuestionResult.Busy(outcome.problem(), outcome.retryAfterUs()));
     } else if (outcome.kind() != Outcome.Kind.CONFLICT) {
       question.finish(new QuestionResult.Failed(outcome.problem()));
     }

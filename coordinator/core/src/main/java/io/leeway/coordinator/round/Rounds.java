@@ -265,6 +265,10 @@ public final class Rounds {
     long nextUs = now.monotonicAfter(scheduleFrequent(now));
     rounds.values().removeIf(round -> !isAlive(round.instantUs(), now));
     for (Round round : rounds.values()) {
+      if (registry.isShedding() && round.isBeat() && round.instantUs() < beatUs) {
+        // Its answers would be late, and would make those of the present beat late too.
+        continue;
+      }
       boolean waits = beat != null && round.yieldsTo(beat);
       nextUs = Math.min(nextUs, waits ? now.monotonicUs() + 1 : round.advance(now));
     }

@@ -97,6 +97,11 @@ public final class AnsweredQueries {
     return areAll() ? registry.numbers() : share;
   }
 
+  /** Returns whether this coordinator's clients watch a query, or have lately asked for it. */
+  public boolean isWantedByClients(String id) {
+    return interest.includes(id);
+  }
+
   /** Whether any of them has the term with this key. */
   public boolean needs(long term) {
     return subscription.includes(term);

@@ -90,6 +90,11 @@ public final class LiveQuery {
         : Optional.of(ungrouped);
   }
 
+  /** Returns whether it is skipped because the cluster is overloaded. */
+  public boolean isShed() {
+    return registry.shed().get(number);
+  }
+
   /** Returns whether it stays suspended, until it is replaced, because opening it threw. */
   public boolean hasFailed() {
     return hasFailed;

@@ -80,6 +80,16 @@ public final class LiveTerm extends ResolvedTerm {
     return groups.stream().map(LiveGroup::query);
   }
 
+  /** Returns whether every query that reads it is shed. */
+  public boolean isShed() {
+    for (LiveGroup group : groups) {
+      if (!group.query().isShed()) {
+        return false;
+      }
+    }
+    return !groups.isEmpty();
+  }
+
   public boolean isUnused() {
     return serial() == Long.MAX_VALUE;
   }

@@ -2,6 +2,7 @@ package io.leeway.coordinator.terms;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.Settings;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.admission.TimeBudget;
@@ -42,6 +43,8 @@ public final class TermRegistry {
   private final Map<String, LiveQuery> queries = new LinkedHashMap<>();
   private final List<@Nullable LiveQuery> byNumber = new ArrayList<>();
   private final BitSet numbers = new BitSet();
+  private final BitSet critical = new BitSet();
+  private final BitSet shed = new BitSet();
   private final TermIndex<LiveTerm> index;
   private final Set<LiveTerm> newlyShared = new LinkedHashSet<>();
   private final Set<LiveQuery> grouped = new LinkedHashSet<>();
@@ -52,6 +55,7 @@ public final class TermRegistry {
 
   private final QueryBudget budget;
   private final RosterScanner scanner;
+  private Settings settings = Settings.DEFAULT;
   private long version;
   private long groupChanges;
   private final ZonePins pins = new ZonePins();
@@ -102,9 +106,55 @@ public final class TermRegistry {
     return queries.values();
   }
 
-  /** The queries that ask for answers at a pace of their own. */
+  /** The queries that ask for answers at a pace of their own, and are not shed. */
   public Collection<StandingQuery> frequent() {
-    return frequent.values();
+    return isShedding()
+        ? frequent.values().stream()
+            .filter(standing -> !requireNonNull(queries.get(standing.id())).isShed())
+            .toList()
+        : frequent.values();
+  }
+
+  /** Returns the numbers of the queries that are shed last. It is not to be changed. */
+  public BitSet critical() {
+    return critical;
+  }
+
+  /** Follows a change of the settings, which say whose queries are critical. */
+  public void setSettings(Settings present) {
+    if (!present.equals(settings)) {
+      settings = present;
+      queries.values().forEach(query -> critical.set(query.number(), isCritical(query.standing())));
+    }
+  }
+
+  private boolean isCritical(StandingQuery standing) {
+    return settings.isCritical(standing.query(), standing.owner());
+  }
+
+  /** Returns the numbers of the queries that are shed. It is not to be changed. */
+  public BitSet shed() {
+    return shed;
+  }
+
+  public boolean isShedding() {
+    return !shed.isEmpty();
+  }
+
+  /**
+   * Sets the queries that are skipped for lack of time. They keep their terms and their filters.
+   */
+  public void setShed(BitSet numbers) {
+    shed.clear();
+    shed.or(numbers);
+  }
+
+  /**
+   * Returns a query's predicted cost, which all coordinators agree on. It is the query's memory,
+   * which grows with its members, groups and zones as its work does.
+   */
+  public long weightOf(LiveQuery query) {
+    return budget.bytesOf(query.standing().id());
   }
 
   public TimeBudget time() {
@@ -181,6 +231,7 @@ public final class TermRegistry {
         old.suspend();
       }
     }
+    critical.set(query.number(), isCritical(standing));
     return query;
   }
 
@@ -195,6 +246,8 @@ public final class TermRegistry {
     query.suspend();
     byNumber.set(query.number(), null);
     numbers.clear(query.number());
+    critical.clear(query.number());
+    shed.clear(query.number());
     frequent.remove(id);
     onlySummarised.remove(id);
     version++;

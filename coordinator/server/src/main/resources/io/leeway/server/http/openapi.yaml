@@ -1069,7 +1069,7 @@ components:
              division_by_zero, value_too_large, value_unknown, not_enrolled,
              agent_outdated, warming_up, window_too_short, ambiguous_series, over_limit, no_series,
              source_silent, duplicate_source, zone_silent,
-             no_members, too_many_groups, over_capacity, too_slow, catalog_unconfirmed,
+             no_members, too_many_groups, over_capacity, too_slow, overloaded, catalog_unconfirmed,
              no_current_answer, internal_error]
 
     Answer:
@@ -1539,6 +1539,13 @@ components:
           description: >-
             The labels whose groups go with their servers, as those of pods do. A tolerance must hold
             within any other group. If it is left out, they are exported_instance, instance and pod.
+        controller_tokens:
+          type: array
+          maxItems: 100
+          items: {type: string}
+          description: >-
+            The names of the API tokens whose queries are shed last in an overload, as alerts are.
+            If it is left out, there are none.
 
     Traffic:
       type: object
@@ -1663,6 +1670,32 @@ components:
             widened: {type: integer}
             unavailable: {type: integer}
         usable_answers: {type: integer, description: "Those that may be acted on, bounded or not."}
+        load:
+          type: object
+          required: [headroom_percent, shed, budgets]
+          properties:
+            headroom_percent:
+              type: integer
+              description: The least that any active coordinator had at the last beat.
+            shed:
+              type: object
+              description: How many queries of each rank are shed for lack of time.
+              required: [questions, unwatched, watched, critical]
+              properties:
+                questions: {type: integer}
+                unwatched: {type: integer}
+                watched: {type: integer}
+                critical: {type: integer, description: Alerts and the queries of controller tokens.}
+            budgets:
+              type: array
+              items:
+                type: object
+                required: [name, token, used, limit]
+                properties:
+                  name: {type: string}
+                  token: {type: string, description: "For a limit of each token, the one that uses most."}
+                  used: {type: integer, format: int64}
+                  limit: {type: integer, format: int64}
         query_memory:
           type: object
           description: The heap that each coordinator sets aside for queries.
@@ -1686,6 +1719,7 @@ components:
               protocol: {type: integer, description: The newest protocol version that it supports.}
               zones: {type: integer}
               sources: {type: integer}
+              headroom_percent: {type: integer, description: Absent if it is not heard.}
         zones:
           type: array
           items:

@@ -1,5 +1,7 @@
 package io.leeway.bench.role;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.LeewayClient;
@@ -64,18 +66,34 @@ final class Operator {
   }
 
   private void send(int line, Operation operation, JsonLines.Writer<OperationRow> rows)
-      throws IOException {
+      throws IOException, InterruptedException {
     LeewayClient client = Objects.requireNonNull(clients.get(clientOf(operation)));
     long sentUs = Timeline.nowUs();
     rows.addAtOnce(new OperationRow(line, sentUs, null, null));
     try {
       long revision =
           operation instanceof Operation.Put put
-              ? client.putQuery(put.id(), put.text()).revision()
+              ? putWhenAdmitted(client, put)
               : client.deleteQuery(operation.id());
       rows.addAtOnce(new OperationRow(line, sentUs, Timeline.nowUs(), revision));
     } catch (LeewayException e) {
       LOG.log(Level.WARNING, "operation on {0} failed: {1}", operation.id(), e.getMessage());
+    }
+  }
+
+  /** Sends a put again for as long as the cluster says when to, and returns its revision. */
+  private long putWhenAdmitted(LeewayClient client, Operation.Put put) throws InterruptedException {
+    while (true) {
+      try {
+        return client.putQuery(put.id(), put.text()).revision();
+      } catch (LeewayException e) {
+        long retryAtUs =
+            Timeline.nowUs() + MICROSECONDS.convert(e.retryAfter().orElseThrow(() -> e));
+        if (retryAtUs >= timeline.endUs()) {
+          throw e;
+        }
+        Timeline.sleepUntil(retryAtUs);
+      }
     }
   }
 }

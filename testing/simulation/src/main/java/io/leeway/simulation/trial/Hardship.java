@@ -42,6 +42,8 @@ public enum Hardship {
   DRIFTING_SERIES,
   /** The first zone is untrusted, and at times the second. */
   UNTRUSTED_ZONES,
+  /** There are a hundred more queries, and coordinators have more work than time. */
+  OVERLOAD,
   /** Servers have series, and there are rules on dead hosts, partial windows and kept pages. */
   RULES
 }

@@ -38,6 +38,10 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
     return clock;
   }
 
+  public World world() {
+    return world;
+  }
+
   public Processor processor() {
     return processor;
   }

@@ -31,7 +31,11 @@ final class TcpStream {
 
     long arrivedAs = NOT_YET;
 
-    Segment(Runnable onDelivery) {
+    /** A busy host writes ahead of the timeline, and nothing may leave before it was written. */
+    final long writtenAtUs;
+
+    Segment(Runnable onDelivery, long writtenAtUs) {
+      this.writtenAtUs = writtenAtUs;
       this.onDelivery = onDelivery;
     }
   }
@@ -68,7 +72,7 @@ final class TcpStream {
       shrinkWindowAfterIdle();
     }
     for (int left = bytes; left > 0; left -= SEGMENT_BYTES) {
-      Segment segment = new Segment(left <= SEGMENT_BYTES ? arrival : () -> {});
+      Segment segment = new Segment(left <= SEGMENT_BYTES ? arrival : () -> {}, nowUs());
       toSend.add(segment);
       undelivered.add(segment);
     }
@@ -103,7 +107,8 @@ final class TcpStream {
     if (conditions.loses(world.random())) {
       setTimer();
     } else {
-      lastArrivalUs = Math.max(lastArrivalUs, nowUs() + conditions.drawDelayUs(world.random()));
+      long leavesAtUs = Math.max(nowUs(), segment.writtenAtUs);
+      lastArrivalUs = Math.max(lastArrivalUs, leavesAtUs + conditions.drawDelayUs(world.random()));
       world.timeline().at(lastArrivalUs, () -> onArrival(segment, number));
     }
   }

@@ -55,7 +55,9 @@ public final class Writes {
     }
 
     private void onOutcome(Outcome outcome) {
-      if (!settled && outcome.kind() != Outcome.Kind.UNCERTAIN) {
+      boolean isFinal =
+          outcome.kind() != Outcome.Kind.UNCERTAIN && outcome.kind() != Outcome.Kind.BUSY;
+      if (!settled && isFinal) {
         settled = true;
         world.timeline().after(0, () -> done.accept(outcome));
       }

@@ -64,7 +64,7 @@ class HoldersOfGroupsTest {
     fleet.runBeats(4);
     assertThat(fleet.latest("q").mayBeActedOn()).isFalse();
 
-    Settings settings = new Settings(Timetable.DEFAULT, 0, 0, List.of("job"));
+    Settings settings = new Settings(Timetable.DEFAULT, 0, 0, List.of("job"), List.of());
     assertThat(fleet.submit(new Command.Configure(settings))).isTrue();
     fleet.runBeats(2);
 

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Evict;
+import io.leeway.catalog.state.Outcome;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.query.Query;
@@ -15,6 +16,7 @@ import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.World;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -37,18 +39,43 @@ final class LoadedCluster {
     }
   }
 
+  private static final long PUT_GAP_US = 20_000;
+
   final ScenarioCluster cluster = new ScenarioCluster(this::countEvictions);
   private int evictions;
   private int made;
 
   /** Puts queries that share no term, named by a prefix and a number. */
   void putSums(String prefix, String owner, int count) {
-    put(prefix, owner, count, "sum(load{site!=\"x%d\"}) within 5%%"::formatted);
+    put(prefix, owner, count, LoadedCluster::sumNumbered);
   }
 
   /** Puts alerts that share no term, and are clear until a load passes 500. */
   void putAlerts(String prefix, String owner, int count) {
     put(prefix, owner, count, "max(load{site!=\"x%d\"}) > 500"::formatted);
+  }
+
+  /** Has each of some clients put one new sum after another, and wait whenever it is told to. */
+  void keepPutting(String prefix, String owner, int clients) {
+    List<CoordinatorHost> hosts = cluster.world.coordinators();
+    for (int client = 0; client < clients; client++) {
+      putNext(prefix, owner, hosts.get(client % hosts.size()));
+    }
+  }
+
+  private void putNext(String prefix, String owner, CoordinatorHost host) {
+    String id = prefix + made;
+    Command put = new Command.PutQuery(id, Query.parse(sumNumbered(made++)), owner);
+    Consumer<Outcome> goOn =
+        outcome -> {
+          long waitUs = outcome.kind() == Outcome.Kind.BUSY ? outcome.retryAfterUs() : 0;
+          cluster.world.timeline().after(waitUs + PUT_GAP_US, () -> putNext(prefix, owner, host));
+        };
+    host.request(coordinatorApi -> coordinatorApi.submit(id, put, goOn));
+  }
+
+  private static String sumNumbered(int number) {
+    return "sum(load{site!=\"x%d\"}) within 5%%".formatted(number);
   }
 
   /** Sets how long each step of every coordinator's work takes. */

@@ -1,25 +1,214 @@
 package io.leeway.simulation.scenario;
 
+import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Command.PutQuery;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.Settings;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.question.QuestionResult;
+import io.leeway.model.query.Query;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.LoadedCluster.Beat;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.CoordinatorHost;
+import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Coordinators that have more work than processor time. */
 class OverloadTest {
   private static final int SUMS = 1_800;
   private static final int ALERTS = 200;
 
-  /** At this price the queries just fit. At a quarter more, about half are late. */
+  /** At this price 2,000 queries just fit. At a quarter more, about half would be late. */
   private static final long STEP_US = 200;
 
-  private final LoadedCluster loaded = new LoadedCluster();
+  /** The first answers that are shed come within so many beats, and the level has settled. */
+  private static final int BEATS_TO_SETTLE = 10;
 
-  @BeforeEach
-  void putQueriesThatFit() {
+  /** These many beats are less than ten seconds. */
+  private static final int BEATS_TO_RECOVER = 5;
+
+  private final LoadedCluster loaded = new LoadedCluster();
+  private final ScenarioCluster cluster = loaded.cluster;
+
+  /** Bugs 1630 and 1510. */
+  @Test
+  void aThirdOfTheProcessorStillGivesAThirdOfTheAnswers() {
+    putQueriesThatFit();
+
+    List<Beat> beats = slowDownBy(3);
+    assertThat(beats.stream().mapToInt(beat -> beat.usable().size()).average().orElseThrow())
+        .as("%s", beats)
+        .isGreaterThan(0.8 * (SUMS + ALERTS) / 3);
+    assertThat(beats).allMatch(beat -> beat.usable("alert") == ALERTS);
+    assertThat(loaded.evictions()).isZero();
+
+    loaded.setStepUs(STEP_US);
+    loaded.run(BEATS_TO_RECOVER - 1);
+    assertThat(loaded.run(5)).allMatch(beat -> beat.usable("sum") == SUMS);
+  }
+
+  @Test
+  void theTokenThatUsesMostLosesQueriesFirst() {
+    loaded.putSums("small", "careful", 20);
+    putQueriesThatFit();
+
+    assertThat(slowDownBy(3))
+        .allMatch(beat -> beat.usable("small") == 20 && beat.usable("sum") < SUMS / 2);
+  }
+
+  @Test
+  void aQueryThatIsWatchedAtAnyCoordinatorOutlastsTheUnwatched() {
+    putQueriesThatFit();
+    List<CoordinatorHost> hosts = cluster.world.coordinators();
+    List<String> watched = Stream.iterate(0, n -> n + 17).limit(100).map(n -> "sum" + n).toList();
+    watched.forEach(id -> cluster.watch(id, hosts.get(Math.floorMod(id.hashCode(), hosts.size()))));
+
+    assertThat(slowDownBy(3))
+        .allMatch(beat -> beat.usable().containsAll(watched) && beat.usable("sum") < SUMS / 2);
+  }
+
+  @Test
+  void oneSlowCoordinatorHasAllShedTheSameQueries() {
+    putQueriesThatFit();
+    cluster.world.coordinators().get(0).processor().setStepUs(3 * STEP_US);
+    loaded.run(BEATS_TO_SETTLE);
+
+    List<Beat> beats = loaded.run(5);
+    for (Beat beat : beats) {
+      Set<String> shed =
+          answersIn(List.of(beat))
+              .filter(answer -> answer.reason() == Reason.OVERLOADED)
+              .map(Answer::query)
+              .collect(toSet());
+      assertThat(shed).isNotEmpty().doesNotContainAnyElementsOf(beat.usable());
+      assertThat(shed.size() + beat.usable().size()).isEqualTo(cluster.catalog().queries().size());
+    }
+    assertThat(beats).allMatch(beat -> beat.usable("alert") == ALERTS);
+    assertThat(loaded.evictions()).isZero();
+  }
+
+  @Test
+  void aShedAlertIsNeverClearAndKeepsItsPage() {
+    loaded.putAlerts("alert", "team", 400);
+    loaded.run(4);
+    cluster.startRun("hot", "a", 1, 900);
+    loaded.run(6);
+    assertThat(openPages()).isEqualTo(400);
+
+    loaded.setStepUs(10 * STEP_US);
+    loaded.run(BEATS_TO_SETTLE);
+    cluster.set("hot", 100);
+    List<Answer> last = answersIn(loaded.run(4).subList(3, 4)).toList();
+
+    List<Answer> shed =
+        last.stream()
+            .filter(one -> one.reason() == Reason.OVERLOADED && one.query().startsWith("alert"))
+            .toList();
+    assertThat(shed)
+        .isNotEmpty()
+        .allMatch(answer -> answer.result().alert() == AlertState.UNKNOWN)
+        .filteredOn(answer -> isPaged(answer.query()))
+        .hasSizeGreaterThan(shed.size() / 2);
+
+    loaded.setStepUs(0);
+    loaded.run(BEATS_TO_RECOVER + 2);
+    assertThat(openPages()).isZero();
+  }
+
+  @Test
+  void aControllersQueriesAreKeptAsAlertsAre() {
+    loaded.putSums("control", "scaler", 400);
+    loaded.putSums("sum", "team", SUMS - 400);
+    cluster.submit(
+        new Command.Configure(new Settings(Timetable.DEFAULT, 0, 0, List.of(), List.of("scaler"))));
+    loaded.run(6);
+
+    assertThat(slowDownBy(3))
+        .allMatch(beat -> beat.usable("control") == 400 && beat.usable("sum") < 400);
+  }
+
+  @Test
+  void whileQueriesAreShedOnlyWhatWouldBeServedIsAdmitted() {
+    putQueriesThatFit();
+    slowDownBy(3);
+
+    PutQuery refused = new PutQuery("new", Query.parse("min(load) within 1"), "team");
+    Outcome refusal = tryOnce(refused);
+    assertThat(refusal.kind()).isEqualTo(Outcome.Kind.BUSY);
+    assertThat(refusal.problem()).contains("overloaded");
+    assertThat(refusal.retryAfterUs()).isPositive();
+    assertThat(ask()).isInstanceOf(QuestionResult.Busy.class);
+    String sameSum = requireNonNull(cluster.catalog().queries().get("sum7")).query().toString();
+    assertThat(
+            Stream.of(
+                new PutQuery("alarm", Query.parse("min(load) > 500"), "team"),
+                new PutQuery("theirs", Query.parse("min(load) within 1"), "careful"),
+                new PutQuery("sum7", Query.parse(sameSum.replace("5%", "9%")), "team"),
+                new Command.DeleteQuery("sum8")))
+        .allMatch(command -> tryOnce(command).kind() == Outcome.Kind.DONE);
+
+    loaded.setStepUs(STEP_US);
+    loaded.run(BEATS_TO_RECOVER);
+    assertThat(tryOnce(refused).kind()).isEqualTo(Outcome.Kind.DONE);
+  }
+
+  @Test
+  void aFloodOfPutsIsSlowedBeforeAnyAnswerIsLate() {
+    loaded.putSums("sum", "team", SUMS / 2);
+    loaded.run(6);
+    loaded.setStepUs(STEP_US);
+    loaded.run(2);
+
+    loaded.keepPutting("flood", "other", 12);
+
+    assertThat(loaded.run(6)).allMatch(beat -> beat.usable("sum") == SUMS / 2);
+    assertThat(cluster.catalog().queries().size()).isBetween(SUMS * 3 / 4, SUMS * 5 / 4);
+  }
+
+  @Test
+  void oneLongPauseShedsNothing() {
+    putQueriesThatFit();
+    List<Runnable> resumes = cluster.world.coordinators().stream().map(one -> one.pause()).toList();
+    cluster.run(20 * SECOND_US);
+    resumes.forEach(Runnable::run);
+
+    List<Beat> beats = loaded.run(8);
+    assertThat(answersIn(beats)).noneMatch(answer -> answer.reason() == Reason.OVERLOADED);
+    assertThat(beats.get(7).usable("sum")).isEqualTo(SUMS);
+  }
+
+  @Test
+  void aSilentZoneShedsNothing() {
+    putQueriesThatFit();
+    cluster.world.relaysOf("a").forEach(relay -> relay.kill());
+    loaded.setStepUs(STEP_US * 3 / 4);
+
+    assertThat(answersIn(loaded.run(10))).noneMatch(one -> one.reason() == Reason.OVERLOADED);
+  }
+
+  /** Bug 3140. */
+  @Test
+  void anAnswerThatExpiresWhileItIsMadeIsNotGivenOut() {
+    putQueriesThatFit();
+    loaded.setStepUs(3 * STEP_US);
+
+    assertThat(loaded.run(6).stream().flatMap(beat -> beat.told().stream()))
+        .isNotEmpty()
+        .allMatch(told -> told.atUs() < told.answer().expiresUs());
+  }
+
+  private void putQueriesThatFit() {
     loaded.putSums("sum", "team", SUMS);
     loaded.putAlerts("alert", "team", ALERTS);
     loaded.run(6);
@@ -27,29 +216,40 @@ class OverloadTest {
     assertThat(loaded.run(2)).allMatch(beat -> beat.usable("sum") == SUMS);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bugs 1630 and 1510: coordinators that stay overloaded give no usable answer",
-      withExceptions = AssertionError.class)
-  void aThirdOfTheProcessorStillGivesAThirdOfTheAnswers() {
-    loaded.setStepUs(3 * STEP_US);
-    loaded.run(10);
-    List<Beat> beats = loaded.run(10);
-
-    assertThat(beats.stream().mapToInt(beat -> beat.usable().size()).average().orElseThrow())
-        .as("%s", beats)
-        .isGreaterThan(0.8 * (SUMS + ALERTS) / 3);
-    assertThat(beats).allMatch(beat -> beat.usable("alert") == ALERTS);
-    assertThat(loaded.evictions()).isZero();
+  /** Returns ten beats, from when the cluster has had time to settle. */
+  private List<Beat> slowDownBy(int factor) {
+    loaded.setStepUs(factor * STEP_US);
+    loaded.run(BEATS_TO_SETTLE);
+    return loaded.run(10);
   }
 
-  /** Bug 3140. */
-  @Test
-  void anAnswerThatExpiresWhileItIsMadeIsNotGivenOut() {
-    loaded.setStepUs(3 * STEP_US);
+  private Outcome tryOnce(Command command) {
+    List<Outcome> outcomes = new ArrayList<>();
+    String key = command.toString();
+    cluster.world.coordinators().get(0).request(api -> api.submit(key, command, outcomes::add));
+    loaded.run(2);
+    assertThat(outcomes).hasSize(1);
+    return outcomes.get(0);
+  }
 
-    assertThat(loaded.run(6).stream().flatMap(beat -> beat.told().stream()))
-        .isNotEmpty()
-        .allMatch(told -> told.atUs() < told.answer().expiresUs());
+  private QuestionResult ask() {
+    List<QuestionResult> results = new ArrayList<>();
+    Query question = Query.parse("max(load) within 1");
+    cluster.world.coordinators().get(0).request(api -> api.ask(question, false, results::add));
+    loaded.run(3);
+    assertThat(results).hasSize(1);
+    return results.get(0);
+  }
+
+  private long openPages() {
+    return cluster.catalog().queries().keySet().stream().filter(this::isPaged).count();
+  }
+
+  private boolean isPaged(String query) {
+    return cluster.catalog().pages().of(query).values().stream().anyMatch(page -> page.isActive());
+  }
+
+  private static Stream<Answer> answersIn(List<Beat> beats) {
+    return beats.stream().flatMap(beat -> beat.told().stream()).map(Told::answer);
   }
 }

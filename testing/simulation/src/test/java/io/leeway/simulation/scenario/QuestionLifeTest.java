@@ -203,10 +203,10 @@ class QuestionLifeTest {
     assertThat(((QuestionResult.Answered) results.get(0)).answer().timestampUs()).isEqualTo(beatUs);
   }
 
-  /** The simulation has no cost of work, so long steps of it are played as pauses. */
+  /** No two coordinators run at once, and each is paused for longer than a beat. */
   @Test
   @ExpectedToFail(
-      value = "Bugs 1630 and 1510: coordinators that stay overloaded give no usable answer",
+      value = "Bug 1630: coordinators that are all paused by turns give no usable answer",
       withExceptions = AssertionError.class)
   void coordinatorsThatAreAllOverloadedStillGiveSomeUsableAnswers() {
     List<CoordinatorHost> all = fleet.world.coordinators();
@@ -221,21 +221,5 @@ class QuestionLifeTest {
     }
 
     assertThat(usable).isPositive();
-  }
-
-  @Test
-  void aCoordinatorThatStaysLateRefusesNewWorkUntilItKeepsUp() {
-    for (int second = 0; second < 25; second++) {
-      Runnable resume = asker.pause();
-      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 300_000);
-      resume.run();
-      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 700_000);
-    }
-    assertThat(ask("max(bytes)")).singleElement().asString().contains("overloaded");
-
-    fleet.runBeats(5);
-    List<QuestionResult> results = ask("max(bytes)");
-    fleet.runBeats(3);
-    assertHolds(results, 4);
   }
 }

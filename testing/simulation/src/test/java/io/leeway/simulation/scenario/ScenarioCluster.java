@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -63,6 +64,7 @@ final class ScenarioCluster {
   private final Map<String, Values.Series> series = new HashMap<>();
   private final Map<String, Scrape> scrapes = new HashMap<>();
   private final Map<Host, AnswerListener> listeners = new HashMap<>();
+  private final Map<String, Host> watchers = new HashMap<>();
   private final List<Told> told = new ArrayList<>();
   private final List<Notice> notices = new ArrayList<>();
 
@@ -186,6 +188,12 @@ final class ScenarioCluster {
     new InvariantChecker(truth, world.coordinators().get(0)).onAnswers(List.of(answer));
   }
 
+  /** Has a client watch a query at one coordinator. */
+  void watch(String query, CoordinatorHost host) {
+    watchers.put(query, host);
+    host.request(coordinatorApi -> coordinatorApi.watch(Set.of(query)));
+  }
+
   void put(String id, String query) {
     submit(new Command.PutQuery(id, Query.parse(query)));
   }
@@ -299,6 +307,11 @@ final class ScenarioCluster {
       public void onAnswers(List<Answer> answers) {
         checker.onAnswers(answers);
         answers.forEach(answer -> told.add(new Told(host, nowUs(), answer)));
+      }
+
+      @Override
+      public boolean isWatched(String query) {
+        return watchers.get(query) == host;
       }
 
       @Override

@@ -9,6 +9,7 @@ import io.leeway.simulation.evidence.RenewedKeys;
 import io.leeway.simulation.scenario.LateReports;
 import io.leeway.simulation.scenario.RandomTolerances;
 import io.leeway.simulation.scenario.RareCases;
+import io.leeway.simulation.scenario.ShedAlerts;
 import io.leeway.simulation.scenario.SteppedClocks;
 import io.leeway.simulation.scenario.UnlistedOffender;
 import io.leeway.simulation.trial.Mutant.Patch;
@@ -59,6 +60,11 @@ class PlantedBugsTest {
             "link.evidence.KeyNames",
             "if (assumed == 1 && known.size() > 1) {",
             "if (assumed == 1 && known.size() > 1) { in.list(Key::readFrontCoded); if (true) return name -> keys.numberOf(known, name);")),
+
+    /** An overload costs the alerts before the other queries. */
+    ALERTS_ARE_SHED_FIRST(
+        "ShedInOrder",
+        new Patch("coordinator.load.Ranks", "return Rank.CRITICAL;", "return Rank.QUESTION;")),
 
     /** A server that has no value of an expression is taken to have no such series. */
     UNKNOWN_IS_TAKEN_AS_NO_SERIES(
@@ -616,6 +622,7 @@ reports[source] = said = new SourceReport(
                   Bug.A_GAUGE_HIDES_THE_SERIES_OF_OTHER_SOURCES,
                   new RareCases.SeriesBesideAGauge()),
               entry(Bug.A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT, new RenewedKeys()),
+              entry(Bug.ALERTS_ARE_SHED_FIRST, new ShedAlerts()),
               entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
               entry(
                   Bug.A_SHARE_IS_NOT_HELD_AGAINST_EACH_SUM_OF_A_RATIO,

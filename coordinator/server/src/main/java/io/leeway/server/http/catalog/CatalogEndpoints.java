@@ -64,11 +64,20 @@ public final class CatalogEndpoints {
   record Deletion(String id, long revision) {}
 
   record SettingsJson(
-      long leaseMs, long retireAfterMs, double estimateBudget, List<String> passingLabels) {
+      long leaseMs,
+      long retireAfterMs,
+      double estimateBudget,
+      List<String> passingLabels,
+      List<String> controllerTokens) {
     private static final List<String> FIELDS =
-        List.of("lease_ms", "retire_after_ms", "estimate_budget", "passing_labels");
+        List.of(
+            "lease_ms",
+            "retire_after_ms",
+            "estimate_budget",
+            "passing_labels",
+            "controller_tokens");
 
-    /** The budget and the labels may be left out, as they are by older clients and backups. */
+    /** The budget and the lists may be left out, as they are by older clients and backups. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static SettingsJson read(JsonNode json) {
       return of(new Body(json.toString(), FIELDS));
@@ -83,8 +92,10 @@ public final class CatalogEndpoints {
           body.has("passing_labels")
               ? body.texts("passing_labels")
               : Settings.DEFAULT_PASSING_LABELS;
+      List<String> controllers =
+          body.has("controller_tokens") ? body.texts("controller_tokens") : List.of();
       return new SettingsJson(
-          body.whole("lease_ms"), body.whole("retire_after_ms"), budget, passing);
+          body.whole("lease_ms"), body.whole("retire_after_ms"), budget, passing, controllers);
     }
 
     static SettingsJson of(Settings settings) {
@@ -92,7 +103,8 @@ public final class CatalogEndpoints {
           MICROSECONDS.toMillis(settings.timetable().leaseUs()),
           MICROSECONDS.toMillis(settings.retireAfterUs()),
           settings.estimateBudget(),
-          settings.passingLabels());
+          settings.passingLabels(),
+          settings.controllerTokens());
     }
 
     Settings toSettings() {
@@ -100,7 +112,8 @@ public final class CatalogEndpoints {
           new Timetable(MILLISECONDS.toMicros(leaseMs)),
           MILLISECONDS.toMicros(retireAfterMs),
           estimateBudget,
-          passingLabels);
+          passingLabels,
+          controllerTokens);
     }
   }
 

@@ -7,6 +7,7 @@ import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.admission.MemoryUse;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
+import io.leeway.coordinator.load.LoadStatus;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.seal.Expiry;
@@ -42,6 +43,7 @@ record StatusJson(
     Answers answers,
     int usableAnswers,
     MemoryUse queryMemory,
+    LoadJson load,
     List<CoordinatorJson> coordinators,
     List<ZoneJson> zones,
     List<ProcessJson> processes,
@@ -66,7 +68,8 @@ record StatusJson(
       boolean reachable,
       int protocol,
       int zones,
-      int sources) {}
+      int sources,
+      @Nullable Integer headroomPercent) {}
 
   record ZoneJson(String name, @Nullable String owner, int sources, int silent) {}
 
@@ -106,13 +109,18 @@ record StatusJson(
             .map(StatusJson::describe)
             .toList();
     Map<Status, Integer> answers = overview.answers();
+    LoadJson load = LoadJson.of(overview.load(), overview.budgets());
     return new StatusJson(
         overview.coordinator(),
         overview.problem() == null && redundancy.problems().isEmpty(),
         overview.problem() == null,
         overview.problem(),
         redundancy.problems(),
-        Stream.of(refusedRuns(overview), slowedQueries(overview), redundancy.warnings().stream())
+        Stream.of(
+                load.warnings(overview.load().isStrained()),
+                refusedRuns(overview),
+                slowedQueries(overview),
+                redundancy.warnings().stream())
             .flatMap(warnings -> warnings)
             .toList(),
         nowUs,
@@ -129,7 +137,10 @@ record StatusJson(
             answers.getOrDefault(Status.UNAVAILABLE, 0)),
         overview.usableAnswers(),
         overview.queryMemory(),
-        overview.coordinators().stream().map(status -> describe(status, zones)).toList(),
+        load,
+        overview.coordinators().stream()
+            .map(status -> describe(status, zones, overview.load()))
+            .toList(),
         zones,
         redundancy.processes().stream().map(ProcessJson::of).toList(),
         overview.outOfRange().stream().map(OutOfRangeJson::of).toList());
@@ -186,7 +197,8 @@ record StatusJson(
         state.zone().name(), state.owner(), state.zone().size(), state.silent().cardinality());
   }
 
-  private static CoordinatorJson describe(CoordinatorStatus status, List<ZoneJson> zones) {
+  private static CoordinatorJson describe(
+      CoordinatorStatus status, List<ZoneJson> zones, LoadStatus load) {
     CoordinatorEntry entry = status.entry();
     List<ZoneJson> owned = zones.stream().filter(zone -> entry.id().equals(zone.owner())).toList();
     return new CoordinatorJson(
@@ -197,6 +209,7 @@ record StatusJson(
         status.reachable(),
         Versions.CURRENT,
         owned.size(),
-        owned.stream().mapToInt(ZoneJson::sources).sum());
+        owned.stream().mapToInt(ZoneJson::sources).sum(),
+        load.headroomPercentById().get(entry.id()));
   }
 }

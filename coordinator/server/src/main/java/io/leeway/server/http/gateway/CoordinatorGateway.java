@@ -500,6 +500,7 @@ public final class CoordinatorGateway {
       case NOT_FOUND -> throw new ApiException(Code.NOT_FOUND, outcome.problem());
       case CONFLICT -> throw new ApiException(Code.CONFLICT, outcome.problem());
       case UNCERTAIN -> throw new ApiException(Code.UNCERTAIN, outcome.problem());
+      case BUSY -> throw ApiException.busy(outcome.problem(), outcome.retryAfterUs());
       case NEEDS_SEQUENCE -> throw new ApiException(Code.SEQUENCE_REQUIRED, outcome.problem());
       case STALE -> throw new ApiException(Code.STALE_WRITE, outcome.problem());
     };

@@ -7,6 +7,7 @@ import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.load.LoadStatus;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.redundancy.Redundancy;
 import io.micrometer.core.instrument.Counter;
@@ -39,6 +40,7 @@ public final class Meters implements AnswerListener {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final RedundancyMeters redundancyMeters = new RedundancyMeters(registry);
+  private final LoadMeters loadMeters = new LoadMeters(registry);
   private final ApiClock clock;
   private final Map<Status, Counter> answers = new EnumMap<>(Status.class);
   private final Counter notices;
@@ -55,6 +57,8 @@ public final class Meters implements AnswerListener {
           Map.of(),
           0,
           new MemoryUse(0, 0, 0, 0),
+          List.of(),
+          LoadStatus.IDLE,
           List.of(),
           List.of(),
           List.of(),
@@ -87,6 +91,7 @@ public final class Meters implements AnswerListener {
 
   synchronized String scrape(ClusterOverview seen, Redundancy redundancy, int streams) {
     redundancyMeters.show(redundancy);
+    loadMeters.show(seen);
     overview = seen;
     openStreams = streams;
     return registry.scrape();

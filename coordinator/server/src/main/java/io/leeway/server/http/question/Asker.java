@@ -131,6 +131,8 @@ public final class Asker {
       throw ApiException.badRequest(refused.problem());
     } else if (result instanceof QuestionResult.Failed failed) {
       throw ApiException.unavailable(failed.problem());
+    } else if (result instanceof QuestionResult.Busy busy) {
+      throw ApiException.busy(busy.problem(), busy.retryAfterUs());
     }
     return (Answered) result;
   }

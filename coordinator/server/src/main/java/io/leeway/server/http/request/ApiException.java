@@ -1,6 +1,7 @@
 package io.leeway.server.http.request;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.concurrent.TimeUnit;
 
 /** Ends a request with an error that tells the client what to do. */
 public final class ApiException extends RuntimeException {
@@ -44,10 +45,22 @@ public final class ApiException extends RuntimeException {
   }
 
   private final Code code;
+  private final long retryAfterSeconds;
 
   public ApiException(Code code, String message) {
+    this(code, message, 0);
+  }
+
+  private ApiException(Code code, String message, long retryAfterSeconds) {
     super(message, null, false, false);
     this.code = code;
+    this.retryAfterSeconds = retryAfterSeconds;
+  }
+
+  /** Returns a refusal for lack of time in the whole cluster, which says when to try again. */
+  public static ApiException busy(String problem, long retryAfterUs) {
+    long seconds = TimeUnit.MICROSECONDS.toSeconds(retryAfterUs) + 1;
+    return new ApiException(Code.UNAVAILABLE, problem + "; retry in " + seconds + " s", seconds);
   }
 
   public static ApiException badRequest(String message) {
@@ -61,6 +74,11 @@ public final class ApiException extends RuntimeException {
 
   public static ApiException unavailable(String problem) {
     return new ApiException(Code.UNAVAILABLE, problem + "; try another coordinator");
+  }
+
+  /** Returns the value of the reply's Retry-After header, or 0 if it has none. */
+  public long retryAfterSeconds() {
+    return retryAfterSeconds;
   }
 
   public Code code() {

@@ -27,7 +27,9 @@ import org.slf4j.LoggerFactory;
 
 /** The table of endpoints, and the one way in which a result or a failure becomes a response. */
 public final class Routes {
-  private static final String IS_STALE_WRITE = "is stale write";
+  /** Marks a refusal that another coordinator would give too. */
+  private static final String IS_SAME_EVERYWHERE = "is the same everywhere";
+
   private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
 
   /** Lets a client judge expiry by the coordinator's clock rather than its own. */
@@ -215,7 +217,11 @@ public final class Routes {
   private void refuse(RoutingContext context, Throwable failure) {
     Refusal.Detail detail = explain(failure);
     long told = sequenceFor(context);
-    context.put(IS_STALE_WRITE, detail.code() == Code.STALE_WRITE);
+    long retryAfterSeconds = failure instanceof ApiException known ? known.retryAfterSeconds() : 0;
+    if (retryAfterSeconds > 0 && !context.response().headWritten()) {
+      context.response().putHeader(HttpHeaders.RETRY_AFTER, Long.toString(retryAfterSeconds));
+    }
+    context.put(IS_SAME_EVERYWHERE, detail.code() == Code.STALE_WRITE || retryAfterSeconds > 0);
     if (detail.code() == Code.SEQUENCE_REQUIRED || detail.code() == Code.STALE_WRITE) {
       String advice = "; if you still want it, send it again with Leeway-After-Sequence: " + told;
       detail = new Refusal.Detail(detail.code(), detail.message() + advice, null);
@@ -261,7 +267,7 @@ public final class Routes {
       boolean isLast =
           isAtFault.getAsBoolean()
               || (reply.status() == Code.UNAVAILABLE.httpStatus()
-                  && !context.get(IS_STALE_WRITE, false));
+                  && !context.get(IS_SAME_EVERYWHERE, false));
       if (isLast) {
         response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
       }

@@ -104,6 +104,12 @@ const REASONS = {
     meaning: "The queries no longer all fit in memory, and this is among the costliest.",
     advice: "Delete or narrow some queries, or give every coordinator a larger heap.",
   },
+  overloaded: {
+    title: "Shed",
+    meaning:
+      "The coordinators have more work than time, and have shed this query for more important ones.",
+    advice: "Delete or simplify costly queries, or add coordinators. It resumes by itself.",
+  },
   too_slow: {
     title: "Too slow",
     meaning:

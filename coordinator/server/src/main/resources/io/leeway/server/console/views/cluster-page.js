@@ -12,6 +12,7 @@ import {
   catalogCard,
   coordinatorsCard,
   healthCard,
+  loadCard,
   relaysCard,
   zonesShortOfRelays,
 } from "./health.js";
@@ -39,6 +40,7 @@ export class ClusterPage {
             healthCard(health),
             html("div.pair", catalogCard(health), coordinatorsCard(health)),
             html("div.pair", relaysCard(health, zone), this.#sourcesCard(zone)),
+            loadCard(status),
             absences(status, this.#windows(status)),
             zones(status, zone),
           ]

@@ -1,7 +1,7 @@
 // The cluster's own processes: which are up, which may be restarted, and when their keys expire.
 
 import { html } from "../ui/dom.js";
-import { compareNames, duration, fixed, timeOfDay } from "../ui/format.js";
+import { compareNames, duration, fixed, percent, timeOfDay } from "../ui/format.js";
 import { badge, consoleLink, empty, table } from "../ui/parts.js";
 
 const RELAYS_SHOWN = 100;
@@ -12,6 +12,12 @@ const SOON_US = 30 * 86_400e6;
 
 const TONES = { up: "bounded", standby: "quiet", starting: "quiet", unknown: "widened" };
 const KEYS = { authority: "authority", certificate: "certificate", zone_key: "zone key" };
+const SHED_RANKS = {
+  questions: "questions",
+  unwatched: "unwatched queries",
+  watched: "watched queries",
+  critical: "alerts and controllers' queries",
+};
 
 export function healthCard({
   healthy,
@@ -58,10 +64,29 @@ export function coordinatorsCard(status) {
       ...care(process, status),
       fixed(one.zones),
       fixed(one.sources),
+      one.headroom_percent == null ? "–" : `${one.headroom_percent}%`,
     ];
   };
-  const headings = ["Id", "State", "Restart", "Keys", "#Zones", "#Sources"];
+  const headings = ["Id", "State", "Restart", "Keys", "#Zones", "#Sources", "#Headroom"];
   return card("Coordinators", table(headings, status.coordinators.map(row)));
+}
+
+/** The time that the coordinators have left, what they shed, and how full each budget is. */
+export function loadCard({ load: { headroom_percent: headroom, shed, budgets } }) {
+  const row = ({ name, token, used, limit }) => [
+    html("strong", name),
+    token,
+    fixed(used),
+    fixed(limit),
+    percent(used / limit),
+  ];
+  const ranks = Object.entries(SHED_RANKS).filter(([rank]) => shed[rank] > 0);
+  const given = ranks.map(([rank, words]) => `${fixed(shed[rank])} ${words}`).join(", ");
+  return card(
+    "Load",
+    table(["Budget", "Token that uses most", "#Used", "#Limit", "#Share"], budgets.map(row)),
+    `${headroom}% of headroom at the busiest coordinator. Shed: ${given || "nothing"}.`,
+  );
 }
 
 /** Of one zone, or of all. Zones that have a relay in trouble come first. */

@@ -1,0 +1,34 @@
+package io.leeway.coordinator.load;
+
+import io.leeway.coordinator.frame.LoadReport;
+
+/**
+ * What one beat cost a coordinator.
+ *
+ * @param busyShare the share of the whole beat for which it had work
+ * @param answeringShare the work that came before its answers, as a share of the time that they
+ *     have until the previous ones expire; it may exceed 1
+ * @param isLate whether many of the answers came after that time, or not at all
+ */
+record BeatLoad(double busyShare, double answeringShare, boolean isLate) {
+  private static final double SATURATED_SHARE = 0.95;
+
+  /** Returns the share of the scarcer of the two times. */
+  double share() {
+    return Math.max(busyShare, answeringShare);
+  }
+
+  int headroomPercent() {
+    return (int) Math.max(0, Math.round(100 * (1 - share())));
+  }
+
+  /** Returns whether the answers were late for lack of time here, and not for a wait on others. */
+  boolean isOverloaded() {
+    return isLate && headroomPercent() < LoadReport.STRAINED_PERCENT;
+  }
+
+  /** Returns whether it never rested, so that the shares do not show how much work there is. */
+  boolean isSaturated() {
+    return busyShare > SATURATED_SHARE;
+  }
+}

@@ -1,0 +1,70 @@
+package io.leeway.coordinator.load;
+
+import static io.leeway.coordinator.frame.LoadReport.NO_SHEDDING;
+
+import java.util.function.Supplier;
+
+/**
+ * Decides, from each beat's load, the total weight of the queries that this coordinator has time
+ * for. It is cut only after answers have been late for some beats in a row, so a pause or a burst
+ * sheds nothing, and it rises whenever they are in time.
+ */
+final class ShedLevel {
+  private static final int LATE_BEATS_BEFORE_SHEDDING = 3;
+
+  /** The first beat after a cut may still be paying for the beats before it. */
+  private static final int LATE_BEATS_BETWEEN_CUTS = 2;
+
+  /** A change of the level aims at this load, as if all work were in proportion to the weight. */
+  private static final double TARGET_SHARE = 0.8;
+
+  /**
+   * Up to this load the level keeps rising a little, so that whatever fits is served in the end.
+   */
+  private static final double HIGHEST_SHARE = 0.92;
+
+  private static final double LEAST_GROWTH = 1.03;
+  private static final double MOST_GROWTH = 3;
+
+  /** A saturated coordinator cannot tell by how much it is overloaded, so it cuts this deep. */
+  private static final double KEPT_IF_SATURATED = 0.4;
+
+  private long level = NO_SHEDDING;
+  private int lateBeats;
+
+  long get() {
+    return level;
+  }
+
+  /** Takes the load of a beat at which the cluster's level was {@code inForce}. */
+  void onBeat(BeatLoad load, long inForce, Supplier<ShedOrder> order) {
+    lateBeats = load.isOverloaded() ? lateBeats + 1 : 0;
+    if (lateBeats == 0 && level != NO_SHEDDING) {
+      raise(load, order.get());
+    } else if (lateBeats > 0 && lateBeats >= lateBeatsBeforeCutting(inForce, order.get())) {
+      lateBeats = 0;
+      cut(load, inForce, order.get());
+    }
+  }
+
+  private static int lateBeatsBeforeCutting(long inForce, ShedOrder order) {
+    boolean isNewRank = inForce == NO_SHEDDING || inForce == order.criticalWeight();
+    return isNewRank ? LATE_BEATS_BEFORE_SHEDDING : LATE_BEATS_BETWEEN_CUTS;
+  }
+
+  /** A cut is a guess, so it stops short of the critical queries while any other is served. */
+  private void cut(BeatLoad load, long inForce, ShedOrder order) {
+    long served = Math.min(inForce, order.weight());
+    double kept = load.isSaturated() ? KEPT_IF_SATURATED : TARGET_SHARE / load.share();
+    long least = served > order.criticalWeight() ? order.criticalWeight() : 0;
+    long wanted = Math.max((long) (served * kept), Math.max(least, order.unsheddableWeight()));
+    level = wanted < order.weight() ? wanted : NO_SHEDDING;
+  }
+
+  private void raise(BeatLoad load, ShedOrder order) {
+    double least = !load.isLate() && load.share() < HIGHEST_SHARE ? LEAST_GROWTH : 1;
+    double growth = Math.max(least, Math.min(MOST_GROWTH, TARGET_SHARE / load.share()));
+    double wanted = Math.max(level, order.unsheddableWeight()) * growth;
+    level = wanted < order.weight() ? (long) wanted : NO_SHEDDING;
+  }
+}

@@ -1,0 +1,203 @@
+package io.leeway.coordinator.load;
+
+import static io.leeway.coordinator.frame.LoadReport.NO_SHEDDING;
+import static java.util.stream.Collectors.toSet;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.coordinator.admission.PutPacer;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.cluster.Peers;
+import io.leeway.coordinator.frame.LoadReport;
+import io.leeway.coordinator.frame.WatchedQueries;
+import io.leeway.coordinator.share.AnsweredQueries;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.link.Frame;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.LivenessTimes;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Keeps the cluster's work within its time, by shedding whole queries.
+ *
+ * <p>Just before each beat a coordinator measures its load and decides on its {@link ShedLevel},
+ * and its heartbeats carry both. All follow the lowest level of any active coordinator, since an
+ * answer needs them all. A lower level takes effect at once, and a higher one at the next beat.
+ */
+public final class Shedding {
+  /** A coordinator that has just read the catalog is slow until its code has been compiled. */
+  private static final int WARM_UP_BEATS = 5;
+
+  /** Operators are warned of a lack of headroom once it has lasted for so many beats. */
+  private static final int LASTING_BEATS = 5;
+
+  private final Clock clock;
+  private final Peers peers;
+  private final TermRegistry registry;
+  private final AnsweredQueries answered;
+  private final PutPacer pacer;
+  private final Ranks ranks;
+  private final LoadMeter meter;
+  private final ShedLevel level = new ShedLevel();
+  private List<ShedOrder.Entry> shed = List.of();
+  private LoadReport own = LoadReport.IDLE;
+  private LoadReport worst = LoadReport.IDLE;
+  private long levelInForce = NO_SHEDDING;
+  private Timetable timetable = Timetable.DEFAULT;
+  private long beatUs = Long.MIN_VALUE;
+  private long beatAtUs;
+  private boolean isBeatMeasured = true;
+  private boolean isAtWork;
+  private int warmBeats;
+  private long strainedBeats;
+  private int expectedAnswers;
+
+  public Shedding(
+      Clock clock, Peers peers, TermRegistry registry, AnsweredQueries answered, PutPacer pacer) {
+    this.pacer = pacer;
+    this.clock = clock;
+    this.peers = peers;
+    this.registry = registry;
+    this.answered = answered;
+    this.ranks = new Ranks(registry, peers, answered::isWantedByClients);
+    this.meter = new LoadMeter(clock.monotonicUs());
+  }
+
+  public LoadStatus status() {
+    Map<Rank, Integer> byRank = new EnumMap<>(Rank.class);
+    shed.forEach(entry -> byRank.merge(entry.rank(), 1, Integer::sum));
+    return new LoadStatus(
+        worst.headroomPercent(),
+        strainedBeats >= LASTING_BEATS,
+        peers.headroomPercents(clock.monotonicUs()),
+        byRank);
+  }
+
+  /** Returns whether any query is shed. */
+  public boolean isActive() {
+    return registry.isShedding();
+  }
+
+  /** Returns whether queries are shed and time is still short, so that other work should wait. */
+  public boolean isBehind() {
+    return registry.isShedding() && own.isStrained();
+  }
+
+  /** Returns what a peer on a new link must be told. */
+  public Stream<Frame> greeting() {
+    return ranks.own().equals(WatchedQueries.NONE) ? Stream.empty() : Stream.of(ranks.own());
+  }
+
+  public void onWatched(String peer, WatchedQueries watched) {
+    ranks.onWatched(peer, watched);
+  }
+
+  /** Notes that an event has come, or a poll has begun. */
+  public void onWork() {
+    if (!isAtWork) {
+      isAtWork = true;
+      meter.busy().onWork(clock.monotonicUs());
+    }
+  }
+
+  /** Notes that a poll has ended, and when it asked for the next. */
+  public void onPolled(long dueUs) {
+    isAtWork = false;
+    meter.busy().onPolled(clock.monotonicUs(), dueUs);
+  }
+
+  /** Notes that these answers are being given. */
+  public void onAnswers(List<Answer> answers) {
+    long nowUs = clock.monotonicUs();
+    long lateBeforeUs = beatUs + (nowUs - beatAtUs) - Timetable.PREVIOUS_EXPIRY_US;
+    int given = 0;
+    int late = 0;
+    for (Answer answer : answers) {
+      if (answer.reason() != Reason.OVERLOADED && timetable.isBeat(answer.timestampUs())) {
+        given++;
+        late += answer.timestampUs() < lateBeforeUs ? 1 : 0;
+      }
+    }
+    meter.onAnswers(given, late, nowUs);
+  }
+
+  /**
+   * Measures and sheds if it is time to. Heartbeats keep this being called often enough.
+   *
+   * @param isLoaded whether the catalog has been read
+   */
+  public void poll(TimeFix now, Catalog catalog, boolean isLoaded) {
+    long nowUs = now.monotonicUs();
+    timetable = catalog.settings().timetable();
+    registry.setSettings(catalog.settings());
+    long presentBeatUs = timetable.beatAtOrBefore(now.time().earliestUs());
+    boolean isNewBeat = presentBeatUs != beatUs;
+    if (!isBeatMeasured && (isNewBeat || nowUs >= measureAtUs())) {
+      measure(isLoaded, nowUs);
+    }
+    worst = own.worst(peers.worstLoad(catalog.placement()));
+    if (isNewBeat || worst.level() < levelInForce) {
+      shedAt(worst.level());
+    }
+    if (isNewBeat) {
+      beatUs = presentBeatUs;
+      beatAtUs = nowUs - (now.time().earliestUs() - beatUs);
+      isBeatMeasured = false;
+      strainedBeats = worst.isStrained() ? strainedBeats + 1 : 0;
+      expectedAnswers = countServedHere();
+      meter.onBeat(beatAtUs, nowUs);
+      pacer.onBeat(loadForPuts(), beatAtUs + timetable.beatUs());
+    }
+  }
+
+  private long measureAtUs() {
+    return beatAtUs + timetable.beatUs() - LivenessTimes.LOAD_NOTICE_US;
+  }
+
+  private void measure(boolean isLoaded, long nowUs) {
+    isBeatMeasured = true;
+    BeatLoad load = meter.measure(expectedAnswers, nowUs);
+    if (warmBeats == WARM_UP_BEATS) {
+      level.onBeat(load, levelInForce, ranks::order);
+    } else if (isLoaded) {
+      warmBeats++;
+    }
+    own = new LoadReport(load.headroomPercent(), level.get());
+    if (own.isStrained() || worst.isStrained() || levelInForce != NO_SHEDDING) {
+      ranks.tellPeers();
+    }
+    peers.setLoad(own);
+  }
+
+  private void shedAt(long newLevel) {
+    levelInForce = newLevel;
+    shed = newLevel == NO_SHEDDING ? List.of() : ranks.order().shedAt(newLevel);
+    BitSet numbers = new BitSet();
+    shed.forEach(entry -> numbers.set(entry.number()));
+    registry.setShed(numbers);
+  }
+
+  private PutPacer.Load loadForPuts() {
+    int headroom = warmBeats < WARM_UP_BEATS ? 100 : worst.headroomPercent();
+    return new PutPacer.Load(
+        Math.max(1, 100 - headroom) / 100.0,
+        Math.max(0, headroom - LoadReport.STRAINED_PERCENT) / 100.0,
+        shed.stream().map(ShedOrder.Entry::owner).collect(toSet()),
+        shed.stream()
+            .filter(entry -> entry.rank() == Rank.CRITICAL)
+            .map(ShedOrder.Entry::owner)
+            .collect(toSet()));
+  }
+
+  private int countServedHere() {
+    BitSet served = (BitSet) answered.numbers().clone();
+    served.andNot(registry.shed());
+    return served.cardinality();
+  }
+}
