@@ -31,8 +31,13 @@ those and of one instant's results. `ToleranceRule`, `HolderCount` and `ShortGro
   `tolerance-of-recorded-holders.test` failed. Last reports now count whatever the profile says.
 - Three of the generated test's first failures on the new code were the judge's. It took a failed exporter of another metric for a missing member, and lacked the rule that no tolerance
   clears an alert on each series over an exporter that stays down.
+- Rankings first went by the least number of servers that a group surely had. But a ranking's relays say only "at least one", so with 5 of 30 servers missing and 20% tolerated,
+  all 301 groups were short and the ranking was unusable. And a group that had fallen under its ceiling was passed over, so a ranking was usable without a third of its true leader.
+  Such a group's servers are now weighed by value, against its ceiling if it has not been fetched, and the ranking must be the same with the group anywhere under that ceiling.
+- Every term with no reporting member was first taken to be short, so that the others could decide alone. That gave `0 / x` a value over servers of which none had reported.
+  The scripts passed, and `HardshipTest` failed `Containment`. Only a formula that has a result without the term is now tried so.
 - The rule does not replace `Unjudged`. That asks for how long a living server has failed, which is in neither fact. `OwnGroups` stays too, since it ends a page with no last report at all.
 
 ## What is left
 
-A server with no last report counts only among holders, and a ranking cannot count the servers of a group that it does not fetch. Both remain as bug 2030.
+A server with no last report counts only among holders, which remains as bug 2030.

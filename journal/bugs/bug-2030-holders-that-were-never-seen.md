@@ -1,6 +1,6 @@
 # Bug 2030: a tolerance cannot see which servers had the series unless it saw them go
 
-**Partly open.** The [one rule for tolerances](../one-rule-for-tolerances.md) counts holders by their profiles, and its two marked tests pass unmarked. A server with no last report still counts for no group (`anAlertIsNotClearWithoutAGroupWhoseServerDiedBeforeTheQuery`), and a ranking can miss a group that has fallen behind its leaders. What follows tells of the first fix, which is deleted.
+**Partly open.** The [one rule for tolerances](../one-rule-for-tolerances.md) counts holders by their profiles, and its two marked tests pass unmarked. A server with no last report still counts for no group (`anAlertIsNotClearWithoutAGroupWhoseServerDiedBeforeTheQuery`). What follows tells of the first fix, which is deleted.
 
 Found by the author of the fix of bug 1743.
 

@@ -242,6 +242,7 @@ public record Result(
     return ranking.isEmpty()
         ? areApart(reported, other.reported, bound)
         : ranking.size() != other.ranking.size()
+            || areApart(reported, other.reported, bound)
             || IntStream.range(0, ranking.size())
                 .anyMatch(
                     at ->
@@ -251,10 +252,11 @@ public record Result(
                             bound));
   }
 
+  /** A group that a ranking has not fetched may be as high as its ceiling, which then counts. */
   private static boolean areApart(@Nullable Range one, @Nullable Range other, Bound bound) {
     return one != null
         && other != null
-        && Math.max(one.lo() - other.hi(), other.lo() - one.hi()) > bound.allowedWidth(one) / 2;
+        && Math.max(one.lo() - other.hi(), other.hi() - one.hi()) > bound.allowedWidth(one) / 2;
   }
 
   /** It must not be bounded. */

@@ -69,7 +69,7 @@ final class ShortGroups {
     KeyedSummary held = result.summary().values();
     if (!term.hasKeys()) {
       judge(Labels.NONE.toMap(), pending + countOnlyGroup(lost), countOnlyGroup(held));
-    } else if (pending > 0 || lost.hasRest()) {
+    } else if (pending > 0) {
       // Any group may have gone with those servers.
       found.add(Labels.NONE.toMap());
     } else if (term.isOfHistogram()) {
@@ -129,21 +129,38 @@ final class ShortGroups {
     }
     for (int cell = 0; cell < lost.size(); cell++) {
       int own = held.find(lost.key(cell));
-      int left = serversWith(held, own);
+      int left = serversLeft(held, own, lost, cell);
       int gone = serversWith(lost, cell);
-      // A ranking does not fetch the groups that are behind its leaders.
-      boolean wasBehind =
-          isCut
-              && own == held.rest()
-              && lost.lo(cell) >= held.lo(own)
-              && lost.hi(cell) <= held.hi(own);
-      if (!wasBehind && !spares(gone, left)) {
+      if (!spares(gone, left)) {
         SortedMap<String, String> group = groupOf(lost.key(cell));
         if (group != null) {
           judge(group, gone, held.possibly(own) == 0 ? 0 : Math.max(1, left));
         }
       }
     }
+  }
+
+  /**
+   * Relays do not count the servers of each key of a ranking. Within the limits that they give,
+   * those of a sum are taken to be as large on average as its missing ones.
+   */
+  private int serversLeft(KeyedSummary held, int own, KeyedSummary lost, int cell) {
+    int fewest = serversWith(held, own);
+    int most = held.possibly(own);
+    // If such a group has no server left, it was no leader, and the result is the same without it.
+    boolean wasBehind =
+        held.hasRest()
+            && lost.lo(cell) >= Math.min(0, held.lo(own))
+            && lost.hi(cell) <= held.hi(own);
+    if (fewest == most || (fewest == 0 && !wasBehind)) {
+      return fewest;
+    } else if (term.reduction() != Reduction.SUM) {
+      return fewest == 0 ? most : fewest;
+    }
+    double value = Math.max(Math.abs(held.lo(own)), Math.abs(held.hi(own)));
+    double byValue =
+        lost.middle(cell) == 0 ? most : lost.possibly(cell) * Math.abs(value / lost.middle(cell));
+    return (int) Math.min(most, Math.max(Math.max(1, fewest), Math.rint(byValue)));
   }
 
   private void judge(SortedMap<String, String> group, int gone, int left) {

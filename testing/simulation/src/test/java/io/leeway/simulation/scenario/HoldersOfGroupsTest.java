@@ -6,10 +6,13 @@ import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +72,50 @@ class HoldersOfGroupsTest {
     fleet.runBeats(2);
 
     assertThat(fleet.latest("q").mayBeActedOn()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"topk(1, sum", "topk(5, max", "bottomk(2, sum", "bottomk(2, min"})
+  void aRankingOfManyGroupsIsUsableWithoutAToleratedShareOfEach(String ranking) {
+    rankCustomers(ranking, 30);
+    web.subList(0, 5).forEach(fleet::stopShowing);
+    fleet.runBeats(4);
+
+    assertThat(fleet.answers("q", 6)).allMatch(Answer::mayBeActedOn);
+  }
+
+  @Test
+  void aRankingOfManyGroupsIsNotUsableWithoutTooManyServersOfItsLeader() {
+    rankCustomers("topk(1, sum", 3);
+    fleet.stopShowing(web.get(0));
+
+    assertThat(fleet.answers("q", 10)).noneMatch(Answer::mayBeActedOn);
+  }
+
+  @Test
+  void aRankingIsNotUsableOnceAShortGroupHasFallenBehindItsLeaders() {
+    rankCustomers("topk(1, sum", 20);
+    web.subList(0, 6).forEach(fleet::stopShowing);
+    fleet.runBeats(4);
+    fleet.world.coordinators().forEach(Host::kill);
+    fleet.world.coordinators().forEach(Host::start);
+    fleet.runBeats(8);
+
+    assertThat(fleet.answers("q", 10)).noneMatch(Answer::mayBeActedOn);
+  }
+
+  /** All the web servers have 300 customers, and the first few have one more, which leads. */
+  private void rankCustomers(String ranking, int serversOfLeader) {
+    for (int index = 0; index < web.size(); index++) {
+      Map<String, Double> sent = new HashMap<>();
+      IntStream.range(0, 300).forEach(rank -> sent.put("c" + rank, 100.0 - rank / 30.0));
+      if (index < serversOfLeader) {
+        sent.put("leader", 3_100.0 / serversOfLeader);
+      }
+      fleet.show(web.get(index), "sent", "customer", sent);
+    }
+    fleet.put("q", ranking + " by (customer) (sent)) within 1% tolerate 20% missing");
+    fleet.runBeats(10);
   }
 
   private List<String> usableJobs() {

@@ -32,6 +32,10 @@ final class ServiceFleet {
   /** Relays and owners have copied each other's last reports so many beats after a restart. */
   private static final int BEATS_TO_REFILL = 8;
 
+  /** A site is a small enough share of the fleet for some tolerances to cover it. */
+  private static final int SITES = 6;
+
+  private static final long OUTAGE_US = 7_000_000;
   private static final long MAINTENANCE_US = 3_600_000_000L;
 
   /** One server, as its operator knows it. */
@@ -68,7 +72,7 @@ final class ServiceFleet {
     }
   }
 
-  final ExporterFleet cluster = new ExporterFleet(2);
+  final ExporterFleet cluster = new ExporterFleet(3);
 
   /** The servers that have not been retired. */
   final List<Server> servers = new ArrayList<>();
@@ -183,13 +187,28 @@ final class ServiceFleet {
     }
     hosts.forEach(Host::kill);
     hosts.forEach(Host::start);
-    if (kind >= 2 || beatsSinceRestart < BEATS_TO_REFILL) {
-      servers.forEach(server -> server.isRemembered = false);
-    }
-    beatsSinceRestart = 0;
+    noteRestart(/* losesReports= */ kind >= 2);
     return "restart "
         + List.of("the relays", "the coordinators", "relays and coordinators", "everything")
             .get(kind);
+  }
+
+  /** Stops one relay or coordinator for a few beats. The first coordinator shows the pages. */
+  String interrupt() {
+    List<? extends Host> hosts =
+        random.nextBoolean() ? cluster.world.relays() : cluster.world.coordinators().subList(1, 3);
+    Host host = hosts.get(random.nextInt(hosts.size()));
+    host.kill();
+    cluster.world.timeline().after(OUTAGE_US, host::start);
+    noteRestart(/* losesReports= */ false);
+    return "interrupt " + host;
+  }
+
+  private void noteRestart(boolean losesReports) {
+    if (losesReports || beatsSinceRestart < BEATS_TO_REFILL) {
+      servers.forEach(server -> server.isRemembered = false);
+    }
+    beatsSinceRestart = 0;
   }
 
   void submit(Command command) {
@@ -201,7 +220,7 @@ final class ServiceFleet {
   private void start(String app, int count) {
     for (int added = 0; added < count; added++) {
       String id = (app.equals(NO_APP) ? "other" : app) + started;
-      Server server = new Server(id, app, cluster.addServer(id, "site" + started++ % 2));
+      Server server = new Server(id, app, cluster.addServer(id, "site" + started++ % SITES));
       servers.add(server);
       show(server);
     }

@@ -89,18 +89,19 @@ final class TrueTolerances {
 
   /** Returns for how many beats answers may still go by the roster that the event has changed. */
   private int causeEvent() {
-    int kind = random.nextInt(12);
+    int kind = random.nextInt(14);
     story.add(
         switch (kind) {
           case 0, 1, 2 -> fleet.stopOne();
           case 3 -> fleet.reviveOne();
           case 4, 5 -> fleet.toggleLag();
           case 6, 7 -> fleet.restart();
-          case 8 -> fleet.retireOne();
-          case 9 -> fleet.toggleMaintenance();
+          case 8, 9 -> fleet.interrupt();
+          case 10 -> fleet.retireOne();
+          case 11 -> fleet.toggleMaintenance();
           default -> fleet.deploy();
         });
-    return kind >= 8 ? 2 : 0;
+    return kind >= 10 ? 2 : 0;
   }
 
   private void watch(int unjudgedBeats, int beats) {
@@ -121,6 +122,9 @@ final class TrueTolerances {
 
   private void judgeAnswersAfter(long fromUs) {
     for (CoordinatorHost host : fleet.cluster.world.coordinators()) {
+      if (!host.isAlive()) {
+        continue;
+      }
       for (String id : host.coordinatorApi().catalog().queries().keySet()) {
         Answer answer = QUERIES.containsKey(id) ? fleet.cluster.latestAt(host, id) : null;
         if (answer != null && (isSettled || answer.timestampUs() > fromUs)) {
