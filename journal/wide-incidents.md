@@ -42,4 +42,6 @@ A firing that is read a beat late must not excuse its own server, which may have
 | verdicts beyond 1,000 groups | `used > 90 or absent(used)` | 0 | 1,500 |
 | naming all the silent | `leeway_source_up == 0` | 100 | 320 |
 
-`RandomWideIncidentsTest` judges each start and end by its own record of 960 disks, through restarts and deaths.
+`RandomWideIncidentsTest` judges each start and end by its own record of 1,920 disks, through restarts and deaths. With 960 it missed a planted bug that ended the pages of servers which a reply did not cover, since each zone then fitted in one reply.
+
+**On real processes,** in one run on four busy cores, three coordinators had 5,000 series at fault on 200 servers, under a rule file's `for: 20s`. The alert's room took 4,272 pages, each with its own value, and `LeewayAlertsWithheld` stood for the rest. None ended early. When half the servers recovered, the pages were right after 19 s, and when all did, after 8 s. Another query was bounded at all 144 beats.

@@ -36,18 +36,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Mirror {
   /** Everything is posted this often, since Alertmanager may have restarted and forgotten it. */
-  private static final Duration RESEND_INTERVAL = Duration.ofSeconds(15);
+  static final Duration RESEND_INTERVAL = Duration.ofSeconds(15);
 
   /** An alert is posted this often while a proxy may yet repeat an end that had its labels. */
   private static final Duration GUARD_INTERVAL = Duration.ofSeconds(2);
 
-  /** An end is repeated until it is this old, for an Alertmanager whose clock is behind. */
-  private static final Duration MAX_CLOCK_LAG = Duration.ofMinutes(15);
-
   /** A page that has not been renewed for this long has no sender with a current catalog. */
   private static final Duration NEGLECT = Duration.ofHours(12);
 
-  private static final Duration LEAST_REPEAT_INTERVAL = RESEND_INTERVAL.multipliedBy(2);
 
   /** A start that is posted this near to when its page may end could arrive after the end. */
   private static final Duration NEAR_THE_END = Duration.ofSeconds(4);
@@ -89,16 +85,11 @@ final class Mirror {
   /** Until when a copy of each end that was posted may arrive, by its labels. */
   private final Map<Map<String, String>, Instant> mayEndUntil = LabelOrder.newMap();
 
-  /** When each delivered end was last repeated from here, or else first seen, by its version. */
-  private Map<Long, Instant> endsSeenAt = new HashMap<>();
-
+  private final EndRepeats repeats;
   private final StrayPages strays = new StrayPages();
 
   /** The labels of the pages that Alertmanager held, or null if the latest read failed. */
   private @Nullable Set<Map<String, String>> held;
-
-  /** The versions of the ends whose pages it held all the same, until they have been sent again. */
-  private final Set<Long> undone = new HashSet<>();
 
   /** Since when each page has been due that it held, and that was never posted from here. */
   private final Map<Map<String, String>, Instant> deferredSince = LabelOrder.newMap();
@@ -113,6 +104,7 @@ final class Mirror {
             .filter(name -> !name.equals(receiver))
             .collect(toSet());
     this.receiverOfRepeats = receiver + AGAIN;
+    this.repeats = new EndRepeats(receiver, receiverOfRepeats);
     this.clusterLabels = options.labels();
     this.consoleUrl = consoleUrl;
     this.messages = new AlertMessages(options.labels(), consoleUrl);
@@ -198,7 +190,7 @@ final class Mirror {
     Instant renewed = now.plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS);
     return held.stream()
         .filter(messages::mayBePage)
-        .filter(page -> page.endsAt().isAfter(now.plus(OwnAlerts.VALIDITY).plus(MAX_CLOCK_LAG)))
+        .filter(page -> page.endsAt().isAfter(now.plus(OwnAlerts.VALIDITY).plus(EndRepeats.MAX_CLOCK_LAG)))
         .filter(page -> page.endsAt().isBefore(renewed.minus(NEGLECT)))
         .map(page -> page.endingAt(renewed))
         .toList();
@@ -224,7 +216,7 @@ final class Mirror {
 
   /** Takes the pages that Alertmanager has just been found to hold, or null if it was not read. */
   void onRead(@Nullable List<AlertmanagerAlert> pages, AlertSnapshot snapshot) {
-    undone.clear();
+    Set<Long> undone = new HashSet<>();
     held = pages == null ? null : Collections.newSetFromMap(LabelOrder.newMap());
     Map<Map<String, String>, AlertmanagerAlert> unwanted = LabelOrder.newMap();
     Predicate<Map<String, String>> isOpen = isOfOpenPage(snapshot);
@@ -244,6 +236,7 @@ final class Mirror {
         }
       }
     }
+    repeats.onRead(pages == null ? null : undone);
     strays.onRead(unwanted.values().stream().filter(messages::mayBePage).toList(), snapshot.now());
     if (pages != null) {
       // The next read shows any start of a page that is still to arrive.
@@ -275,55 +268,14 @@ final class Mirror {
    * holds, if it can be read.
    */
   List<PageEnds.End> endsToRepeat(AlertSnapshot snapshot) {
-    List<PageEnds.End> due =
-        held == null
-            ? endsToRepeatUnread(snapshot)
-            : snapshot.ends().stream()
-                .filter(end -> undone.contains(end.page().version()))
-                .filter(end -> end.receivers().contains(receiver))
-                .toList();
-    return due.stream()
+    return repeats.due(snapshot).stream()
         .filter(end -> !snapshot.pagingElsewhere().contains(end.query()))
         .filter(hasNoOpenPage(snapshot))
         .toList();
   }
 
-  /**
-   * Returns the ends that may be needed again. A start that was on its way may have undone the
-   * first, and its sender may have stopped since. No such start is still being sent after the
-   * interval, and the catalog records that repetition, so any coordinator can make it.
-   *
-   * <p>Alertmanager also ignores an end until its own clock has reached it. So each is repeated,
-   * with its first date, whenever its age has doubled.
-   */
-  private List<PageEnds.End> endsToRepeatUnread(AlertSnapshot snapshot) {
-    Map<Long, Instant> seenAt = new HashMap<>();
-    List<PageEnds.End> due = new ArrayList<>();
-    Instant now = snapshot.now();
-    for (PageEnds.End end : snapshot.ends()) {
-      if (end.receivers().contains(receiver)) {
-        Instant at = endsSeenAt.getOrDefault(end.page().version(), now);
-        seenAt.put(end.page().version(), at);
-        Duration ageThen = Duration.between(snapshot.pastInstantOf(end.page().atUs()), at);
-        boolean hasDoubled =
-            ageThen.compareTo(MAX_CLOCK_LAG) < 0
-                && !now.isBefore(at.plus(Collections.max(List.of(ageThen, LEAST_REPEAT_INTERVAL))));
-        if (isOld(at, now) && (hasDoubled || !end.receivers().contains(receiverOfRepeats))) {
-          due.add(end);
-        }
-      }
-    }
-    endsSeenAt = seenAt;
-    return due;
-  }
-
   void onEndsTaken(List<PageEnds.End> ends, Instant now) {
-    for (PageEnds.End end : ends) {
-      undone.remove(end.page().version());
-      if (held == null) {
-        endsSeenAt.put(end.page().version(), now);
-      }
-    }
+    repeats.onTaken(ends, now);
   }
 
   /** Returns an id for a post of ends, by which any coordinator can tell where it went. */

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomWideIncidentsTest {
   private static final int SERVERS = 40;
-  private static final int DISKS = 24;
+  private static final int DISKS = 48;
   private static final int STORMY_BEATS = 60;
   private static final int CALM_BEATS = 25;
 
@@ -47,7 +47,7 @@ class RandomWideIncidentsTest {
   private Set<Disk> paged = Set.of();
 
   static IntStream seeds() {
-    return IntStream.range(0, 8);
+    return IntStream.range(0, 6);
   }
 
   @ParameterizedTest
@@ -73,7 +73,7 @@ class RandomWideIncidentsTest {
       }
     }
 
-    assertThat(paged.size()).isGreaterThan(400);
+    assertThat(paged.size()).isGreaterThan(800);
     assertThat(disks)
         .filteredOn(disk -> !dead.contains(disk.server()))
         .filteredOn(disk -> paged.contains(disk) != historyOf(disk).get(last))
