@@ -29,7 +29,7 @@ A firing that is read a beat late must not excuse its own server, which may have
 
 ## Silent servers
 
-`leeway_source_up == 0` named 200 servers. Coordinators know them all without asking, so they now judge up to 6,000, which is an alert's room.
+`leeway_source_up == 0` named 200 servers. Coordinators know them all without asking, so they now judge up to 6,000, which is about an alert's room. With 6,300 of 7,000 silent in the simulation, all 6,000 pages opened at the beat at which their wait had run.
 
 ## What each change gains
 

@@ -13,3 +13,4 @@ Seen once by an independent test of alerts, and traced by another, with real pro
 **Cost.** Such a group's first page comes up to three beats later. A server that takes longer to learn of the alert is passed over as before.
 
 **The rest.** On saturated cores servers took 5 to 9 s to learn of an alert, and the 4 s had passed. A longer fixed time would delay every new alert's first page in a living fleet, where some server is always warming up. So the first firing now awaits just the members that are warming up then, each until it gives a value, and for 30 s at most (`FirstFirings`). The time counts from the alert's first verdict and not from its put, since long windows fill in the order in which servers were told. `aNewSumWaitsForAServerThatIsToldOfItManyBeatsLate` shows it.
+On real processes, with a relay's datagrams to one agent dropped for 9 s, commit `295e4b20d` paged and this code did not (one run each).

@@ -1,6 +1,6 @@
 # Bug 3060: a wide incident pages in part if no agent judges its whole condition
 
-**Open.** If a condition also needs an aggregate over servers, or the time, only the series or groups whose labels fit in 200 kB get pages. With a `for` and no comparison, only the listed series do. The others raise `LeewayAlertUnknown`.
+**Open.** If a condition also needs an aggregate over servers, or the time, only the series or groups whose labels fit in 200 kB get pages. With a `for` and no comparison, only the listed series do, and of silent servers the first 6,000. The others raise `LeewayAlertUnknown`.
 
 It is what is left of [bug 1624](bug-1624-wide-incident-pages-in-part.md).
 

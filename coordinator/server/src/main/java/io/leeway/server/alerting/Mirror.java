@@ -18,7 +18,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +42,6 @@ final class Mirror {
 
   /** A page that has not been renewed for this long has no sender with a current catalog. */
   private static final Duration NEGLECT = Duration.ofHours(12);
-
 
   /** A start that is posted this near to when its page may end could arrive after the end. */
   private static final Duration NEAR_THE_END = Duration.ofSeconds(4);
@@ -190,7 +188,9 @@ final class Mirror {
     Instant renewed = now.plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS);
     return held.stream()
         .filter(messages::mayBePage)
-        .filter(page -> page.endsAt().isAfter(now.plus(OwnAlerts.VALIDITY).plus(EndRepeats.MAX_CLOCK_LAG)))
+        .filter(
+            page ->
+                page.endsAt().isAfter(now.plus(OwnAlerts.VALIDITY).plus(EndRepeats.MAX_CLOCK_LAG)))
         .filter(page -> page.endsAt().isBefore(renewed.minus(NEGLECT)))
         .map(page -> page.endingAt(renewed))
         .toList();
