@@ -28,6 +28,10 @@ Those are at least as new as the partial, and a value from after the instant is 
 
 The values stay encoded, since each coordinator holds all of them and reads few. As objects they would take about five times as much.
 
+A term keeps its sum of each zone's missing from beat to beat, and reads them again only when that zone's reports or roster change. This was added by estimate, and its gain was not measured.
+
+At first the servers that had given nothing yet could take 256 kB of a zone's digest. A replay of 3,000 living servers then sent 3.8 MB between coordinators at its first beat, so they now get 64 kB.
+
 ## When an old value still counts
 
 A page must not end on a value older than one that it fired on. So a value counts only if nobody can have heard the server since.

@@ -9,6 +9,6 @@ beat.
 
 **Fix.** Queries take turns. Once 256 values of servers have been asked of a zone for an instant, no other query begins to ask.
 
-**Test.** `RecallTurnsTest`.
+**Test.** No relay is asked since [last reports](../last-reports.md) are sent once. `ReportTellerTest.theDeathOfASiteIsToldAtAPaceAndEachReportIsPendingUntilItsTurn` limits what a crowd of dead servers costs its link.
 
 **Cost.** Many alerts that lack many servers end their pages over several beats.

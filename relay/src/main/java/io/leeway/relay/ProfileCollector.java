@@ -91,11 +91,6 @@ final class ProfileCollector {
     }
   }
 
-  Profile of(String source) {
-    Heard heard = bySource.get(source);
-    return heard == null || heard.profile == null ? Profile.UNLISTED : heard.profile;
-  }
-
   /** Notes an agent that has series and is too old to name them. */
   void onHello(Hello hello) {
     if (hello.hasInputs() && hello.version() < Versions.OLDEST_AGENT_WITH_NAMES) {

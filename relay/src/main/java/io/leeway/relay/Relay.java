@@ -16,8 +16,6 @@ import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.InMaintenance;
 import io.leeway.link.evidence.Plan;
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.Refill;
 import io.leeway.link.evidence.ReplaysAsked;
 import io.leeway.link.evidence.ReplaysTold;
@@ -676,11 +674,6 @@ public final class Relay implements StateMachine, Link.Listener {
       current.checker().refill(refill);
     } else if (frame instanceof InMaintenance resting) {
       current.checker().setInMaintenance(resting.servers());
-    } else if (frame instanceof Recall asked) {
-      Recalled recorded = current.checker().recall(asked);
-      uplink.send(
-          NamedMetrics.complete(
-              recorded, asked, current.checker().layout(), sourceTable, profiles));
     } else if (frame instanceof SeriesAsked asked) {
       collectors.onSeriesAsked(asked, uplink::send);
     } else if (frame instanceof StreakAsked asked) {

@@ -3,8 +3,6 @@ package io.leeway.link;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.InMaintenance;
 import io.leeway.link.evidence.Plan;
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.Refill;
 import io.leeway.link.evidence.ReplaysAsked;
 import io.leeway.link.evidence.ReplaysTold;
@@ -46,8 +44,6 @@ public interface Frame extends MessageCodec.Message {
         .with(119, Unanswering.class, Unanswering::read)
         .with(140, HeardProfiles.class, HeardProfiles::read)
         .with(122, Twins.class, Twins::read)
-        .with(123, Recall.class, Recall::read)
-        .with(124, Recalled.class, Recalled::read)
         .with(125, StreakAsked.class, StreakAsked::read)
         .with(126, StreakTold.class, StreakTold::read)
         .with(127, ReplaysAsked.class, ReplaysAsked::read)

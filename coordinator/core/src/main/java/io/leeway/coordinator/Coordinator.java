@@ -13,8 +13,8 @@ import io.leeway.coordinator.admission.PutPacer;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.alert.Alerts;
+import io.leeway.coordinator.alert.Links;
 import io.leeway.coordinator.alert.PageKeeper;
-import io.leeway.coordinator.alert.Recalls;
 import io.leeway.coordinator.allocation.MovePlanner;
 import io.leeway.coordinator.allocation.Planner;
 import io.leeway.coordinator.allocation.ZonePlan;
@@ -31,7 +31,6 @@ import io.leeway.coordinator.evaluation.Retries;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.evidence.OutlierRegistry;
-import io.leeway.coordinator.evidence.PastValues;
 import io.leeway.coordinator.evidence.RecordedOutliers;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.explain.StatisticsRequests;
@@ -59,7 +58,6 @@ import io.leeway.link.HeardProfiles;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.PeerHello;
-import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.SeriesTold;
 import io.leeway.link.evidence.StreakTold;
@@ -188,7 +186,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     TermRegistry registry = new TermRegistry(budget, replica.scanner());
     this.plans = new ZonePlans(registry, wiring);
     this.estimator = new Estimator(wiring, registry, plans, answerListener);
-    this.pages = new PageKeeper(replica, config.id(), wiring, wiring::latestTimeUs, failures);
+    this.pages =
+        new PageKeeper(replica, config.id(), wiring, lastReports, wiring::latestTimeUs, failures);
     this.latestAnswers = new LatestAnswers(estimator, clock, wallClock::steps);
     this.alerts = new Alerts(replica, pages, latestAnswers);
     this.sharing =
@@ -448,7 +447,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
           RoundContext,
           EstimateContext,
           ZonePlans.Context,
-          Recalls.Links {
+          Links {
     @Override
     public void onApplied(Command command) {
       coordinatorApi.onCatalogChanged();
@@ -497,11 +496,6 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
-    public PastValues pastValues() {
-      return pages.pastValues();
-    }
-
-    @Override
     public ProfileView profiles() {
       return profiles;
     }
@@ -509,11 +503,6 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public void onProfiles(Zone zone, HeardProfiles news) {
       profiles.onHeard(zone, news, wallClock.read());
-    }
-
-    @Override
-    public void onRecalled(Recalled reply) {
-      pages.onRecalled(reply);
     }
 
     @Override

@@ -32,8 +32,6 @@ import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.survey.Surveyor;
 import io.leeway.link.Frame;
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.ReplaysAsked;
 import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.StreakAsked;
@@ -108,10 +106,6 @@ record PeerFrameRouter(
       statisticsRequests.onRequest(peer, request, rounds.rosterInFocus(now), now);
     } else if (frame instanceof StatisticsReply reply) {
       statisticsRequests.onReply(peer, reply);
-    } else if (frame instanceof Recall recall) {
-      pages.onRecall(recall);
-    } else if (frame instanceof Recalled reply) {
-      pages.onRecalled(reply);
     } else if (frame instanceof StreakAsked asked) {
       pages.onStreakAsked(asked);
     } else if (frame instanceof StreakTold reply) {

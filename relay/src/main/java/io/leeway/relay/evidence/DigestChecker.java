@@ -8,8 +8,6 @@ import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.Refill;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Updates;
@@ -111,7 +109,6 @@ public final class DigestChecker {
         heir = new DigestChecker(next, emptyLayout(next), budget, null, lastValues);
       } else {
         heir = new DigestChecker(next, budget);
-        heir.lastValues.inheritFrom(lastValues);
       }
       heir.breaches.inheritFrom(breaches);
       return heir;
@@ -211,19 +208,6 @@ public final class DigestChecker {
 
   public void setInMaintenance(List<String> servers) {
     lastValues.setInMaintenance(servers);
-  }
-
-  /** Returns the values with which some sources were last heard in this session. */
-  public Recalled recall(Recall asked) {
-    return new Recalled(
-        assignment.session(),
-        asked.asker(),
-        asked.zone(),
-        asked.instantUs(),
-        asked.items().stream()
-            .distinct()
-            .flatMap(item -> lastValues.recall(item, asked.instantUs()).stream())
-            .toList());
   }
 
   /**

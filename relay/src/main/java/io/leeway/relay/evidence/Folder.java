@@ -153,7 +153,7 @@ final class Folder {
       int plain = mayBePlain ? readings.findPlain(source, column) : -1;
       if (plain >= 0 && !columns.hasOverflows()) {
         space.sums.add(readings.kept(), plain);
-        last.keepSeries(source, reports, readings.offsetOf(plain), readings.kept().size(plain), 0);
+        last.keepSeries(source, reports, readings.offsetOf(plain), 0);
       } else if (reports.isPresent(source)) {
         Unknown reason = add(source, Columns.choose(choices, source), last);
         if (reason != null) {
@@ -248,7 +248,6 @@ final class Folder {
     }
     Rows rows = readings.rowsOf(source, reading);
     int row = readings.rowOf(reading);
-    int keyCount = rows.size(row);
     int inPlaceOfGauge = 0;
     if (choice.standsForGauge()) {
       int extraBefore = extraSeries;
@@ -268,7 +267,7 @@ final class Folder {
     } else {
       combiner().addServer(keyOf(source), rows, row);
     }
-    last.keepSeries(source, reports, readings.offsetOf(reading), keyCount, inPlaceOfGauge);
+    last.keepSeries(source, reports, readings.offsetOf(reading), inPlaceOfGauge);
     return null;
   }
 

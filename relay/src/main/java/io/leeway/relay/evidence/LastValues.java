@@ -5,8 +5,6 @@ import io.leeway.link.evidence.LastReport;
 import io.leeway.link.evidence.LastReports;
 import io.leeway.link.evidence.LastValue;
 import io.leeway.link.evidence.Layout;
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Question;
@@ -22,37 +20,26 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The value that each source last gave to each question in one session, which decides whether a
- * page may end while the source is missing. A source is its id here, so its values outlast its
- * restart. A new session vouches for none, since another relay may have heard later ones.
+ * The value that each source last gave to each question, for as long as no other relay has been
+ * active. A source is its id here, so its values outlast its restart. Once it is missing from a
+ * question, the {@link ReportTeller} passes its value on.
  *
- * <p>Few values are ever recalled, so series are not copied. Their report is held instead, and they
+ * <p>Few values are ever needed, so series are not copied. Their report is held instead, and they
  * are decoded only when it must make way for another.
  */
 final class LastValues {
   private static final int SOURCES_PER_PAGE = 32;
   private static final long NEVER = Long.MIN_VALUE;
-  private static final int BEATS_WITH_EARLIER = 3;
 
   /** A coordinator that has just started may take so long to ask all its questions again. */
   private static final int BEATS_TO_PLAN = 30;
-
-  /** A loss is recorded of so many keys of one source, or so many sources of an ended question. */
-  private static final int FEW = 16;
-
-  /** Series of earlier sessions may take one in so many of the zone's cells. */
-  private static final int SHARE_FOR_INHERITED = 16;
 
   /* These are the fields of an entry. A gauge has its two ends where series have the last two. */
   private static final int INSTANT = 0;
@@ -114,16 +101,11 @@ final class LastValues {
   final class OfQuestion {
     private final long key;
     private final Combination combination;
-    private final boolean isPickedFrom;
     private long[][] pages = {};
-
-    /** How many keys each entry has, or one more than {@link #FEW} if it has many. */
-    private byte[] keyCounts = {};
 
     private OfQuestion(Question question) {
       this.key = question.key();
       this.combination = question.combination();
-      this.isPickedFrom = question.isPickedFrom();
     }
 
     void keepGauge(int position, long instantUs, double lo, double hi) {
@@ -139,11 +121,9 @@ final class LastValues {
      *
      * @param inPlaceOfGauge for how many values of a gauge they count, if they stand for one
      */
-    void keepSeries(
-        int position, InstantReports reports, int offset, int keys, int inPlaceOfGauge) {
+    void keepSeries(int position, InstantReports reports, int offset, int inPlaceOfGauge) {
       long instantUs = reports.instantUs();
       if (get(position, INSTANT) < instantUs) {
-        countKeys(position, keys);
         onValue(position);
         forget(position);
         // Making way for this report must not decode the entry that it replaces.
@@ -201,65 +181,9 @@ final class LastValues {
       }
     }
 
-    private @Nullable LastValue read(int position) {
-      return recall(new Recall.Item("", key), position)
-          .map(last -> new LastValue(last.instantUs(), last.count(), last.values()))
-          .orElse(null);
-    }
-
-    /** A query reads one key of a question that is picked from, so there any loss matters. */
-    private void countKeys(int position, int keys) {
-      if (position >= keyCounts.length) {
-        keyCounts = Arrays.copyOf(keyCounts, sources.length);
-      }
-      if (earlier != null && !hasValue(position)) {
-        earlier.keepAnyLoss(sources[position].id, key, keys);
-      }
-      if (!hasValue(position)) {
-        keepAnyInheritedLoss(sources[position].id, keys);
-      }
-      keepAnyLoss(position, keys);
-      keyCounts[position] = (byte) Math.min(keys, FEW + 1);
-    }
-
-    private void keepAnyLoss(int position, int keys) {
-      if (position < keyCounts.length && isLoss(keyCounts[position], keys)) {
-        keepAsGone(position);
-      }
-    }
-
-    /** A source that was silent as a session began may return with fewer series. */
-    private void keepAnyInheritedLoss(String server, int keys) {
-      Recall.Item item = new Recall.Item(server, key);
-      Recalled.LastValue last =
-          (earlier == null ? inherited : earlier.inherited).get(item.inAnySession());
-      if (last == null
-          || !isLoss(last.values().size(), keys)
-          || gone.find(item.beforeLoss())
-              .filter(it -> it.instantUs() > last.instantUs())
-              .isPresent()) {
-        return;
-      }
-      List<KeyedValue> lost = isPickedFrom ? last.values() : Recalled.SOME_SERIES;
-      if (lost.size() <= FEW) {
-        gone.add(new Recalled.LastValue(item.beforeLoss(), last.instantUs(), last.count(), lost));
-      }
-    }
-
-    private boolean isLoss(int keysBefore, int keys) {
-      return keys < keysBefore && (keys == 0 || isPickedFrom);
-    }
-
-    private void keepAsGone(int position) {
-      Recall.Item item = new Recall.Item(sources[position].id, key).beforeLoss();
-      if (!isPickedFrom) {
-        gone.add(new Recalled.LastValue(item, get(position, INSTANT), 1, Recalled.SOME_SERIES));
-      } else if (keyCounts[position] <= FEW) {
-        recall(item, position).ifPresent(gone::add);
-      }
-    }
-
-    /** A question ends when its last members enter maintenance, and their series go with it. */
+    /**
+     * A question ends when its last members enter maintenance, and their reports must outlast it.
+     */
     private void end() {
       for (int position : resting.stream().filter(this::hasValue).toArray()) {
         LastValue last = read(position);
@@ -267,10 +191,6 @@ final class LastValues {
           teller.keep(position, sources[position].id, key, last);
         }
       }
-      IntStream.range(0, keyCounts.length)
-          .filter(position -> keyCounts[position] > 0)
-          .limit(FEW)
-          .forEach(this::keepAsGone);
       IntStream.range(0, sources.length).forEach(this::clear);
     }
 
@@ -319,9 +239,6 @@ final class LastValues {
     }
 
     private void clear(int position) {
-      if (position < keyCounts.length) {
-        keyCounts[position] = 0;
-      }
       if (get(position, INSTANT) != NEVER) {
         forget(position);
         set(position, NEVER, NEVER, NEVER);
@@ -356,29 +273,24 @@ final class LastValues {
           .toList();
     }
 
-    private Optional<Recalled.LastValue> recall(Recall.Item item, int position) {
+    /** Takes an entry that has a value, and returns null if there was no room for its series. */
+    private @Nullable LastValue read(int position) {
+      long instantUs = get(position, INSTANT);
       long kind = get(position, KIND);
       long last = get(position, OFFSET_AND_COUNT);
-      if (get(position, INSTANT) == NOTHING_YET) {
-        return Optional.of(Recalled.LastValue.nothingOf(item));
-      } else if (kind != IN_REPORT && kind != DECODED) {
+      if (kind != IN_REPORT && kind != DECODED) {
         KeyedValue gauge =
             KeyedValue.of(Key.NONE, Double.longBitsToDouble(kind), Double.longBitsToDouble(last));
-        return Optional.of(new Recalled.LastValue(item, get(position, INSTANT), 1, List.of(gauge)));
+        return new LastValue(instantUs, 1, List.of(gauge));
       }
       OfSource source = sources[position];
       KeyedSummary series =
           kind == DECODED
               ? source.decoded.get(this)
-              : seriesIn(source.heldFor(get(position, INSTANT)).readings, position);
-      return Optional.ofNullable(series)
-          .map(
-              values ->
-                  new Recalled.LastValue(
-                      item,
-                      get(position, INSTANT),
-                      Math.max(1, (int) last),
-                      counted(values, (int) last != 0)));
+              : seriesIn(source.heldFor(instantUs).readings, position);
+      return series == null
+          ? null
+          : new LastValue(instantUs, Math.max(1, (int) last), counted(series, (int) last != 0));
     }
   }
 
@@ -396,13 +308,6 @@ final class LastValues {
   /** By position. A vacant slot has a source too, which gives no value. */
   private OfSource[] sources = {};
 
-  /** The values of the session before, until this one has had time to replace most of them. */
-  private @Nullable LastValues earlier;
-
-  private final Map<Recall.Item, Recalled.LastValue> inherited = new LinkedHashMap<>();
-  private GoneSeries gone = new GoneSeries();
-  private int beats;
-  private long lastBeatUs = NEVER;
   private int mostPerSource;
   private long heldBytes;
   private long bytesBetweenBeats;
@@ -544,100 +449,10 @@ final class LastValues {
     return question == null || !question.hasValue(position) ? null : question.read(position);
   }
 
-  /**
-   * Returns nothing if the source may have given a value by the instant that is not known here. A
-   * later value does not stand in for it, or an alert would clear before its server had recovered.
-   */
-  Optional<Recalled.LastValue> recall(Recall.Item item, long instantUs) {
-    return gone.find(item).or(() -> ofAnySession(item)).or(() -> ofThisSession(item, instantUs));
-  }
-
-  /** Takes over an ended session's values, which only {@link Recall.Item#inAnySession} finds. */
-  void inheritFrom(LastValues ended) {
-    // A session that ended at once still has the one before it, which knows more.
-    earlier = ended.earlier != null ? ended.earlier : ended;
-    gone = ended.gone;
-  }
-
-  /** Takes how many keys a source has first given in the next session, since it may have fewer. */
-  private void keepAnyLoss(String server, long key, int keys) {
-    Integer position = positions.get(server);
-    OfQuestion question = byQuestion.get(key);
-    if (position != null && question != null) {
-      question.keepAnyLoss(position, keys);
-    }
-  }
-
-  private Optional<Recalled.LastValue> ofAnySession(Recall.Item item) {
-    Integer position = positions.get(item.server());
-    OfQuestion question = byQuestion.get(~item.question());
-    if (position != null && question != null && question.hasValue(position)) {
-      return question.recall(item, position);
-    }
-    return earlier != null ? earlier.ofAnySession(item) : Optional.ofNullable(inherited.get(item));
-  }
-
-  /** Keeps of an earlier session only the series of the sources that have not answered since. */
-  private void keepUnanswered(LastValues ended) {
-    Stream<Recall.Item> given =
-        ended
-            .byQuestion
-            .keySet()
-            .longStream()
-            .sorted()
-            .boxed()
-            .flatMap(key -> unansweredOf(key, ended));
-    int room = budget.cells() / SHARE_FOR_INHERITED;
-    Iterator<Recall.Item> items =
-        Stream.concat(ended.inherited.keySet().stream().filter(this::isUnanswered), given)
-            .iterator();
-    while (room > 0 && items.hasNext()) {
-      Recall.Item item = items.next();
-      Recalled.LastValue last = ended.ofAnySession(item).orElse(null);
-      room--;
-      if (last != null && !last.values().isEmpty()) {
-        inherited.put(item, last);
-        room -= last.values().size();
-      }
-    }
-  }
-
-  private Stream<Recall.Item> unansweredOf(long key, LastValues ended) {
-    OfQuestion question = byQuestion.get(key);
-    return IntStream.range(0, sources.length)
-        .filter(
-            position ->
-                question == null
-                    ? sources[position].firstValueUs == Long.MAX_VALUE
-                    : !question.hasValue(position))
-        .filter(position -> ended.hasValue(sources[position].id, key))
-        .mapToObj(position -> new Recall.Item(sources[position].id, key).inAnySession());
-  }
-
-  private boolean isUnanswered(Recall.Item ofAnySession) {
-    return positions.containsKey(ofAnySession.server())
-        && !hasValue(ofAnySession.server(), ~ofAnySession.question());
-  }
-
   private boolean hasValue(String server, long key) {
     Integer position = positions.get(server);
     OfQuestion question = byQuestion.get(key);
     return position != null && question != null && question.hasValue(position);
-  }
-
-  private Optional<Recalled.LastValue> ofThisSession(Recall.Item item, long instantUs) {
-    Integer position = positions.get(item.server());
-    OfQuestion question = byQuestion.get(item.question());
-    if (position != null && question != null && question.get(position, INSTANT) != NEVER) {
-      return question.get(position, INSTANT) <= instantUs
-          ? question.recall(item, position)
-          : Optional.empty();
-    }
-    return position != null
-            && sources[position].isNew
-            && sources[position].firstValueUs == Long.MAX_VALUE
-        ? Optional.of(Recalled.LastValue.nothingOf(item))
-        : Optional.empty();
   }
 
   /**
@@ -649,13 +464,6 @@ final class LastValues {
       talliedBeatUs = reports.instantUs();
       beatsOfGrace--;
       follow(layout);
-    }
-    if (earlier != null && isBeat && reports.instantUs() > lastBeatUs && !byQuestion.isEmpty()) {
-      lastBeatUs = reports.instantUs();
-      if (++beats == BEATS_WITH_EARLIER) {
-        keepUnanswered(earlier);
-        earlier = null;
-      }
     }
     for (int position = 0; position < Math.min(sources.length, reports.slots()); position++) {
       SourceReport held = sources[position].betweenBeats;

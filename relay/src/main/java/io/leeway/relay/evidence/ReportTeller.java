@@ -39,7 +39,7 @@ final class ReportTeller {
   /**
    * Every source of a new fleet has given nothing yet, which must not delay a dead one's report.
    */
-  private static final int SHARE_FOR_NEWCOMERS = 4;
+  private static final int SHARE_FOR_NEWCOMERS = 16;
 
   private static final class Missing {
     final String id;

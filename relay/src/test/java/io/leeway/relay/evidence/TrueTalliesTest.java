@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.link.Assignment;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.LastReports;
+import io.leeway.link.evidence.LastValue;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.RangeCheck;
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.UnknownSources;
+import io.leeway.link.evidence.Updates;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
@@ -57,6 +59,17 @@ class TrueTalliesTest {
   private static final Question MODEST = questionOf("topk(1, sum by (k) (modest))");
   private static final Question GAUGE = questionOf("sum(load)");
 
+  private static final DigestChecker.Proposal NO_UPDATES =
+      new DigestChecker.Proposal() {
+        @Override
+        public List<Digest.ScaleFactor> scaleFactors() {
+          return List.of();
+        }
+
+        @Override
+        public void addUpdates(Updates updates) {}
+      };
+
   private final List<Assignment.Enrolled> roster =
       IntStream.rangeClosed(0, TERMS)
           .mapToObj(
@@ -69,6 +82,7 @@ class TrueTalliesTest {
           new Assignment(1, true, Timetable.DEFAULT, ReportTimes.SPREAD_US, List.of(LOAD), roster));
   private InstantReports reports = new InstantReports(0, roster, List.of(LOAD));
   private final List<Plan.Addition> subjects = new ArrayList<>();
+  private LastReports told = LastReports.NONE;
 
   @Test
   void aReadingThatManyTermsShareIsCombinedOnlyForTheFirstAndCostsOtherReadingsNothing() {
@@ -203,16 +217,14 @@ class TrueTalliesTest {
           reports, Collections.nCopies(asked.size(), Listing.ALL).toArray(Listing[]::new));
     }
 
-    List<Recall.Item> items =
-        asked.stream().map(question -> new Recall.Item("s0", question.key())).toList();
-
-    assertThat(checker.recall(new Recall("c", 0, 9, items)).values())
-        .flatExtracting(Recalled.LastValue::values)
+    assertThat(asked)
+        .map(question -> lastValues().get(question.key()))
+        .flatExtracting(LastValue::values)
         .isEqualTo(
             IntStream.range(0, 4).mapToObj(n -> KeyedValue.of(Key.of("k" + n), n, n)).toList());
   }
 
-  /** Each report that made way once left a copy behind, which a later recall could return. */
+  /** Each report that made way once left a copy behind, which could later be told. */
   @Test
   void aValueThatFindsNoRoomIsNotReplacedByAnOlderOne() {
     List<Question> asked =
@@ -223,7 +235,7 @@ class TrueTalliesTest {
     tally();
     Random random = new Random(1);
     Map<Long, Double> latest = new HashMap<>();
-    for (int instant = 1; instant < 300; instant++) {
+    for (int instant = 2; instant < 600; instant += 2) {
       double value = instant;
       ExpressionReading reading =
           ExpressionReading.of(
@@ -242,29 +254,27 @@ class TrueTalliesTest {
       checker.tally(
           reports, Collections.nCopies(asked.size(), Listing.ALL).toArray(Listing[]::new));
 
-      List<Recall.Item> items =
-          latest.keySet().stream().map(key -> new Recall.Item("s0", key)).toList();
-      for (Recalled.LastValue last : checker.recall(new Recall("c", 0, instant, items)).values()) {
-        assertThat(last.values().get(0).range().lo()).isEqualTo(latest.get(last.item().question()));
-      }
+      lastValues()
+          .forEach(
+              (question, last) ->
+                  assertThat(last.values().get(0).range().lo()).isEqualTo(latest.get(question)));
     }
   }
 
-  /** The server may still have been at fault at the earlier instant, and recovered since. */
-  @Test
-  void aValueIsNotRecalledForAnInstantBeforeItsOwn() {
-    Question question = questionOf("topk(1, sum by (k) (m))");
-    addSubject(question, 0, 1);
-    tally();
-    reports = new InstantReports(5, roster, List.of(LOAD));
-    ExpressionReading reading = ExpressionReading.of(List.of(KeyedValue.of(Key.of("k"), 1, 1)));
-    report(0, member(0), Reading.UNKNOWN, Map.of(question.expression().id(), reading));
-    checker.tally(reports, new Listing[] {Listing.ALL});
-
-    List<Recall.Item> items = List.of(new Recall.Item("s0", question.key()));
-
-    assertThat(checker.recall(new Recall("c", 0, 4, items)).values()).isEmpty();
-    assertThat(checker.recall(new Recall("c", 0, 5, items)).values()).hasSize(1);
+  /** Returns what the owner has been told of the first source, once that has missed an instant. */
+  private Map<Long, LastValue> lastValues() {
+    reports = new InstantReports(reports.instantUs() + 1, roster, List.of(LOAD));
+    TrueTallies truth =
+        checker.tally(
+            reports, Collections.nCopies(subjects.size(), Listing.ALL).toArray(Listing[]::new));
+    Digest digest =
+        checker.digest(
+            truth,
+            reports.presence(new BitSet(), true),
+            NO_UPDATES,
+            reports.instantUs() * 1_000_000);
+    told = told.with(digest.lastReports(), Long.MAX_VALUE);
+    return requireNonNull(told.of("s0")).values();
   }
 
   @Test

@@ -26,7 +26,7 @@ public record AnswerTimes(
   public static final long UNBROKEN_WAIT_US = 10_000_000;
 
   /** A silent server's last values are taken to be lost if they have not come after this long. */
-  public static final long RECALL_US = 5_000_000;
+  public static final long LAST_REPORT_US = 5_000_000;
 
   /** A zone that has been silent for this long has no last tallies, unless they have come. */
   public static final long LAST_TALLY_US = 9_000_000;

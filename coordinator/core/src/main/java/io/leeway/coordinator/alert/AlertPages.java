@@ -13,6 +13,7 @@ import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.link.evidence.SeriesTold;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
@@ -72,14 +73,14 @@ final class AlertPages {
 
   AlertPages(
       Query query,
-      Recalls recalls,
+      LastReportStore lastReports,
       SeriesTurns turns,
       GapInquiries agents,
       ForgottenSenders senders) {
     this.senders = senders;
     this.unlistedSeries = UnlistedSeries.of(query, turns);
     this.unlistedWaits = new UnlistedWaits(agents);
-    this.silentTargets = new SilentTargets(recalls);
+    this.silentTargets = new SilentTargets(lastReports);
   }
 
   /** Must see every version of a row, or a firing that another wrote would be paged again. */

@@ -37,11 +37,11 @@ final class GapInquiries {
   private static final int PATIENCE_BEATS = 2;
 
   private final String self;
-  private final Recalls.Links links;
+  private final Links links;
   private final Map<StreakRequest, Set<Gap>> awaited = new HashMap<>();
   private long sweptAtUs;
 
-  GapInquiries(String self, Recalls.Links links) {
+  GapInquiries(String self, Links links) {
     this.self = self;
     this.links = links;
   }

@@ -10,11 +10,9 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.delivery.LatestAnswers;
-import io.leeway.coordinator.evidence.PastValues;
+import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.share.AnsweredQueries;
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.ReplaysAsked;
 import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.SeriesTold;
@@ -62,7 +60,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
 
   private final CatalogReplica replica;
   private final String self;
-  private final Recalls recalls;
+  private final LastReportStore lastReports;
   private final GapInquiries gaps;
   private final SeriesTurns turns;
   private final ReplayInquiries replays;
@@ -70,7 +68,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   private final FailureListener failures;
   private final Map<String, Followed> byQuery = new HashMap<>();
 
-  /** The queries whose rows or missing values have changed since they were reviewed. */
+  /** The queries whose rows have changed since they were reviewed. */
   private final Set<String> stale = new LinkedHashSet<>();
 
   /** The rows to be written, by query, in the order of their turns. */
@@ -84,12 +82,13 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   public PageKeeper(
       CatalogReplica replica,
       String self,
-      Recalls.Links links,
+      Links links,
+      LastReportStore lastReports,
       LongSupplier latestTimeUs,
       FailureListener failures) {
     this.replica = replica;
     this.self = self;
-    this.recalls = new Recalls(self, links);
+    this.lastReports = lastReports;
     this.gaps = new GapInquiries(self, links);
     this.turns = new SeriesTurns(self, links);
     this.replays = new ReplayInquiries(self, links, failures);
@@ -113,7 +112,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       followed =
           new Followed(
               query.sinceUs(),
-              new AlertPages(query.query(), recalls, turns, gaps, sendersOf(query.id())),
+              new AlertPages(query.query(), lastReports, turns, gaps, sendersOf(query.id())),
               answer);
       byQuery.put(query.id(), followed);
     } else if (answer.timestampUs() < followed.latest.timestampUs()) {
@@ -196,18 +195,6 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     due.clear();
   }
 
-  public PastValues pastValues() {
-    return recalls;
-  }
-
-  public void onRecall(Recall recall) {
-    recalls.forward(recall);
-  }
-
-  public void onRecalled(Recalled reply) {
-    stale.addAll(recalls.onReply(reply));
-  }
-
   /** Takes a relay's reply, which counts from the alert's next review. */
   public void onSeriesTold(int zone, SeriesTold reply) {
     Followed followed = byQuery.get(reply.query());
@@ -256,7 +243,6 @@ public final class PageKeeper implements AnsweredQueries.Pages {
 
   /** Sends what the reviews have asked for. Queries take turns, so that none holds up another. */
   public void flush() {
-    recalls.send(replica.catalog().placement());
     replays.send(replica.catalog().placement());
     if (isWriting || due.isEmpty()) {
       return;

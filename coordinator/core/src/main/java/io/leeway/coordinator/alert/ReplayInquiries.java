@@ -75,7 +75,7 @@ final class ReplayInquiries {
   }
 
   private final String self;
-  private final Recalls.Links links;
+  private final Links links;
   private final FailureListener failures;
   private final Map<Replay, Inquiry> inquiries = new HashMap<>();
 
@@ -95,7 +95,7 @@ final class ReplayInquiries {
   /** The budgets' time, which follows the beats and never runs backwards. */
   private long elapsedUs;
 
-  ReplayInquiries(String self, Recalls.Links links, FailureListener failures) {
+  ReplayInquiries(String self, Links links, FailureListener failures) {
     this.self = self;
     this.links = links;
     this.failures = failures;

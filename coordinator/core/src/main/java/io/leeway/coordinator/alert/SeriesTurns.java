@@ -18,7 +18,7 @@ final class SeriesTurns {
   private record Turn(String query, int zone) {}
 
   private final String self;
-  private final Recalls.Links links;
+  private final Links links;
 
   /** Those that have had a turn since the last beat at which there was room for all. */
   private final Set<Turn> served = new HashSet<>();
@@ -27,7 +27,7 @@ final class SeriesTurns {
   private int taken;
   private boolean hasTurnedAway;
 
-  SeriesTurns(String self, Recalls.Links links) {
+  SeriesTurns(String self, Links links) {
     this.self = self;
     this.links = links;
   }

@@ -6,9 +6,10 @@ import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Silence;
+import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.evidence.Subjects;
-import io.leeway.link.evidence.Recall;
-import io.leeway.link.evidence.Recalled;
+import io.leeway.link.evidence.LastReport;
+import io.leeway.link.evidence.LastValue;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.ProfileView;
@@ -50,12 +51,12 @@ final class SilentTargets {
 
   private static final int MAX_ASKED_AT_ONCE = 1_000;
 
-  private final Recalls recalls;
+  private final LastReportStore lastReports;
   private final Map<String, List<Labels>> byServer = new HashMap<>();
   private final Map<String, Long> askedSinceUs = new HashMap<>();
 
-  SilentTargets(Recalls recalls) {
-    this.recalls = recalls;
+  SilentTargets(LastReportStore lastReports) {
+    this.lastReports = lastReports;
   }
 
   Found find(Query query, Answer answer, Map<Labels, Page> rows, ProfileView profiles) {
@@ -79,20 +80,19 @@ final class SilentTargets {
             .toList();
     for (String id : sought) {
       Zone zone = requireNonNull(silent.get(id));
-      Recall.Item item = new Recall.Item(id, subjects.questionIn(zone).key());
-      Recalled.LastValue last =
-          recalls.find(answer.query(), answer.timestampUs(), zone.number(), item);
+      LastReport report = lastReports.latestOf(zone.number(), id);
+      LastValue last = report == null ? null : report.valueOf(subjects.questionIn(zone).key());
       long waitedUs =
           answer.timestampUs() - askedSinceUs.merge(id, answer.timestampUs(), Math::min);
+      boolean isSettled = waitedUs > AnswerTimes.LAST_REPORT_US;
       List<Labels> jobs = jobsOf(zone.member(zone.positionOf(id)), profiles.of(zone).of(id), term);
-      if (last != null && last.count() > 0) {
+      if (last != null && !last.isNothing()) {
         byServer.put(id, last.values().stream().map(up -> labelsOf(term, id, up.key())).toList());
-      } else if ((last != null || waitedUs > AnswerTimes.RECALL_US) && jobs != null) {
+      } else if ((isSettled || (report != null && !report.isPending())) && jobs != null) {
         byServer.put(id, jobs);
-      } else if (waitedUs > AnswerTimes.RECALL_US && withRows.contains(id)) {
+      } else if (isSettled && withRows.contains(id)) {
         byServer.put(id, List.of());
-      } else if (waitedUs > AnswerTimes.RECALL_US
-          && isSurelyMeant(zone.member(zone.positionOf(id)), term)) {
+      } else if (isSettled && isSurelyMeant(zone.member(zone.positionOf(id)), term)) {
         byServer.put(id, List.of(labelsOf(term, id, Key.NONE)));
       }
     }

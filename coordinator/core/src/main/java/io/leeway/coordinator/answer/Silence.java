@@ -232,23 +232,6 @@ public final class Silence {
     return new Outcome(holds, ofRest);
   }
 
-  /** Returns where the missing members of one term come from. */
-  public List<Origin> originsOf(int term) {
-    return origins.get().get(term);
-  }
-
-  /** Returns what the values that one server gave its relay add to a term of the group. */
-  public KeyedSummary seriesOf(int index, Origin origin, String server, List<KeyedValue> given) {
-    Term term = query.expression().terms().get(index);
-    List<KeyedValue> values = valuesOf(term, given);
-    if (values.isEmpty()) {
-      return KeyedSummary.EMPTY;
-    }
-    Combiner alone = new Combiner(term.reduction().combination());
-    alone.addServer(server, values);
-    return origin.share().apply(cellsOf(origin.term(), alone.uncut(), 1));
-  }
-
   private static Truth truthOf(@Nullable Value value) {
     return value == null || value.condition() == null ? Truth.UNKNOWN : value.condition().overAll();
   }

@@ -67,8 +67,6 @@ public final class Certifier {
     ZoneLists zoneLists();
 
     ProfileView profiles();
-
-    PastValues pastValues();
   }
 
   /** One value that a query asks for: a group of its members, or all of them. */

@@ -2,6 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.catalog.state.Placement;
 import io.leeway.link.Frame;
+import io.leeway.link.evidence.LastReport;
 import io.leeway.link.evidence.LastReports;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.ArrayList;
@@ -22,6 +23,9 @@ public final class LastReportStore {
   /** A zone's last tallies, and the reports of the servers that those already lacked. */
   record SilentZone(LastTallies tallies, LastReports reports, Object version) {}
 
+  /** The sender and the instant of the last partial that covered a zone. */
+  private record Speaker(String coordinator, long instantUs) {}
+
   /** Once so many cells of silent zones have been sent at a beat, other zones wait for the next. */
   private static final int CELLS_PER_BEAT = 100_000;
 
@@ -35,7 +39,7 @@ public final class LastReportStore {
   private final Consumer<Frame> toPeers;
   private final Map<String, Map<Integer, LastReports>> bySender = new HashMap<>();
   private final Map<Integer, Heard> ownZones = new TreeMap<>();
-  private final Map<Integer, Long> coveredAtUs = new HashMap<>();
+  private final Map<Integer, Speaker> speakers = new HashMap<>();
   private Map<Integer, SilentZone> silent = Map.of();
   private long firstInstantUs = Long.MAX_VALUE;
 
@@ -114,15 +118,21 @@ public final class LastReportStore {
     }
   }
 
+  /** Returns a server's report from the coordinator that last spoke for its zone. */
+  public @Nullable LastReport latestOf(int zone, String server) {
+    Speaker last = speakers.get(zone);
+    return last == null ? null : of(last.coordinator(), zone).of(server);
+  }
+
   /** Notes that a partial speaks for a zone, so that its last tallies will soon be outdated. */
-  void onCovered(int zone, long instantUs) {
-    Long beforeUs = coveredAtUs.put(zone, instantUs);
+  void onCovered(String sender, int zone, long instantUs) {
+    Speaker before = speakers.put(zone, new Speaker(sender, instantUs));
     SilentZone last = silent.get(zone);
     // A new session's first digest may cover no subject, so the tallies serve for one more instant.
     if (last != null
-        && beforeUs != null
-        && last.tallies().silentAtUs() < beforeUs
-        && beforeUs < instantUs) {
+        && before != null
+        && last.tallies().silentAtUs() < before.instantUs()
+        && before.instantUs() < instantUs) {
       silent = with(silent, zone, null);
     }
   }
@@ -138,7 +148,9 @@ public final class LastReportStore {
   /** Returns whether a zone has been silent so briefly that its last tallies may yet come. */
   boolean awaitsTallies(int zone, long instantUs) {
     firstInstantUs = Math.min(firstInstantUs, instantUs);
-    return instantUs - coveredAtUs.getOrDefault(zone, firstInstantUs) < AnswerTimes.LAST_TALLY_US;
+    Speaker last = speakers.get(zone);
+    return instantUs - (last == null ? firstInstantUs : last.instantUs())
+        < AnswerTimes.LAST_TALLY_US;
   }
 
   private LastReports of(String sender, int zone) {

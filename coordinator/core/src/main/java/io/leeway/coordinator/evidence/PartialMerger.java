@@ -80,7 +80,7 @@ public final class PartialMerger {
       peerPartial.zones.set(covered.zone());
       peerPartial.lateZones.set(covered.zone(), !covered.late().isEmpty());
       peerPartial.covered.put(covered.zone(), covered);
-      lastReports.onCovered(covered.zone(), partial.instantUs());
+      lastReports.onCovered(sender, covered.zone(), partial.instantUs());
     }
     peerPartial.lastReports = lastReports.of(sender);
     if (peerPartial.covered.size() == partial.zonesInAll()) {

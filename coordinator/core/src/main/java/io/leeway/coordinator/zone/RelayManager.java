@@ -34,7 +34,6 @@ import io.leeway.link.Stamp;
 import io.leeway.link.Twins;
 import io.leeway.link.Unanswering;
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.Recalled;
 import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.SeriesTold;
 import io.leeway.link.evidence.StreakTold;
@@ -84,8 +83,6 @@ public final class RelayManager {
 
     /** The zone is given in its latest version. */
     void onProfiles(Zone zone, HeardProfiles news);
-
-    void onRecalled(Recalled reply);
 
     void onSeriesTold(int zone, SeriesTold reply);
 
@@ -480,11 +477,6 @@ public final class RelayManager {
       ownedZone.onOverheard(runs, nowUs);
     } else if (frame instanceof SoughtSources found) {
       ownedZone.onFound(found, nowUs);
-    } else if (frame instanceof Recalled reply) {
-      RelaySession relaySession = ownedZone.sessionOf(connection, reply.session());
-      if (relaySession != null && relaySession.zone().number() == reply.zone()) {
-        listener.onRecalled(reply);
-      }
     } else if (frame instanceof SeriesTold reply) {
       RelaySession relaySession = ownedZone.sessionOf(connection, reply.session());
       if (relaySession != null) {

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class SeriesTurnsTest implements Recalls.Links {
+class SeriesTurnsTest implements Links {
   private final List<String> asked = new ArrayList<>();
 
   @Test

@@ -110,7 +110,7 @@ class KnownReportsTest {
     evidence.add(relay.say(0, true, update(number, List.of(KeyedValue.of(Key.of("web"), 3, 3)))));
     owner.onEvidence(requireNonNull(evidence.zone(0)));
     owner.onBeatClosed(0, any -> true);
-    peer.onCovered(0, 0);
+    peer.onCovered("owner", 0, 0);
     MissingMembers all = missing(Reason.ZONE_SILENT, false, 0, 1, 2, 3);
     assertThat(uncovered(BEAT_US).of(byApp, all).pending()).isEqualTo(4);
 
@@ -127,7 +127,7 @@ class KnownReportsTest {
 
   @Test
   void aZoneWhoseTalliesNeverComeStopsBeingPending() {
-    peer.onCovered(0, 0);
+    peer.onCovered("owner", 0, 0);
 
     LastReported last =
         uncovered(AnswerTimes.LAST_TALLY_US).of(byApp, missing(Reason.ZONE_SILENT, false, 0, 1));

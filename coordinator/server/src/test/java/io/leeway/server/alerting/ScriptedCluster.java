@@ -12,8 +12,8 @@ import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.alert.Alerts;
+import io.leeway.coordinator.alert.Links;
 import io.leeway.coordinator.alert.PageKeeper;
-import io.leeway.coordinator.alert.Recalls;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerAssembler;
@@ -23,6 +23,7 @@ import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.ScriptedEvidence;
 import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.link.Frame;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Metadata;
@@ -174,7 +175,7 @@ final class ScriptedCluster {
   }
 
   /** All of a coordinator that comes after the evaluation of a query. */
-  final class Node implements CatalogLog, CatalogReplica.Observer, Recalls.Links, AnswerListener {
+  final class Node implements CatalogLog, CatalogReplica.Observer, Links, AnswerListener {
     private final ManualClock clock = new ManualClock();
     private final CatalogReplica replica = new CatalogReplica(this, clock, tickets, this);
     private final PageKeeper keeper =
@@ -182,6 +183,7 @@ final class ScriptedCluster {
             replica,
             "c1",
             this,
+            new LastReportStore("c1", frame -> {}),
             () -> nowUs + 1,
             (work, failure) -> {
               throw failure;
