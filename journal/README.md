@@ -184,6 +184,7 @@ These explain today's design.
 | [the-boundary-of-alerts](the-boundary-of-alerts.md) | Answers flow from evaluation through one package of alerts to delivery, and no answer reads a page. |
 | [reading-alertmanager-back](reading-alertmanager-back.md) | Coordinators read what Alertmanager holds and mend the difference, instead of repeating ends blindly. |
 | [forgotten-senders](forgotten-senders.md) | An agent keeps the last values of a silent sender, and a coordinator asks for them before it ends a page. |
+| [windows-across-a-loss](windows-across-a-loss.md) | Across a clean restart or reboot, an extreme has a limit on one side, and a mean may be partial. |
 | [gaps-in-a-wait](gaps-in-a-wait.md) | After a gap in a `for`, the agent tells since when the condition has held of a series. |
 | [rule-files](rule-files.md) | A rule is an ordinary query, a silent server pages with its last targets, and what is undecided pages once for each cause. |
 | [explain](explain.md) | A query's cost is predicted from its members' values and noise. |

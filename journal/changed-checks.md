@@ -256,6 +256,7 @@ These changes await a second reader.
 | `TrueAlerts.hasHeldAroundGaps` and `alerts-for.test` (1771) | Beats without a sample no longer count towards the one window of gaps, or need 10 s after them. No pause may be longer than the window. For a plain gauge the truth must show a member without a value. For formulas and series the check takes the answer's word for which living members are missing. |
 | `StatsdSeriesTest`, the marked cases of 2348 and 2792 | They wanted a sum to stay unknown, which the design rejects. They now expect the agent to tell of the forgotten value when asked, and `PagesOutlastSendersTest` expects the pages to stay. |
 | `OtlpRefusalsTest`, the marked case of 1634 | The sender must be refused until the operator's command, and believed after it. |
+| `LostSamplesTest`, the marked case of 1822 | Its mean now allows partial windows. A mean that does not, a sum, a count and a maximum must still wait. |
 | `ReportedSeriesTest` and `series.test` (1804) | Every window is widened by 200 ppm. Where a healthy rate had to be exactly 100, it must now be exactly that much wider. A ratio of 5 over two servers must hold 5 and be within 0.003 of it, where it had to be within 0.001. |
 
 ## Last reports

@@ -1,5 +1,7 @@
 package io.leeway.daemon;
 
+import java.util.OptionalLong;
+import java.nio.channels.FileChannel;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.time.Clock;
 import java.io.BufferedInputStream;
@@ -20,8 +22,9 @@ import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 
 /**
- * The file in which a daemon keeps its store for its next run. Samples are dated by the monotonic
- * clock, so the file is believed only by the same server, and only while that clock runs on.
+ * The file in which a daemon keeps its store for its next run. It is believed only by the same
+ * server. Samples are dated by the monotonic clock, so that must have run on, or else the file must
+ * hold the cluster's time, against which the next boot's clock is then checked.
  *
  * <p>It has a mark, a version, the server's id, the boot's id, both clocks, its kind, the store's
  * parts with their lengths, a seal, and a CRC-32C of all that. The seal is the time at which the
@@ -34,6 +37,7 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
   private static final int OF_AN_UNSEALED_STOP = 1;
   private static final int OF_NOTES = 2;
   private static final int OF_A_CLEAN_STOP = 3;
+  private static final int OF_A_DATED_STOP = 4;
 
   /** A file is put in place within this long of being sealed. */
   private static final long SEALING_MS = 2_000;
@@ -45,7 +49,7 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
 
   /** Saves a store whose inputs have all stopped. */
   void save(SeriesStore store) throws IOException {
-    write(OF_A_CLEAN_STOP, store.save());
+    write(store.slips().knowsTheTime() ? OF_A_DATED_STOP : OF_A_CLEAN_STOP, store.save());
   }
 
   /** Saves what the next run may use if this one crashes. */
@@ -53,7 +57,7 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
     write(OF_NOTES, List.of(store.saveNotes()));
   }
 
-  /** Replaces the file. It is not forced to disk, since no later boot would believe it. */
+  /** Replaces the file. It is not forced to disk, since a file that is torn is not believed. */
   private void write(int kind, List<byte[]> parts) throws IOException {
     Path draft = path.resolveSibling(path.getFileName() + ".new");
     Files.createDirectories(path.resolveSibling(""));
@@ -95,6 +99,7 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
    */
   boolean restore(SeriesStore store) throws IOException {
     int kind;
+    OptionalLong shiftUs;
     long changedAtMs = changedAtMs(path);
     long sealedAtMs;
     CRC32C checksum = new CRC32C();
@@ -103,8 +108,9 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
         new DataInputStream(
             new CheckedInputStream(
                 new BufferedInputStream(Files.newInputStream(path)), checksum))) {
-      checkHeader(in);
+      shiftUs = checkHeader(in);
       kind = in.readByte();
+      require(shiftUs.isEmpty() || kind == OF_A_DATED_STOP, "it is from another boot");
       for (int left = in.readInt(); left > 0; left--) {
         parts.add(in.readNBytes(Math.max(0, in.readInt())));
       }
@@ -114,30 +120,43 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
       throw new IOException("it is cut short", e);
     }
     require(
-        OF_AN_UNSEALED_STOP <= kind && kind <= OF_A_CLEAN_STOP, "it does not show a clean stop");
+        OF_AN_UNSEALED_STOP <= kind && kind <= OF_A_DATED_STOP, "it does not show a clean stop");
     require(
         kind == OF_NOTES || Math.abs(changedAtMs - sealedAtMs) <= SEALING_MS,
         "it has been copied or changed, so another run may have followed it");
-    Files.delete(path);
+    deleteForGood();
     if (kind == OF_NOTES) {
       store.restoreNotes(parts.get(0));
       return false;
     }
-    store.restore(parts);
+    shiftUs.ifPresentOrElse(
+        byUs -> store.restoreOfEarlierBoot(parts, byUs), () -> store.restore(parts));
     return true;
   }
 
-  private void checkHeader(DataInputStream in) throws IOException {
+  /** A loss of power must not bring back a file that this run has followed. */
+  private void deleteForGood() throws IOException {
+    Files.delete(path);
+    if (path.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      try (FileChannel folder = FileChannel.open(path.toAbsolutePath().resolveSibling(""))) {
+        folder.force(true);
+      }
+    }
+  }
+
+  /** Returns what the wall clock says must be added to the file's times, if it is another boot's. */
+  private OptionalLong checkHeader(DataInputStream in) throws IOException {
     require(in.readInt() == MARK, "it is no checkpoint");
     require(in.readInt() == VERSION, "it is of another version of Leeway");
     require(in.readUTF().equals(id), "it is another server's");
-    require(in.readUTF().equals(boot), "it is from another boot");
+    boolean isOfThisBoot = in.readUTF().equals(boot);
     long ageUs = clock.monotonicUs() - in.readLong();
     long wallAgeUs = clock.wallUs() - in.readLong();
     require(
-        ageUs >= 0 && Math.abs(ageUs - wallAgeUs) <= AGREEMENT_US,
+        isOfThisBoot ? ageUs >= 0 && Math.abs(ageUs - wallAgeUs) <= AGREEMENT_US : wallAgeUs >= 0,
         "the host has slept or its clock has been set, so its age is unknown");
-    require(ageUs <= OLDEST_US, "it is over 15 minutes old");
+    require((isOfThisBoot ? ageUs : wallAgeUs) <= OLDEST_US, "it is over 15 minutes old");
+    return isOfThisBoot ? OptionalLong.empty() : OptionalLong.of(ageUs - wallAgeUs);
   }
 
   private static long changedAtMs(Path file) throws IOException {

@@ -151,7 +151,12 @@ public final class Daemon implements AutoCloseable {
 
   private Agent handOver(SourceConfig source, List<Input> added) throws IOException {
     Agent next = source.equals(config.source()) ? agent : agent.restartWith(source);
-    added.forEach(input -> input.addFeeds(next.series()));
+    for (Input input : added) {
+      stopped.stream()
+          .filter(input::takeOverFeeds)
+          .findFirst()
+          .ifPresentOrElse(stopped::remove, () -> input.addFeeds(next.series()));
+    }
     return next;
   }
 

@@ -1,5 +1,9 @@
 package io.leeway.daemon;
 
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.agent.series.SeriesStore;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -63,6 +67,39 @@ class CheckpointFileTest {
     }
     assertThat(after.read(EXPRESSIONS.get(2))).isEqualTo("WINDOW_FILLING");
     assertThat(path()).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1.2[45].*", "50, WINDOW_FILLING"})
+  void windowsGoOnAcrossACleanRebootAsFarAsTheClustersTimeBearsOut(int wallErrorS, String expected)
+      throws IOException {
+    before.store.slips().onTime(fixAt(before, 0), List.of());
+    runForAnHour();
+    long lostUs = before.nowUs - 5_000_000;
+    SeriesProbe rebooted =
+        new SeriesProbe() {
+          @Override
+          public long wallUs() {
+            return super.wallUs() + lostUs;
+          }
+        };
+    rebooted.nowUs = 8_000_000;
+
+    assertThat(new CheckpointFile(path(), "s1", "later", rebooted).restore(rebooted.store)).isTrue();
+    ServerExpression rate = EXPRESSIONS.get(1);
+    rebooted.store.setExpressions(List.of(rate));
+    Feed page = pageOf(rebooted);
+    rebooted.nowUs = 3_730_000_000L - lostUs;
+    publishNow(rebooted, page, 3_730);
+    rebooted.store.slips().onTime(fixAt(rebooted, lostUs + wallErrorS * 1_000_000L), List.of());
+
+    SeriesStore.Reader reader = rebooted.store.allowingForSlips(rate, rebooted.store.readerOf(rate));
+    assertThat(SeriesProbe.text(reader.between(rebooted.nowUs + 1, rebooted.nowUs + 1)))
+        .matches(expected);
+  }
+
+  private static TimeFix fixAt(SeriesProbe host, long aheadUs) {
+    return new TimeFix(host.nowUs, new TimeInterval(host.nowUs + aheadUs, host.nowUs + aheadUs));
   }
 
   @Test
@@ -194,6 +231,10 @@ class CheckpointFileTest {
 
   private static void publish(SeriesProbe server, Feed feed, int second) {
     server.nowUs = second * 1_000_000L;
+    publishNow(server, feed, second);
+  }
+
+  private static void publishNow(SeriesProbe server, Feed feed, int second) {
     Scrape.Builder scrape = new Scrape.Builder(feed::wants).add("x", Labels.NONE, second / 4.0);
     scrape.add("x", Labels.of("k", "stamped"), second).stampLast("x", server.wallUs());
     feed.publish(scrape.build(), server.nowUs);

@@ -1,5 +1,6 @@
 package io.leeway.daemon;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -186,6 +187,27 @@ class DaemonTest {
         assertThat(reading).isNotIn("WINDOW_FILLING", "not ordered", "");
       }
       relay.awaitReading(SeriesSelector.of("x"), "[job, kept]=1.0 [job, new]=2.0");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', timeout = '5s'", "window = '2s', ''"})
+  void aReloadKeepsTheWindowsOfAPageThatIsOnlyReadOtherwise(String ofAgent, String ofPage)
+      throws IOException {
+    ServerExpression peak =
+        WindowCall.of(
+            WindowCall.Function.MAX_OVER_TIME, SeriesSelector.of("y"), Duration.ofSeconds(3));
+    String page = scrape(first, "a") + "job = 'kept'\n";
+    first.serve("x 1\ny 7\n");
+    try (Daemon daemon = start(page)) {
+      relay.awaitReading(peak, "[job, kept]=7.0");
+
+      daemon.reload(config(ofAgent + "\n" + page + ofPage));
+      first.serve("x 1\ny 8\n");
+      for (String reading = ""; !reading.endsWith("8.0"); ) {
+        reading = relay.nextReading(peak);
+        assertThat(reading).isNotIn("WINDOW_FILLING", "INPUT_FAILED", "");
+      }
     }
   }
 

@@ -57,6 +57,14 @@ public interface Input extends AutoCloseable {
   /** Adds the feeds of those series. Called once, before it is read. */
   default void addFeeds(SeriesStore store) {}
 
+  /**
+   * Goes on with the feeds of an input that a reload has stopped, if that read the same series. It
+   * returns whether it does, and then neither adds nor removes any feeds.
+   */
+  default boolean takeOverFeeds(Input stopped) {
+    return false;
+  }
+
   /** Sets how much memory its series may take. Any thread may call. */
   default void limitBytes(long most) {}
 

@@ -157,18 +157,40 @@ public final class PrometheusInput implements Input {
   public void addFeeds(SeriesStore store) {
     Feed up = store.addFeed(feedConfig.withOnly(UP::equals));
     up.outlastRestartsAs("up " + identity);
-    up.readEvery(sampling.interval());
-    up.awaitMetrics(expected);
-    store.notes().add("health " + exporter, health);
-    // A read that has not ended has not failed, so the last verdict stands until it does.
-    up.standFor(sampling.maxAge().plus(endpoint.timeout()));
     feeds =
         new Feeds(
             store,
             up,
             new UnknownMetrics(store, feedConfig.labels()),
             new UnknownMetrics(store, feedConfig.labels()));
-    feeds.unseen().replace(health.beforeAnyRead(), () -> {});
+    configure(feeds);
+  }
+
+  @Override
+  public boolean takeOverFeeds(Input stopped) {
+    if (!(stopped instanceof PrometheusInput earlier) || !identity.equals(earlier.identity)) {
+      return false;
+    }
+    feeds = requireNonNull(earlier.feeds);
+    pageFeed = earlier.pageFeed;
+    pagesUp = earlier.pagesUp;
+    configure(feeds);
+    return true;
+  }
+
+  private void configure(Feeds own) {
+    Feed up = own.up();
+    Feed read = pageFeed;
+    up.readEvery(sampling.interval());
+    own.store().notes().add("health " + exporter, health);
+    // A read that has not ended has not failed, so the last verdict stands until it does.
+    up.standFor(sampling.maxAge().plus(endpoint.timeout()));
+    if (read == null) {
+      up.awaitMetrics(expected);
+      own.unseen().replace(health.beforeAnyRead(), () -> {});
+    } else {
+      read.readEvery(sampling.interval());
+    }
   }
 
   @Override

@@ -151,6 +151,11 @@ public final class ClockSlips {
         fix.monotonicUs(), new TimeInterval(time.earliestUs() + byUs, time.latestUs() + byUs));
   }
 
+  /** Returns whether it has been told the cluster's time, in this run or an earlier one. */
+  public synchronized boolean knowsTheTime() {
+    return known != null;
+  }
+
   public synchronized boolean isEmpty() {
     return slips.isEmpty();
   }
@@ -282,11 +287,11 @@ public final class ClockSlips {
                 .signed(it.time().latestUs()));
   }
 
-  synchronized void read(WireReader in) {
-    slips.addAll(in.list(one -> new Slip(one.signed(), one.signed(), one.signed())));
+  synchronized void read(WireReader in, long shiftUs) {
+    slips.addAll(in.list(one -> new Slip(one.signed() + shiftUs, one.signed() + shiftUs, one.signed())));
     hasEverSlipped = !slips.isEmpty();
     known =
-        in.optional(one -> new TimeFix(one.signed(), new TimeInterval(one.signed(), one.signed())));
+        in.optional(one -> new TimeFix(one.signed() + shiftUs, new TimeInterval(one.signed(), one.signed())));
   }
 
   private synchronized long slippedSinceUs(long fromUs) {

@@ -91,7 +91,7 @@ final class Evaluator {
   private long requests = 1;
   private long ranks;
   private LostTime lost;
-  private boolean hadEarlierRun;
+  private volatile boolean hadEarlierRun;
   private volatile boolean isIdNew;
   private final KnownSenders knownSenders;
   private volatile boolean hasForgottenSenders;
@@ -286,12 +286,13 @@ final class Evaluator {
   }
 
   /** Takes a scrape, whose age counts from when it was read, or from now if that is earlier. */
-  void publish(Feed feed, Scrape scrape, ScrapeContext context, long readAtUs) {
+  void publish(Feed feed, Scrape scrape, ScrapeContext taken, long readAtUs) {
     change(
         () -> {
           if (!feed.isClosed()) {
             Prefetch.keep(feed.prefetch() + Block.prefetch(blocks, feed));
             graph.beforeScrape(feed);
+            ScrapeContext context = taken.onLastingClock();
             if (!feed.keepsItsMetricsIn(scrape)) {
               wakeAll();
               feed.noteMetricsOf(scrape);
@@ -355,7 +356,7 @@ final class Evaluator {
   @Nullable ForgottenValues readForgotten(Demand demand, long sinceUs) {
     if (knownSenders.isAnyUnheard(demand.metrics(), clock.monotonicUs() - sinceUs)) {
       return ForgottenValues.UNKNOWN;
-    } else if (!hasForgottenSenders) {
+    } else if (!hasForgottenSenders && !hadEarlierRun) {
       return ForgottenValues.NONE;
     } else if (!lock.tryLock()) {
       return null;
@@ -414,14 +415,14 @@ final class Evaluator {
    *
    * @param index at the losses, which the first checkpoints lack
    */
-  void restore(List<Feed> earlier, WireReader index) {
+  void restore(List<Feed> earlier, WireReader index, long shiftUs) {
     change(
         () -> {
           wakeAll();
           earlier.forEach(graph::add);
           earlier.forEach(graph::remove);
           if (index.hasRemaining()) {
-            graph.restoreLosses(index);
+            graph.restoreLosses(index, shiftUs);
           }
           long lastReadUs = earlier.stream().mapToLong(Feed::readAtUs).max().orElse(lost.fromUs());
           lost = new LostTime(lastReadUs, clock.monotonicUs(), false);

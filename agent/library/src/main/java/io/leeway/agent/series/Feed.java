@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Feed implements AutoCloseable {
   private static final int MAX_NAME_CHARACTERS = 2_000_000;
 
+  /** A saved feed with this mark has two more times. Earlier builds wrote 0 or 1 in its place. */
+  private static final int HAS_RESUMED = 2;
+
   private final Evaluator evaluator;
   private final FeedConfig config;
   private volatile long maxAgeUs;
@@ -69,6 +72,12 @@ public final class Feed implements AutoCloseable {
   private volatile String lastingName = "";
   private boolean isOfEarlierRun;
   private boolean mayHaveLostScrapes;
+
+  /** When the scrape was taken that followed the last which a restart has lost. */
+  private long resumedAtUs = Long.MIN_VALUE;
+
+  /** What is added to the input's clock, so that it runs on from its samples of an earlier boot. */
+  private long clockLeadUs;
 
   /** Every metric that the input has had, because a page that lacks one may only be incomplete. */
   private volatile Set<String> metrics = Set.of();
@@ -345,15 +354,23 @@ public final class Feed implements AutoCloseable {
     close();
   }
 
-  /** Reads a feed of an earlier run. It is closed, so windows that reach back to it are unknown. */
-  static Feed read(WireReader in, Iterator<byte[]> parts, Evaluator evaluator) {
+  /**
+   * Reads a feed of an earlier run. It is closed, so windows that reach back to it are unknown.
+   *
+   * @param shiftUs what turns that run's monotonic times into this one's
+   */
+  static Feed read(WireReader in, Iterator<byte[]> parts, Evaluator evaluator, long shiftUs) {
     Feed feed =
         new Feed(evaluator, FeedConfig.of(Duration.ZERO).withLabels(Labels.read(in)), in.flag());
     feed.onClose();
     feed.isOfEarlierRun = true;
-    in.flag(); // The format says whether scrapes were lost, which no file can rule out.
+    if (in.octet() == HAS_RESUMED) {
+      feed.resumedAtUs = in.signed();
+      feed.clockLeadUs = in.signed();
+    }
+    feed.clockLeadUs -= shiftUs;
     feed.lastingName = in.text();
-    feed.readAtUs = in.signed();
+    feed.readAtUs = in.signed() + shiftUs;
     feed.metrics = Set.copyOf(in.texts());
     feed.recording = in.optional(one -> Recording.read(one, parts, feed));
     return feed;
@@ -361,7 +378,12 @@ public final class Feed implements AutoCloseable {
 
   void write(WireWriter out, List<byte[]> parts, List<SavedWindow> longWindows) {
     config.labels().write(out);
-    out.flag(isOfGauges).flag(true).text(lastingName).signed(readAtUs).texts(metrics);
+    boolean hasResumed = resumedAtUs != Long.MIN_VALUE || clockLeadUs != 0;
+    out.flag(isOfGauges).octet(hasResumed ? HAS_RESUMED : 1);
+    if (hasResumed) {
+      out.signed(resumedAtUs).signed(clockLeadUs);
+    }
+    out.text(lastingName).signed(readAtUs).texts(metrics);
     out.optional(
         outlastsRestarts() ? recording : null, (it, to) -> it.write(to, parts, longWindows));
   }
@@ -377,6 +399,8 @@ public final class Feed implements AutoCloseable {
       recording = inherited;
       mayHaveLostScrapes = true;
       readAtUs = earlier.readAtUs;
+      resumedAtUs = earlier.resumedAtUs;
+      clockLeadUs = earlier.clockLeadUs;
       metrics = Set.copyOf(earlier.metrics.stream().filter(inherited::has).toList());
       earlier.recording = null;
       earlier.metrics = Set.of();
@@ -452,6 +476,14 @@ public final class Feed implements AutoCloseable {
         + slips.errorBetweenUs(fromUs + leadUs - maxAgeUs, untilUs + leadUs);
   }
 
+  long resumedAtUs() {
+    return resumedAtUs;
+  }
+
+  long clockLeadUs() {
+    return clockLeadUs;
+  }
+
   /** Counts the scrapes that it has published. */
   long scrapes() {
     return scrapes;
@@ -470,7 +502,9 @@ public final class Feed implements AutoCloseable {
     }
     // A restart between two reads has skipped none, if the second is only a little late.
     boolean isOnTime = intervalUs != Long.MAX_VALUE && nowUs - readAtUs <= intervalUs * 3 / 2;
-    kept.add(scrape, mayHaveLostScrapes && !isOnTime ? context.afterLoss() : context);
+    boolean followsLoss = mayHaveLostScrapes && !isOnTime;
+    kept.add(scrape, followsLoss ? context.afterLoss() : context);
+    resumedAtUs = followsLoss ? context.atUs() : resumedAtUs;
     mayHaveLostScrapes = false;
     failed = false;
     if (scrapes++ == 0) {

@@ -1,5 +1,9 @@
 package io.leeway.agent.series;
 
+import java.util.IdentityHashMap;
+import java.util.function.UnaryOperator;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.expression.ServerExpression;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +15,14 @@ final class GivenNode extends Node {
     super(List.of());
     this.series = series;
     this.values = values;
+  }
+
+  /** Computes an expression again from its node's leaves, each of which a function may replace. */
+  static Node computeAgain(
+      ServerExpression expression, Node top, UnaryOperator<Node> ofLeaf, Graph graph) {
+    Map<ServerExpression, Node> given = new IdentityHashMap<>();
+    giveLeaves(expression, top, ofLeaf, given);
+    return computeAbove(expression, given, graph, new ArrayList<>());
   }
 
   /** Computes a part from those that are given, and lists each node after its operands. */
@@ -31,6 +43,22 @@ final class GivenNode extends Node {
     node.update();
     nodes.add(node);
     return node;
+  }
+
+  private static void giveLeaves(
+      ServerExpression part,
+      Node node,
+      UnaryOperator<Node> ofLeaf,
+      Map<ServerExpression, Node> given) {
+    if (part instanceof SeriesSelector || part instanceof WindowCall) {
+      Node leaf = ofLeaf.apply(node);
+      given.put(part, new GivenNode(leaf.series, leaf.values));
+    } else {
+      List<ServerExpression> operands = part.operands();
+      for (int i = 0; i < operands.size(); i++) {
+        giveLeaves(operands.get(i), node.operand(i), ofLeaf, given);
+      }
+    }
   }
 
   @Override

@@ -175,8 +175,8 @@ final class Graph {
     leaves().forEach(leaf -> leaf.onLoss(loss, nowUs));
   }
 
-  void restoreLosses(WireReader index) {
-    losses.read(index);
+  void restoreLosses(WireReader index, long shiftUs) {
+    losses.read(index, shiftUs);
     leaves().forEach(losses::tell);
   }
 

@@ -38,9 +38,9 @@ final class Losses {
     out.list(endedAtUs.entrySet(), (it, to) -> it.getKey().write(to.signed(it.getValue())));
   }
 
-  /** Adds what {@link #write} wrote. */
-  void read(WireReader in) {
+  /** Adds what {@link #write} wrote, so much later by the present clock. */
+  void read(WireReader in, long shiftUs) {
     in.list(one -> Map.entry(one.signed(), Loss.read(one)))
-        .forEach(it -> add(it.getValue(), it.getKey()));
+        .forEach(it -> add(it.getValue(), it.getKey() + shiftUs));
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.Arrays;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Unknown;
@@ -63,10 +64,17 @@ final class RebootsNode extends Node {
       seen.note(samples.series[i], samples.values.lo(i), wallUs);
       if (shown == samples) {
         boolean differed = seen.differedBetween(series[i], wallUs + standsUs - insideUs, wallUs);
-        values.set(i, differed ? atLeastOne : Arithmetic.UNKNOWN);
+        values.set(i, differed ? atLeastOne.max(seenOf(series[i])) : Arithmetic.UNKNOWN);
         hasChanged |= differed;
       }
     }
     problem = hasChanged ? null : window.problem;
+  }
+
+  /** Returns the changes that a window has counted across clean reboots, or else none. */
+  private Range seenOf(Labels labels) {
+    boolean hasCounted = window instanceof SelectorNode leaf && leaf.isOneSided();
+    int place = hasCounted ? Arrays.asList(window.series).indexOf(labels) : -1;
+    return place >= 0 && window.values.isPresent(place) ? window.values.get(place) : Arithmetic.ZERO;
   }
 }

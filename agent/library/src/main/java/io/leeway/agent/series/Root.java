@@ -61,6 +61,9 @@ final class Root {
 
   private boolean hasPlainValues;
 
+  /** Whether the last result was of windows that have limits on only one side. */
+  private boolean isOneSided;
+
   private final boolean isCondition;
 
   /** The series of which a condition held, and would still if no sender had been forgotten. */
@@ -138,7 +141,7 @@ final class Root {
 
   /** Whether its last result can be repeated by a program. */
   boolean isPlain() {
-    return hasPlainValues || isFilling();
+    return !isOneSided && (hasPlainValues || isFilling());
   }
 
   boolean isFilling() {
@@ -192,7 +195,11 @@ final class Root {
   @Nullable ForgottenValues readForgotten(Graph graph, long sinceUs) {
     WithForgotten supposed = new WithForgotten(graph, sinceUs);
     if (isSuspended() || top().problem != null) {
-      return null;
+      return isOneSided ? ForgottenValues.NONE : null;
+    } else if (Arrays.stream(nodes)
+        .anyMatch(node -> node instanceof SelectorNode leaf && leaf.spansALoss())) {
+      // A mean that lacks the samples of a restart may end no page.
+      return ForgottenValues.UNKNOWN;
     }
     Node added =
         !isCondition && expression instanceof Aggregation top && supposed.affectsAnyOf(nodes)
@@ -223,15 +230,45 @@ final class Root {
     reviewAtUs = graph.nowUs() + REVIEW_US;
     logged = true;
     hasPlainValues = false;
+    isOneSided = false;
     if (top.problem == null) {
       logValues(top, graph);
-    } else {
+    } else if (!logWhatSurelyHolds(top, graph)) {
       ends = NO_ENDS;
       log.addUnknown(
           top.problem == Unknown.INPUT_FAILED && lacksOnlyUnreadInputs()
               ? Unknown.INPUT_UNREAD
               : top.problem);
     }
+  }
+
+  /**
+   * Logs a condition whose windows span a restart, if it holds of some series whatever was lost.
+   * Otherwise the server stays missing, which a tolerance can cover and an open interval cannot.
+   */
+  private boolean logWhatSurelyHolds(Node top, Graph graph) {
+    if (!isCondition || top.problem != Unknown.WINDOW_FILLING || top.readsGauge()) {
+      return false;
+    }
+    List<Node> unknown =
+        Arrays.stream(nodes).filter(it -> it.problem != null && it.operands().isEmpty()).toList();
+    if (!unknown.stream().allMatch(it -> it instanceof SelectorNode leaf && leaf.isOneSided())) {
+      return false;
+    }
+    Node again = GivenNode.computeAgain(expression, top, Root::withOpenEnds, graph);
+    isOneSided =
+        again.problem == null
+            && Arrays.stream(again.values.presentIndexes())
+                .anyMatch(i -> !Arithmetic.isUnknown(again.values.get(i)));
+    if (isOneSided) {
+      logPresent(again.series, again.values, graph);
+    }
+    return isOneSided;
+  }
+
+  private static Node withOpenEnds(Node leaf) {
+    Node window = leaf instanceof RebootsNode && leaf.problem != null ? leaf.operand(0) : leaf;
+    return window.problem == null ? window : ((SelectorNode) window).withOpenEnds();
   }
 
   private boolean lacksOnlyUnreadInputs() {

@@ -11,6 +11,14 @@ package io.leeway.agent.series;
  */
 record ScrapeContext(
     Feed feed, long atUs, long doubtUs, long wallUs, long maxAgeUs, boolean followsLoss) {
+  /** Returns the same, on the clock that the feed's samples of earlier boots were dated by. */
+  ScrapeContext onLastingClock() {
+    long leadUs = feed.clockLeadUs();
+    return leadUs == 0
+        ? this
+        : new ScrapeContext(feed, atUs + leadUs, doubtUs, wallUs, maxAgeUs, followsLoss);
+  }
+
   ScrapeContext afterLoss() {
     return new ScrapeContext(feed, atUs, doubtUs, wallUs, maxAgeUs, true);
   }
@@ -23,7 +31,7 @@ record ScrapeContext(
   long intervals() {
     long intervalUs = feed.intervalUs();
     // An interval that begins just as the read does is among them.
-    return Math.max(1, (Math.floorMod(atUs - 1, intervalUs) + doubtUs) / intervalUs);
+    return Math.max(1, (Math.floorMod(atUs - feed.clockLeadUs() - 1, intervalUs) + doubtUs) / intervalUs);
   }
 
   /** Returns how far the clock may have slipped in a window that ends with this scrape. */

@@ -70,6 +70,12 @@ final class SelectedSeries {
   /** The gaps that were too long for its window, and that its offset has yet to pass. */
   private final List<TimeInterval> outages = new ArrayList<>(0);
 
+  private final AcrossLoss acrossLoss;
+  private boolean isOneSided;
+
+  /** When the scrape was taken that followed the last samples which its history has lost. */
+  private long resumedAtUs = Long.MIN_VALUE;
+
   /** When it last remembered a series that had gone. */
   private long lastAbsenceUs = Long.MIN_VALUE;
 
@@ -100,6 +106,7 @@ final class SelectedSeries {
     this.feed = feed;
     this.reachUs = selection.reachUs();
     this.stages = selection.newStages();
+    this.acrossLoss = AcrossLoss.of(selection.expression());
   }
 
   /**
@@ -217,8 +224,10 @@ final class SelectedSeries {
     outages.addAll(other.outages);
     sampleDoubtUs = other.sampleDoubtUs;
     beganAtUs = other.beganAtUs;
+    resumedAtUs = other.resumedAtUs;
     lastAbsenceUs = sampledAtUs;
     problem = other.problem;
+    isOneSided = other.isOneSided;
     taken = other.taken;
     needed = UP_TO_DATE;
   }
@@ -228,6 +237,7 @@ final class SelectedSeries {
     hasAbandonedOne = true;
     abandoned = new SelectedSeries(selection, feed);
     abandoned.beganAtUs = beganAtUs;
+    abandoned.resumedAtUs = resumedAtUs;
     abandoned.stages = stages;
     abandoned.series = series;
     abandoned.indexes = indexes;
@@ -305,7 +315,7 @@ final class SelectedSeries {
     return recording != null
         && reachUs > 0
         && (!isPartial() || reachUs == selection.windowUs())
-        && !stages[0].needsEverySample()
+        && outlastsALoss()
         && !recording.reaches(metric, lookBackUs(), feed);
   }
 
@@ -313,6 +323,7 @@ final class SelectedSeries {
     WireWriter out = new WireWriter().list(Arrays.asList(series), Labels::write);
     transfer(Transfer.to(out));
     out.list(outages, (it, to) -> to.signed(it.earliestUs()).signed(it.latestUs()));
+    out.signed(resumedAtUs);
     long next = Math.min(needed, Objects.requireNonNull(feed.recording()).next());
     return new SavedWindow(selection.savedName(), metric, next, selection.server(), out.toBytes());
   }
@@ -328,6 +339,7 @@ final class SelectedSeries {
     if (in.hasRemaining()) {
       outages.addAll(in.list(one -> new TimeInterval(one.signed(), one.signed())));
     }
+    resumedAtUs = in.hasRemaining() ? in.signed() : Long.MIN_VALUE;
     selection = present.withServer(saved.server());
     relabel(present);
     return sampled;
@@ -381,6 +393,7 @@ final class SelectedSeries {
       if (isBrokenByLossBefore(scrape)) {
         forgetHistory();
       }
+      noteAnyLossBefore(scrape);
       problem = family.problem();
       return true;
     } else if (family.problem() != null) {
@@ -393,6 +406,9 @@ final class SelectedSeries {
     long atUs = scrape.atUs();
     boolean isMisled = sampled && wouldBeMisledBy(family);
     boolean restarts = isMisled || (sampled && !continuesAt(scrape, family));
+    if (!restarts && !staysWithoutMetric(family)) {
+      noteAnyLossBefore(scrape);
+    }
     boolean same = !restarts && family.series().equals(offered) && !hasExpired(atUs);
     if (!same) {
       Matches selected = select(family.series());
@@ -476,7 +492,7 @@ final class SelectedSeries {
         isMetricHeard
             && !feed.outlastsRestarts()
             && selection.expression() instanceof WindowCall
-            && !stages[0].needsEverySample()
+            && outlastsALoss()
             && lost.isAtMost(reachUs / LONGEST_GAP_DIVISOR);
     return !isBridged && (problem != null || isBehind() || isPartial());
   }
@@ -538,14 +554,12 @@ final class SelectedSeries {
   }
 
   private boolean continuesAt(ScrapeContext scrape, Family family) {
-    boolean staysWithoutMetric =
-        series.length == 0 && family.series().isEmpty() && family.series().equals(offered);
     long gapUs = scrape.atUs() - sampledAtUs;
     long longestUs = Math.max(scrape.maxAgeUs(), reachUs / LONGEST_GAP_DIVISOR);
     return stages.length == 0
         || (gapUs > 0
             && gapUs <= longestUs
-            && (staysWithoutMetric || !isBrokenByLossBefore(scrape))
+            && (staysWithoutMetric(family) || !isBrokenByLossBefore(scrape))
             && !(reachUs == selection.windowUs() && isGapTooLongForWindow(scrape)));
   }
 
@@ -569,8 +583,32 @@ final class SelectedSeries {
     return !outages.isEmpty() && outages.get(0).earliestUs() < endUs + errorUs;
   }
 
+  private boolean staysWithoutMetric(Family family) {
+    return series.length == 0 && family.series().isEmpty() && family.series().equals(offered);
+  }
+
   private boolean isBrokenByLossBefore(ScrapeContext scrape) {
-    return scrape.followsLoss() && stages.length > 0 && stages[0].needsEverySample();
+    return scrape.followsLoss() && stages.length > 0 && !outlastsALoss();
+  }
+
+  private boolean outlastsALoss() {
+    return !stages[0].needsEverySample() || acrossLoss != AcrossLoss.NOTHING;
+  }
+
+  private void noteAnyLossBefore(ScrapeContext scrape) {
+    if (sampled && scrape.followsLoss() && acrossLoss != AcrossLoss.NOTHING) {
+      resumedAtUs = scrape.atUs();
+    }
+  }
+
+  /** Returns whether its results are only of the samples on both sides of some that are lost. */
+  boolean spansALoss() {
+    return resumedAtUs > sampledAtUs - reachUs;
+  }
+
+  /** Returns whether it is unknown only for that, and so its results are limits on one side. */
+  boolean isOneSided() {
+    return isOneSided && problem() == Unknown.WINDOW_FILLING && !isBehind();
   }
 
   private boolean wouldBeMisledBy(Family family) {
@@ -614,6 +652,8 @@ final class SelectedSeries {
     values = Values.NONE;
     offered = null;
     sampled = false;
+    resumedAtUs = Long.MIN_VALUE;
+    isOneSided = false;
     outages.clear();
   }
 
@@ -634,6 +674,8 @@ final class SelectedSeries {
     sampled = true;
     sampledAtUs = scrape.atUs();
     sampleDoubtUs = scrape.doubtUs();
+    isOneSided = problem == null && acrossLoss.isOneSided() && spansALoss();
+    problem = isOneSided ? Unknown.WINDOW_FILLING : problem;
   }
 
   private boolean hasExpired(long atUs) {

@@ -176,7 +176,8 @@ record Selection(
       Delay delay = new Delay(MICROSECONDS.convert(selector.offset()));
       stages.add(orPartial(delay, new Summary.Nothing()));
     }
-    selector.partialReach().ifPresent(reach -> stages.add(new Youth(MICROSECONDS.convert(reach))));
+    selector.partialReach().ifPresent(reach -> stages.add(new Youth(MICROSECONDS.convert(reach), false)));
+    selector.restartedReach().ifPresent(reach -> stages.add(new Youth(MICROSECONDS.convert(reach), true)));
     return stages.toArray(Stage[]::new);
   }
 

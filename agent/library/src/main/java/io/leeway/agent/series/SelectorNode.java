@@ -204,6 +204,31 @@ final class SelectorNode extends Node {
     mayLackSamples = mayLack;
   }
 
+  /** Returns whether some window goes by the samples on both sides of a restart. */
+  boolean spansALoss() {
+    return Arrays.stream(byFeed).anyMatch(part -> part.window().spansALoss());
+  }
+
+  /** Returns whether it is unknown only since lost samples may have moved its results one way. */
+  boolean isOneSided() {
+    return problem == Unknown.WINDOW_FILLING
+        && !mayLackSamples
+        && spansALoss()
+        && Arrays.stream(byFeed)
+            .filter(this::bearsOnIt)
+            .allMatch(part -> part.problem() == null || part.window().isOneSided());
+  }
+
+  /** Returns its results with room for whatever was lost. It must be one-sided. */
+  Node withOpenEnds() {
+    AcrossLoss across = AcrossLoss.of(selection.expression());
+    Values widened = new Values(series.length);
+    for (int i : values.presentIndexes()) {
+      widened.set(i, across.widen(values.get(i)));
+    }
+    return new GivenNode(series, widened);
+  }
+
   @Nullable Gauge gauge() {
     return gauge;
   }

@@ -209,13 +209,31 @@ public final class SeriesStore {
    * vouches that the parts are whole, and are of this server and of this monotonic clock.
    */
   public void restore(List<byte[]> saved) {
+    WireReader rest = restore(saved, 0);
+    if (rest.hasRemaining()) {
+      notes.read(rest);
+    }
+  }
+
+  /**
+   * The same, for a run of an earlier boot that {@linkplain ClockSlips#knowsTheTime knew the time}.
+   *
+   * @param shiftUs about what turns its monotonic times into this one's. Any error shows as a slip
+   *     when the cluster's time is next heard, which is before the first report.
+   */
+  public void restoreOfEarlierBoot(List<byte[]> saved, long shiftUs) {
+    restore(saved, shiftUs);
+  }
+
+  /** Returns the index at the inputs' notes. */
+  private WireReader restore(List<byte[]> saved, long shiftUs) {
     Iterator<byte[]> parts = saved.iterator();
     WireReader index = WireReader.ofTrusted(parts.next());
-    evaluator.restore(index.list(in -> Feed.read(in, parts, evaluator)), index);
+    evaluator.restore(index.list(in -> Feed.read(in, parts, evaluator, shiftUs)), index, shiftUs);
     if (index.hasRemaining()) {
-      slips.read(index);
-      notes.read(index);
+      slips.read(index, shiftUs);
     }
+    return index;
   }
 
   /**

@@ -37,9 +37,7 @@ record WithForgotten(Graph graph, long sinceUs) {
   }
 
   Node evaluate(ServerExpression expression, Node top) {
-    Map<ServerExpression, Node> given = new IdentityHashMap<>();
-    giveLeaves(expression, top, given);
-    return GivenNode.computeAbove(expression, given, graph, new ArrayList<>());
+    return GivenNode.computeAgain(expression, top, this::withForgotten, graph);
   }
 
   /**
@@ -81,16 +79,9 @@ record WithForgotten(Graph graph, long sinceUs) {
     };
   }
 
-  private void giveLeaves(ServerExpression part, Node node, Map<ServerExpression, Node> given) {
-    if (node instanceof SelectorNode leaf && leaf.forgotten() != null) {
-      given.put(part, leaf.forgotten().addedTo(leaf, sinceUs, graph.nowUs()));
-    } else if (part instanceof SeriesSelector || part instanceof WindowCall) {
-      given.put(part, new GivenNode(node.series, node.values));
-    } else {
-      List<ServerExpression> operands = part.operands();
-      for (int i = 0; i < operands.size(); i++) {
-        giveLeaves(operands.get(i), node.operand(i), given);
-      }
-    }
+  private Node withForgotten(Node node) {
+    return node instanceof SelectorNode leaf && leaf.forgotten() != null
+        ? leaf.forgotten().addedTo(leaf, sinceUs, graph.nowUs())
+        : node;
   }
 }

@@ -3,12 +3,20 @@ package io.leeway.agent.series;
 import io.leeway.protocol.expression.Unknown;
 import org.jspecify.annotations.Nullable;
 
-/** Lets a feed's series through only while a window of this reach would be partial there. */
-record Youth(long reachUs) implements Stage {
+/**
+ * Lets a feed's series through only while a window of this reach would be partial there.
+ *
+ * @param isOfRestart whether it would be for samples lost in a restart, and not for a new server
+ */
+record Youth(long reachUs, boolean isOfRestart) implements Stage {
   @Override
   public @Nullable Unknown apply(Values values, ScrapeContext scrape, SampleNotes notes) {
     Feed feed = scrape.feed();
-    if (!feed.mayBePartial(reachUs) || scrape.atUs() - feed.firstSampledAtUs() >= reachUs) {
+    boolean isPartial =
+        isOfRestart
+            ? feed.resumedAtUs() > scrape.atUs() - reachUs
+            : feed.mayBePartial(reachUs) && scrape.atUs() - feed.firstSampledAtUs() < reachUs;
+    if (!isPartial) {
       values.clear();
     }
     return null;

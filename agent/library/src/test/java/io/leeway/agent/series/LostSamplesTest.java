@@ -1,5 +1,11 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.datagram.ForgottenValues;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.Constant;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Operator;
 import static io.leeway.agent.series.StoreFixture.over;
 import static io.leeway.agent.series.StoreFixture.sum;
 import static io.leeway.protocol.expression.WindowCall.Function.INCREASE;
@@ -19,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Windows that reach back to a time which the agent did not see. */
 class LostSamplesTest {
@@ -326,16 +331,78 @@ class LostSamplesTest {
     assertThat(next.read(mean)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "AVG_OVER_TIME, true, 100, 1.0",
+    "AVG_OVER_TIME, true, 3000, 1.0",
+    "AVG_OVER_TIME, false, 100, WINDOW_FILLING",
+    "DERIV, true, 3000, 0.0",
+    "SUM_OVER_TIME, true, 100, WINDOW_FILLING",
+    "COUNT_OVER_TIME, true, 100, WINDOW_FILLING",
+    "MAX_OVER_TIME, true, 100, WINDOW_FILLING"
+  })
+  void aServerIsSoonBackInAMeanAfterACleanRestartIfItsQueryAllowsPartialWindows(
+      WindowCall.Function function, boolean isAllowed, int windowS, String expected) {
+    SeriesSelector x = SeriesSelector.of("x");
+    Duration window = Duration.ofSeconds(windowS);
+    ServerExpression mean = sum(WindowCall.of(function, isAllowed ? x.allowingPartial() : x, window));
+    ServerExpression partial = sum(x.whileRestarted(window));
+    run.want(mean, partial);
+    run.pass(2 * windowS, "x 1");
+    assertThat(run.read(partial)).isEmpty();
+    Run next = run.restart();
+    next.want(mean, partial);
+    next.pass(3, "x 1");
+
+    assertThat(next.read(mean)).isEqualTo(expected);
+    assertThat(next.read(partial)).isEqualTo("1.0");
+    next.pass(windowS, "x 1");
+    assertThat(next.read(partial)).isEmpty();
+  }
+
   @Test
-  @ExpectedToFail("Bug 1822: only rates and offsets bridge a clean restart")
-  void aServerIsSoonBackInAMeanAfterACleanRestart() {
-    ServerExpression mean = ofJob("page", WindowCall.Function.AVG_OVER_TIME, 100);
+  void aMeanThatLacksTheSamplesOfARestartEndsNoPage() {
+    SeriesSelector x = SeriesSelector.of("x").allowingPartial();
+    ServerExpression mean =
+        sum(WindowCall.of(WindowCall.Function.AVG_OVER_TIME, x, Duration.ofSeconds(100)));
     run.pass(200, "x 1");
     Run next = run.restart();
     next.want(mean);
-    next.pass(40, "x 1");
 
-    assertThat(next.read(mean)).isEqualTo("1.0");
+    next.pass(95, "x 1");
+    assertThat(next.store.readForgotten(mean, 0)).isEqualTo(ForgottenValues.UNKNOWN);
+    next.pass(10, "x 1");
+    assertThat(next.store.readForgotten(mean, 0)).isEqualTo(ForgottenValues.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CHANGES, GREATER, 0, 100, true",
+    "CHANGES, GREATER, 0, 3000, true",
+    "CHANGES, GREATER, 1, 100, false",
+    "CHANGES, LESS, 5, 100, false",
+    "RESETS, GREATER, 0, 100, true",
+    "MAX_OVER_TIME, GREATER, 8, 3000, true",
+    "MAX_OVER_TIME, LESS, 20, 100, false",
+    "MIN_OVER_TIME, LESS, 2, 100, true",
+    "MIN_OVER_TIME, GREATER, 0, 100, false"
+  })
+  void aConditionHoldsAcrossACleanRestartOnlyIfNoLostSampleCouldUndoIt(
+      WindowCall.Function function, Operator test, double level, int windowS, boolean holds) {
+    WindowCall call = WindowCall.of(function, SeriesSelector.of("x"), Duration.ofSeconds(windowS));
+    ServerExpression condition =
+        new Aggregation(
+            Aggregation.Function.MAX, LabelChoice.ALL, Binary.of(test, call, new Constant(level)));
+    run.want(condition, sum(call));
+    run.pass(2 * windowS, "x 9");
+    Run next = run.restart();
+    next.want(condition, sum(call));
+    next.pass(3, "x 1");
+
+    assertThat(next.read(condition)).matches(holds ? ".job, page.=.*\\d" : "WINDOW_FILLING");
+    assertThat(next.read(sum(call))).isEqualTo("WINDOW_FILLING");
+    next.pass(windowS * 11 / 10, "x 1");
+    assertThat(next.read(sum(call))).matches("[01].0");
   }
 
   @ParameterizedTest

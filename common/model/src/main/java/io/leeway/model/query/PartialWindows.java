@@ -26,6 +26,7 @@ final class PartialWindows {
   private record Longest(Term term, SeriesSelector selector, Duration reach) {
     boolean covers(Longest other) {
       return reach.compareTo(other.reach) >= 0
+          && meansIn(term).containsAll(meansIn(other.term))
           && selector.metric().equals(other.selector.metric())
           && other.selector.tests().containsAll(selector.tests())
           && other.term.selector().matchers().containsAll(term.selector().matchers());
@@ -44,6 +45,17 @@ final class PartialWindows {
       }
     }
     return kept.stream().map(PartialWindows::countFor).toList();
+  }
+
+  /** Returns selectors that have series while a term's means omit the samples of a restart. */
+  private static List<ServerExpression> meansIn(Term term) {
+    List<ServerExpression> marked = new ArrayList<>();
+    for (ServerExpression part : term.expression().parts()) {
+      if (part instanceof WindowCall call && call.mayOmitSamples()) {
+        marked.add(call.selector().whileRestarted(call.window()));
+      }
+    }
+    return marked.stream().distinct().toList();
   }
 
   private static Stream<Longest> longestIn(Term term) {
@@ -68,8 +80,10 @@ final class PartialWindows {
     ServerExpression nothing =
         Binary.of(Operator.LESS, Aggregation.of(Aggregation.Function.GROUP, own), new Constant(0));
     ServerExpression partial = longest.selector.whilePartial(longest.reach);
+    ServerExpression any =
+        meansIn(longest.term).stream().reduce(partial, (a, b) -> Binary.of(Operator.OR, a, b));
     ServerExpression count =
-        Aggregation.of(Aggregation.Function.GROUP, Binary.of(Operator.OR, partial, nothing));
+        Aggregation.of(Aggregation.Function.GROUP, Binary.of(Operator.OR, any, nothing));
     try {
       ServerExpressionCodec.encode(count);
       return new Term(Reduction.SUM, count, longest.term.selector());

@@ -23,6 +23,7 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
   /** The label by which selectors are marked for partial windows. */
   public static final String PARTIAL = "__partial__";
 
+  private static final String RESTARTED = "__restarted__";
   private static final String GAUGE = "__gauge__";
   private static final LabelMatcher MAY_BE_PARTIAL =
       new LabelMatcher(PARTIAL, LabelMatcher.Kind.NOT_EQUAL, "no");
@@ -76,15 +77,32 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
 
   /** Returns the time that was given to {@link #whilePartial}, if it was. */
   public Optional<Duration> partialReach() {
+    return reachOf(PARTIAL);
+  }
+
+  /** As {@link #whilePartial}, but while looking so far back would span samples lost in a restart. */
+  public SeriesSelector whileRestarted(Duration reach) {
+    String millis = Long.toString(reach.toMillis());
+    return with(new LabelMatcher(RESTARTED, LabelMatcher.Kind.EQUAL, millis), Duration.ZERO);
+  }
+
+  /** Returns the time that was given to {@link #whileRestarted}, if it was. */
+  public Optional<Duration> restartedReach() {
+    return reachOf(RESTARTED);
+  }
+
+  private Optional<Duration> reachOf(String label) {
     return matchers.stream()
-        .filter(mark -> mark.label().equals(PARTIAL) && mark.value().matches("\\d{1,12}"))
+        .filter(mark -> mark.label().equals(label) && mark.value().matches("\\d{1,12}"))
         .map(mark -> Duration.ofMillis(Long.parseLong(mark.value())))
         .findFirst();
   }
 
   /** Returns the matchers but for the marks of partial windows. */
   public List<LabelMatcher> tests() {
-    return matchers.stream().filter(matcher -> !matcher.label().equals(PARTIAL)).toList();
+    return matchers.stream()
+        .filter(matcher -> !matcher.label().equals(PARTIAL) && !matcher.label().equals(RESTARTED))
+        .toList();
   }
 
   private SeriesSelector with(LabelMatcher mark, Duration ago) {

@@ -65,4 +65,17 @@ public record WindowCall(
   public List<ServerExpression> operands() {
     return List.of(selector);
   }
+
+  /**
+   * Returns whether its query allows it to go by the samples on both sides of a restart. A sum or a
+   * count never may, since the lost samples would read as a fall.
+   */
+  public boolean mayOmitSamples() {
+    return selector.allowsPartial()
+        && selector.offset().isZero()
+        && switch (function) {
+          case AVG_OVER_TIME, STDDEV_OVER_TIME, STDVAR_OVER_TIME, DERIV, PREDICT_LINEAR -> true;
+          default -> false;
+        };
+  }
 }
