@@ -1,5 +1,8 @@
 package io.leeway.coordinator.alert;
 
+import java.util.NavigableSet;
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -85,18 +88,17 @@ final class ForgottenSenders {
     long instantUs = answer.timestampUs();
     boolean hasMissedABeat = followedAtUs < instantUs - beatUs;
     followedAtUs = instantUs;
-    long sinceUs =
-        rows.stream().filter(Page::isActive).mapToLong(Page::sinceUs).min().orElse(Long.MAX_VALUE);
-    namedAtUs.values().removeIf(atUs -> atUs < sinceUs);
-    unknownAtUs.values().removeIf(atUs -> atUs < sinceUs);
-    inquiries.keySet().removeIf(question -> question.sinceUs() < sinceUs);
-    MissingMembers missing = answer.result().coverage().missing();
-    boolean isAnyInDoubt = hasMissedABeat || answer.members() == 0 || missing.count() > MAX_LISTED;
-    if (sinceUs == Long.MAX_VALUE || (missing.count() == 0 && !isAnyInDoubt)) {
+    List<Page> open = rows.isEmpty() ? List.of() : rows.stream().filter(Page::isActive).toList();
+    forgetWhatEnded(open);
+    if (open.isEmpty()) {
       return;
     }
-    rows.stream()
-        .filter(Page::isActive)
+    MissingMembers missing = answer.result().coverage().missing();
+    boolean isAnyInDoubt = hasMissedABeat || answer.members() == 0 || missing.count() > MAX_LISTED;
+    if (missing.count() == 0 && !isAnyInDoubt) {
+      return;
+    }
+    open.stream()
         .flatMap(row -> serversOf(row).stream())
         .filter(server -> isAnyInDoubt || missing.mayInclude(server))
         .forEach(server -> namedAtUs.put(server, instantUs));
@@ -165,6 +167,19 @@ final class ForgottenSenders {
       }
     }
     return new Hold(isAwaited, holding);
+  }
+
+  private void forgetWhatEnded(List<Page> open) {
+    if (namedAtUs.isEmpty() && unknownAtUs.isEmpty() && inquiries.isEmpty()) {
+      return;
+    }
+    NavigableSet<Long> openedAtUs = open.stream().map(Page::sinceUs).collect(toCollection(TreeSet::new));
+    namedAtUs.values().removeIf(atUs -> openedAtUs.floor(atUs) == null);
+    unknownAtUs.values().removeIf(atUs -> openedAtUs.floor(atUs) == null);
+    inquiries.keySet().removeIf(question -> !openedAtUs.contains(question.sinceUs()));
+    if (namedAtUs.size() > MAX_UNNAMED + open.stream().mapToInt(row -> serversOf(row).size()).sum()) {
+      namedAtUs.keySet().retainAll(open.stream().flatMap(row -> serversOf(row).stream()).collect(toSet()));
+    }
   }
 
   private static List<String> serversOf(Page row) {

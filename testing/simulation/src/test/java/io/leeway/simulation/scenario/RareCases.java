@@ -22,6 +22,24 @@ import java.util.stream.Stream;
 public final class RareCases {
   private RareCases() {}
 
+  /** A value is high for three beats at a time, and unknown for longer than a wait in between. */
+  public static final class RareSamples implements Runnable {
+    @Override
+    public void run() {
+      ScenarioCluster scene = new ScenarioCluster();
+      scene.startRun("job", "a", 1, 900);
+      scene.put("high", "max(load{instance=\"job\"}) > 800 for 9s");
+      for (int turn = 0; turn < 4; turn++) {
+        scene.set("job", Double.NaN);
+        scene.run(8 * BEAT_US);
+        scene.set("job", 900);
+        assertThat(answersTo("high", scene.run(3 * BEAT_US)))
+            .isNotEmpty()
+            .noneMatch(answer -> answer.result().alert() == AlertState.FIRING);
+      }
+    }
+  }
+
   /**
    * A coordinator speaks for another's site in place of its own. The sites are of one size, so the
    * members would add up if both coordinators were believed.

@@ -99,6 +99,9 @@ class PlantedBugsTest {
         "TruePartialWindows",
         new Patch("agent.Source", "order.isToNewSource() && !wasEnrolled", "!wasEnrolled")),
 
+    A_PAUSE_WITHOUT_SAMPLES_HAS_NO_LIMIT(
+        "TrueAlerts", new Patch("coordinator.alert.WaitRun", "pause < beatsBack)", "true)")),
+
     A_PAGE_IS_NOT_KEPT_FIRING(
         "KeptPages",
         new Patch("coordinator.alert.PageRules", "sinceWrittenUs < alert.keepUs()", "false")),
@@ -623,6 +626,7 @@ reports[source] = said = new SourceReport(
                   new RareCases.SeriesBesideAGauge()),
               entry(Bug.A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT, new RenewedKeys()),
               entry(Bug.ALERTS_ARE_SHED_FIRST, new ShedAlerts()),
+              entry(Bug.A_PAUSE_WITHOUT_SAMPLES_HAS_NO_LIMIT, new RareCases.RareSamples()),
               entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
               entry(
                   Bug.A_SHARE_IS_NOT_HELD_AGAINST_EACH_SUM_OF_A_RATIO,
