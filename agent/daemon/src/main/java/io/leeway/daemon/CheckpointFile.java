@@ -1,7 +1,5 @@
 package io.leeway.daemon;
 
-import java.util.OptionalLong;
-import java.nio.channels.FileChannel;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.time.Clock;
 import java.io.BufferedInputStream;
@@ -10,6 +8,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,6 +16,7 @@ import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
@@ -144,7 +144,9 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
     }
   }
 
-  /** Returns what the wall clock says must be added to the file's times, if it is another boot's. */
+  /**
+   * Returns what the wall clock says must be added to the file's times, if it is another boot's.
+   */
   private OptionalLong checkHeader(DataInputStream in) throws IOException {
     require(in.readInt() == MARK, "it is no checkpoint");
     require(in.readInt() == VERSION, "it is of another version of Leeway");

@@ -1,9 +1,5 @@
 package io.leeway.daemon;
 
-import io.leeway.protocol.time.TimeFix;
-import io.leeway.protocol.time.TimeInterval;
-import io.leeway.agent.series.SeriesStore;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -12,11 +8,14 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -28,6 +27,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -85,7 +85,8 @@ class CheckpointFileTest {
         };
     rebooted.nowUs = 8_000_000;
 
-    assertThat(new CheckpointFile(path(), "s1", "later", rebooted).restore(rebooted.store)).isTrue();
+    assertThat(new CheckpointFile(path(), "s1", "later", rebooted).restore(rebooted.store))
+        .isTrue();
     ServerExpression rate = EXPRESSIONS.get(1);
     rebooted.store.setExpressions(List.of(rate));
     Feed page = pageOf(rebooted);
@@ -93,7 +94,8 @@ class CheckpointFileTest {
     publishNow(rebooted, page, 3_730);
     rebooted.store.slips().onTime(fixAt(rebooted, lostUs + wallErrorS * 1_000_000L), List.of());
 
-    SeriesStore.Reader reader = rebooted.store.allowingForSlips(rate, rebooted.store.readerOf(rate));
+    SeriesStore.Reader reader =
+        rebooted.store.allowingForSlips(rate, rebooted.store.readerOf(rate));
     assertThat(SeriesProbe.text(reader.between(rebooted.nowUs + 1, rebooted.nowUs + 1)))
         .matches(expected);
   }

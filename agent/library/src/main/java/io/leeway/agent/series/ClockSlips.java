@@ -288,10 +288,13 @@ public final class ClockSlips {
   }
 
   synchronized void read(WireReader in, long shiftUs) {
-    slips.addAll(in.list(one -> new Slip(one.signed() + shiftUs, one.signed() + shiftUs, one.signed())));
+    slips.addAll(
+        in.list(one -> new Slip(one.signed() + shiftUs, one.signed() + shiftUs, one.signed())));
     hasEverSlipped = !slips.isEmpty();
     known =
-        in.optional(one -> new TimeFix(one.signed() + shiftUs, new TimeInterval(one.signed(), one.signed())));
+        in.optional(
+            one ->
+                new TimeFix(one.signed() + shiftUs, new TimeInterval(one.signed(), one.signed())));
   }
 
   private synchronized long slippedSinceUs(long fromUs) {

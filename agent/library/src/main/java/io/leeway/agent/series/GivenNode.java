@@ -1,13 +1,13 @@
 package io.leeway.agent.series;
 
-import java.util.IdentityHashMap;
-import java.util.function.UnaryOperator;
 import io.leeway.protocol.expression.SeriesSelector;
-import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** A part whose value is known already, so that the parts above it can be computed once more. */
 final class GivenNode extends Node {

@@ -1,12 +1,12 @@
 package io.leeway.agent.series;
 
-import java.util.Arrays;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Clock;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -75,6 +75,8 @@ final class RebootsNode extends Node {
   private Range seenOf(Labels labels) {
     boolean hasCounted = window instanceof SelectorNode leaf && leaf.isOneSided();
     int place = hasCounted ? Arrays.asList(window.series).indexOf(labels) : -1;
-    return place >= 0 && window.values.isPresent(place) ? window.values.get(place) : Arithmetic.ZERO;
+    return place >= 0 && window.values.isPresent(place)
+        ? window.values.get(place)
+        : Arithmetic.ZERO;
   }
 }

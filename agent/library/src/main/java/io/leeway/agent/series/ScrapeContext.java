@@ -31,7 +31,8 @@ record ScrapeContext(
   long intervals() {
     long intervalUs = feed.intervalUs();
     // An interval that begins just as the read does is among them.
-    return Math.max(1, (Math.floorMod(atUs - feed.clockLeadUs() - 1, intervalUs) + doubtUs) / intervalUs);
+    return Math.max(
+        1, (Math.floorMod(atUs - feed.clockLeadUs() - 1, intervalUs) + doubtUs) / intervalUs);
   }
 
   /** Returns how far the clock may have slipped in a window that ends with this scrape. */

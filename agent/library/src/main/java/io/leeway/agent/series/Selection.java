@@ -176,8 +176,12 @@ record Selection(
       Delay delay = new Delay(MICROSECONDS.convert(selector.offset()));
       stages.add(orPartial(delay, new Summary.Nothing()));
     }
-    selector.partialReach().ifPresent(reach -> stages.add(new Youth(MICROSECONDS.convert(reach), false)));
-    selector.restartedReach().ifPresent(reach -> stages.add(new Youth(MICROSECONDS.convert(reach), true)));
+    selector
+        .partialReach()
+        .ifPresent(reach -> stages.add(new Youth(MICROSECONDS.convert(reach), false)));
+    selector
+        .restartedReach()
+        .ifPresent(reach -> stages.add(new Youth(MICROSECONDS.convert(reach), true)));
     return stages.toArray(Stage[]::new);
   }
 

@@ -1,14 +1,11 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.Aggregation;
-import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,5 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.datagram.ForgottenValues;
-import io.leeway.protocol.expression.Aggregation;
-import io.leeway.protocol.expression.Binary;
-import io.leeway.protocol.expression.Constant;
-import io.leeway.protocol.expression.LabelChoice;
-import io.leeway.protocol.expression.Operator;
 import static io.leeway.agent.series.StoreFixture.over;
 import static io.leeway.agent.series.StoreFixture.sum;
 import static io.leeway.protocol.expression.WindowCall.Function.INCREASE;
@@ -13,7 +7,13 @@ import static io.leeway.protocol.expression.WindowCall.Function.MAX_OVER_TIME;
 import static io.leeway.protocol.expression.WindowCall.Function.RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.protocol.datagram.ForgottenValues;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.Constant;
+import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
@@ -345,7 +345,8 @@ class LostSamplesTest {
       WindowCall.Function function, boolean isAllowed, int windowS, String expected) {
     SeriesSelector x = SeriesSelector.of("x");
     Duration window = Duration.ofSeconds(windowS);
-    ServerExpression mean = sum(WindowCall.of(function, isAllowed ? x.allowingPartial() : x, window));
+    ServerExpression mean =
+        sum(WindowCall.of(function, isAllowed ? x.allowingPartial() : x, window));
     ServerExpression partial = sum(x.whileRestarted(window));
     run.want(mean, partial);
     run.pass(2 * windowS, "x 1");

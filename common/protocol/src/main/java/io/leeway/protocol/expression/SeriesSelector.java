@@ -80,7 +80,9 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
     return reachOf(PARTIAL);
   }
 
-  /** As {@link #whilePartial}, but while looking so far back would span samples lost in a restart. */
+  /**
+   * As {@link #whilePartial}, but while looking so far back would span samples lost in a restart.
+   */
   public SeriesSelector whileRestarted(Duration reach) {
     String millis = Long.toString(reach.toMillis());
     return with(new LabelMatcher(RESTARTED, LabelMatcher.Kind.EQUAL, millis), Duration.ZERO);

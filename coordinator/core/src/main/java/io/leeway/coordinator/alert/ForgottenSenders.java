@@ -1,9 +1,8 @@
 package io.leeway.coordinator.alert;
 
-import java.util.NavigableSet;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
-import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Page;
@@ -24,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -173,12 +173,16 @@ final class ForgottenSenders {
     if (namedAtUs.isEmpty() && unknownAtUs.isEmpty() && inquiries.isEmpty()) {
       return;
     }
-    NavigableSet<Long> openedAtUs = open.stream().map(Page::sinceUs).collect(toCollection(TreeSet::new));
+    NavigableSet<Long> openedAtUs =
+        open.stream().map(Page::sinceUs).collect(toCollection(TreeSet::new));
     namedAtUs.values().removeIf(atUs -> openedAtUs.floor(atUs) == null);
     unknownAtUs.values().removeIf(atUs -> openedAtUs.floor(atUs) == null);
     inquiries.keySet().removeIf(question -> !openedAtUs.contains(question.sinceUs()));
-    if (namedAtUs.size() > MAX_UNNAMED + open.stream().mapToInt(row -> serversOf(row).size()).sum()) {
-      namedAtUs.keySet().retainAll(open.stream().flatMap(row -> serversOf(row).stream()).collect(toSet()));
+    if (namedAtUs.size()
+        > MAX_UNNAMED + open.stream().mapToInt(row -> serversOf(row).size()).sum()) {
+      namedAtUs
+          .keySet()
+          .retainAll(open.stream().flatMap(row -> serversOf(row).stream()).collect(toSet()));
     }
   }
 

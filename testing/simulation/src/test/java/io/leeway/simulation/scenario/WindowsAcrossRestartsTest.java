@@ -1,14 +1,14 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.catalog.state.Page;
-import io.leeway.catalog.state.PageChange;
-import io.leeway.catalog.state.StandingQuery;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.PageChange;
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
@@ -101,7 +101,8 @@ class WindowsAcrossRestartsTest {
   /** Does what a coordinator's host does once a page has opened. */
   private void nameTheServer() {
     StandingQuery query =
-        requireNonNull(fleet.world.coordinators().get(0).coordinatorApi().catalog().queries().get("q"));
+        requireNonNull(
+            fleet.world.coordinators().get(0).coordinatorApi().catalog().queries().get("q"));
     Page named = fleet.activePages("q").get(0).naming(List.of("server"));
     fleet.submit(new PageChange.NameServers(List.of(PageChange.Row.of(query, named))));
   }
