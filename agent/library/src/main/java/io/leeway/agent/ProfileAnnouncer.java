@@ -10,18 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each new relay the server's profile, and gives it again when it changes. The relay asks for
- * one part after another, and a part that gets no reply is sent again at a later beat.
+ * one part after another, and a part that gets no reply is sent again at each beat.
  */
 final class ProfileAnnouncer {
   /** Profiles that only lose names are rationed, so that a metric which flaps costs little. */
   private static final int BEATS_PER_LOSS = 30;
 
   private static final int MOST_CREDIT = 3 * BEATS_PER_LOSS;
-
-  /** A relay that ignores so many tries is probably of an older version, and is tried seldom. */
-  private static final int QUICK_TRIES = 5;
-
-  private static final int BEATS_PER_SLOW_TRY = 30;
 
   private final String source;
 
@@ -31,7 +26,6 @@ final class ProfileAnnouncer {
   private long serial;
   private int nextPart;
   private int credit = MOST_CREDIT;
-  private int beatsUnanswered;
   private boolean maySendBetweenBeats;
 
   ProfileAnnouncer(String source) {
@@ -52,8 +46,7 @@ final class ProfileAnnouncer {
       begin(present);
     }
     maySendBetweenBeats = true;
-    int tries = beatsUnanswered++;
-    return tries < QUICK_TRIES || tries % BEATS_PER_SLOW_TRY == 0 ? next() : null;
+    return next();
   }
 
   /**
@@ -79,7 +72,6 @@ final class ProfileAnnouncer {
       return null;
     }
     nextPart = request.index();
-    beatsUnanswered = 0;
     return next();
   }
 
@@ -87,7 +79,6 @@ final class ProfileAnnouncer {
     profile = present;
     serial++;
     nextPart = 0;
-    beatsUnanswered = 0;
   }
 
   private boolean takeAsNews(Profile present) {

@@ -408,7 +408,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
     lastReports.onBeatClosed(beatUs, replica.catalog().placement());
     sharing.onBeatClosed(beatUs, replica.catalog(), now);
-    profiles.onBeatClosed(beatUs, relayManager::isPresent, now.monotonicUs());
+    if (health.isHealthy()) {
+      profiles.onBeatClosed(beatUs, relayManager::isPresent, now.monotonicUs());
+    }
     silenceRetirer.observe(rounds.silentSources(), now.monotonicUs());
 
     if (now.time().earliestUs() - beatUs > PlanningTimes.LAST_MOVE_US) {

@@ -3,6 +3,10 @@ package io.leeway.daemon.input;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.protocol.profile.NameList;
+import io.leeway.protocol.profile.Job;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Scrape;
@@ -49,6 +53,22 @@ class PrometheusInputTest {
   @AfterEach
   void close() {
     endpoint.close();
+  }
+
+  @Test
+  void aJobIsUnreadInItsProfileUntilItsPageComesAndKeepsItsNamesThroughAFailure() {
+    SortedMap<String, String> labels = new TreeMap<>(Map.of("job", "web"));
+    endpoint.fail();
+    reader.next();
+    assertThat(clock.store.profile().jobs())
+        .containsExactly(new Job(labels, NameList.of(List.of("up")), true));
+
+    endpoint.serve("depth{job=\"own\",queue=\"a\"} 3\n");
+    reader.next();
+    endpoint.fail();
+    reader.next();
+    assertThat(clock.store.profile().jobs())
+        .containsExactly(new Job(labels, NameList.of(List.of("up", "depth")), false));
   }
 
   @Test

@@ -3,6 +3,10 @@ package io.leeway.daemon.otlp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.protocol.profile.Profile;
+import io.leeway.protocol.profile.Job;
+import java.util.TreeMap;
+import java.util.Map;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -27,6 +31,16 @@ class OtlpSendersTest extends OtlpFixture {
       "'attributes':[{'key':'disk','value':{'stringValue':'b'}}]";
   private static final ServerExpression DEPTH =
       Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("depth"));
+
+  @Test
+  void anotherInstanceOfAJobLeavesTheProfileAsItIs() throws IOException {
+    begin(5, "a", gauge(100, "q", 1));
+    Profile first = probe.store.profile();
+    begin(5, "b", gauge(105, "r", 1));
+
+    assertThat(first.jobs()).extracting(Job::labels).containsExactly(new TreeMap<>(Map.of("job", "shop")));
+    assertThat(probe.store.profile()).isEqualTo(first);
+  }
 
   /**
    * SDKs give such a series the start of the process, of the last collection, or of its callback.

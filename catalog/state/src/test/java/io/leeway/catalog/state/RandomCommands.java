@@ -72,7 +72,7 @@ public final class RandomCommands {
     return nowUs.getAsLong() + pick(0L, 0L, 0L, 0L, 0L, -5_000_000L, 86_400_000_000L);
   }
 
-  Command profiles() {
+  public Command profiles() {
     RecordProfiles.Builder command = new RecordProfiles.Builder(any -> random.nextInt(4) == 0);
     for (String source : sources()) {
       ProfileRecord record = ProfileRecord.of(profile()).listing(profile(), instantUs());

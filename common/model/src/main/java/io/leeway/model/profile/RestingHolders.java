@@ -38,7 +38,7 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
   /** It looks at the servers in service only if some holder is in maintenance. */
   public static RestingHolders of(Term term, SoughtSeries sought, Roster roster, ProfileView view) {
     List<Holder> holders = new ArrayList<>(0);
-    for (Zone zone : roster.zones()) {
+    for (Zone zone : roster.zonesWithMaintenance()) {
       for (String id : zone.maintenance().keySet()) {
         Member member = zone.member(zone.positionOf(id));
         if (member.isMemberOf(term)) {

@@ -55,6 +55,7 @@ public final class Roster {
   private volatile @Nullable Set<String> labelNames;
 
   private volatile @Nullable CommonNames commonNames;
+  private volatile @Nullable List<Zone> zonesWithMaintenance;
   private volatile int sources = -1;
   private int @Nullable [] sizes;
 
@@ -81,6 +82,15 @@ public final class Roster {
 
   public List<Zone> zones() {
     return zones;
+  }
+
+  public List<Zone> zonesWithMaintenance() {
+    List<Zone> found = zonesWithMaintenance;
+    if (found == null) {
+      found = zones.stream().filter(zone -> !zone.maintenance().isEmpty()).toList();
+      zonesWithMaintenance = found;
+    }
+    return found;
   }
 
   /** Whether some source has the gauge or may have it, in maintenance or not. */

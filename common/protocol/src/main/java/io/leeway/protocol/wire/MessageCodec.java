@@ -41,8 +41,10 @@ public final class MessageCodec<M extends MessageCodec.Message> {
   }
 
   public <K extends M> MessageCodec<M> with(int tag, Class<K> kind, Function<WireReader, K> read) {
+    if (readers.putIfAbsent(tag, read) != null) {
+      throw new IllegalArgumentException("two kinds of message have the tag " + tag);
+    }
     tags.put(kind, tag);
-    readers.put(tag, read);
     return this;
   }
 

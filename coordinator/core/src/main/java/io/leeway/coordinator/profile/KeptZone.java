@@ -1,5 +1,6 @@
 package io.leeway.coordinator.profile;
 
+import io.leeway.model.roster.Member;
 import io.leeway.link.HeardProfiles;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.ProfileRecord.Rest;
@@ -95,7 +96,8 @@ final class KeptZone {
   }
 
   /**
-   * Dates the starts of maintenance, and drops the servers that have left.
+   * Dates the starts of maintenance, and drops the servers that have left. It also notes those whose
+   * agents no longer have inputs, since such an agent sends no profile.
    *
    * @param counting the version of the zone for a beat, which may be behind the latest
    */
@@ -106,24 +108,29 @@ final class KeptZone {
     followedVersion = counting.version();
     for (String server : counting.maintenance().keySet()) {
       // An agent with only gauges sends no profile, but its maintenance needs a date too.
-      MemberMetrics metrics = counting.member(counting.positionOf(server)).metrics();
-      if (recordOf(server) == null && !metrics.inputs() && !metrics.open()) {
+      if (recordOf(server) == null && hasOnlyGauges(counting.member(counting.positionOf(server)))) {
         change(server, ProfileRecord.of(Profile.EMPTY));
       }
     }
-    current()
-        .byServer()
-        .forEach(
-            (server, record) -> {
-              if (latest.positionOf(server) < 0 && counting.positionOf(server) < 0) {
-                change(server, null);
-              } else if (counting.maintenance().containsKey(server)) {
-                Rest begun = new Rest(beatUs, !isHeard.test(server));
-                change(server, record.with(Objects.requireNonNullElse(record.rest(), begun)));
-              } else if (!latest.maintenance().containsKey(server)) {
-                change(server, record.with(null));
-              }
-            });
+    for (Map.Entry<String, ProfileRecord> entry : current().byServer().entrySet()) {
+      String server = entry.getKey();
+      ProfileRecord record = entry.getValue();
+      int position = latest.positionOf(server);
+      if (position >= 0 && hasOnlyGauges(latest.member(position))) {
+        record = record.listing(Profile.EMPTY, beatUs + 1);
+      }
+      if (counting.maintenance().containsKey(server)) {
+        Rest begun = new Rest(beatUs, !isHeard.test(server));
+        record = record.with(Objects.requireNonNullElse(record.rest(), begun));
+      } else if (!latest.maintenance().containsKey(server)) {
+        record = record.with(null);
+      }
+      change(server, position < 0 && counting.positionOf(server) < 0 ? null : record);
+    }
+  }
+
+  private static boolean hasOnlyGauges(Member member) {
+    return !member.metrics().inputs() && !member.metrics().open();
   }
 
   /** Lets time pass for the former profiles of the servers that are heard, and are in service. */

@@ -2,6 +2,7 @@ package io.leeway.coordinator.profile;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Predicate;
 import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -55,7 +56,7 @@ public final class ProfileKeeper implements ProfileView {
       long beatUs = catalog.settings().timetable().beatAtOrBefore(now.time().latestUs());
       keep(zone, now.monotonicUs())
           .onHeard(news, zone, beatUs, catalog.profiles().bytes() > MOST_BYTES);
-      writeRecordedNames(List.of(zone));
+      write(List.of(zone), this::gainsARecordedName);
     }
   }
 
@@ -71,7 +72,6 @@ public final class ProfileKeeper implements ProfileView {
       return;
     }
     byZone.keySet().removeIf(zone -> !catalog.placement().owns(self, zone));
-    List<Zone> due = new ArrayList<>();
     for (Zone zone : ownedZones()) {
       KeptZone kept = keep(zone, nowUs);
       kept.followRoster(
@@ -79,20 +79,11 @@ public final class ProfileKeeper implements ProfileView {
       kept.age(
           catalog.settings().timetable().beatUs(),
           server -> !zone.maintenance().containsKey(server) && wasHeard.test(zone, server));
-      if (!isWriting && (isDue(zone, kept, nowUs) || gainsARecordedName(zone))) {
-        due.add(zone);
-      }
     }
-    write(due);
+    write(ownedZones(), zone -> isDue(zone, keep(zone, nowUs), nowUs) || gainsARecordedName(zone));
   }
 
   /** A reader leaves a recorded name's series out until the catalog knows of them. */
-  private void writeRecordedNames(List<Zone> zones) {
-    if (!isWriting) {
-      write(zones.stream().filter(this::gainsARecordedName).toList());
-    }
-  }
-
   private boolean gainsARecordedName(Zone zone) {
     Catalog catalog = replica.catalog();
     KeptZone kept = byZone.get(zone.number());
@@ -103,16 +94,21 @@ public final class ProfileKeeper implements ProfileView {
     return kept.gainsAnyOf(catalog.recordedNames());
   }
 
-  private void write(List<Zone> zones) {
-    if (zones.isEmpty()) {
-      return;
-    }
+  /** A zone is asked whether it is due only if the command has room, since that takes its turn. */
+  private void write(List<Zone> candidates, Predicate<Zone> isDue) {
     Catalog catalog = replica.catalog();
     RecordProfiles.Builder command = new RecordProfiles.Builder(catalog.profiles()::includes);
-    for (Zone zone : zones) {
-      requireNonNull(byZone.get(zone.number())).unwritten().entrySet().stream()
-          .takeWhile(any -> !command.isFull())
-          .forEach(change -> command.add(zone.name(), change.getKey(), change.getValue()));
+    List<Zone> zones = new ArrayList<>();
+    for (Zone zone : candidates) {
+      if (!isWriting && !command.isFull() && isDue.test(zone)) {
+        zones.add(zone);
+        requireNonNull(byZone.get(zone.number())).unwritten().entrySet().stream()
+            .takeWhile(any -> !command.isFull())
+            .forEach(change -> command.add(zone.name(), change.getKey(), change.getValue()));
+      }
+    }
+    if (zones.isEmpty()) {
+      return;
     }
     isWriting = true;
     replica.submitPatiently(
@@ -120,7 +116,7 @@ public final class ProfileKeeper implements ProfileView {
         outcome -> {
           isWriting = false;
           if (outcome.kind() == Outcome.Kind.DONE) {
-            writeRecordedNames(ownedZones());
+            write(ownedZones(), this::gainsARecordedName);
           }
         });
   }

@@ -147,6 +147,30 @@ class ProfilesTest {
     assertThat(holdersOf("sum(m600)")).isEmpty();
   }
 
+  @Test
+  void aServerThatComesBackWithoutInputsHoldsNothing() {
+    fleet.show(db, "lag", "job", Map.of("db", 1.0));
+    fleet.runBeats(8);
+    db.kill();
+    fleet.addServerWithOnly("load", "db", "ams");
+    fleet.runBeats(12);
+
+    assertThat(holdersOf("sum(lag)")).isEmpty();
+  }
+
+  @Test
+  void aNameThatCameDuringAnOutageIsKnownSoonAfterIt() {
+    fleet.runBeats(8);
+    boolean[] isCut = {true};
+    fleet.world.network().corrupt(db, message -> isCut[0] ? List.of() : List.of(message));
+    fleet.show(db, "lag", "job", Map.of("db", 1.0));
+    fleet.runBeats(12);
+    isCut[0] = false;
+    fleet.runBeats(4);
+
+    assertThat(holdersOf("sum(lag)")).containsExactly("db");
+  }
+
   private static Scrape pageOf(int metrics) {
     Scrape.Builder page = new Scrape.Builder(name -> true);
     IntStream.range(0, metrics).forEach(n -> page.add("m" + n, Labels.NONE, 1));

@@ -72,6 +72,14 @@ class PlantedBugsTest {
         new Patch(
             "relay.evidence.Folder", "return ZoneReadings.reasonOf(reading);", "return null;")),
 
+    /** An agent sends its profile once, and does not try again if it is lost. */
+    A_LOST_PROFILE_IS_NOT_SENT_AGAIN(
+        "KnownMetrics",
+        new Patch(
+            "agent.ProfileAnnouncer",
+            "maySendBetweenBeats = true;",
+            "if (maySendBetweenBeats && serial == 1) return null; maySendBetweenBeats = true;")),
+
     /** A missing server is taken to add nothing to any key. */
     A_SILENT_SERVER_HOLDS_NO_KEY(
         "TrueSeries",
@@ -726,7 +734,7 @@ reports[source] = said = new SourceReport(
     int maxSeeds =
         bug == Bug.A_SHRINK_COUNTS_BEFORE_IT_IS_CONFIRMED ? MAX_SEEDS_FOR_A_SHRINK : MAX_SEEDS;
     Inputs inputs =
-        bug.caughtBy.matches("TrueSeries.*|TrueFormulas")
+        bug.caughtBy.matches("TrueSeries.*|TrueFormulas|KnownMetrics")
             ? Inputs.GAUGES_AND_SERIES
             : Inputs.GAUGES;
     Set<Hardship> hardships = hardshipsFor(bug);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leeway.catalog.state.Command;
@@ -54,6 +55,7 @@ class RandomBackupsTest {
       RandomCommands commands = new RandomCommands(seed, () -> NOW_US);
       for (int step = 0; step < COMMANDS; step++) {
         commit(original, commands.ofUsers(), NOW_US);
+        commit(original, commands.profiles(), NOW_US);
       }
       byte[] saved = save(original);
 
@@ -69,6 +71,15 @@ class RandomBackupsTest {
           .isEqualTo(withoutRevisionOrMarks(saved));
       assertThat(marksIn(save(restored))).as("seed " + seed).isEqualTo(marksAfterRestoring(saved));
     }
+  }
+
+  @Test
+  void damagedProfilesAreRefusedByName() throws IOException {
+    ObjectNode json = (ObjectNode) Json.read(new String(save(newCluster()), UTF_8));
+    json.set("profiles", Json.read("{\"records\": \"AQ\", \"servers\": [[\"a\"]]}"));
+    Backup backup = Json.read(new ByteArrayInputStream(Json.write(json)), Backup.class);
+
+    assertThatThrownBy(backup::commands).hasMessageContaining("profiles are damaged");
   }
 
   @Test
