@@ -62,6 +62,8 @@ at only when a name comes or goes. The servers' labels play no part, since the f
 
 - **A snapshot with both pages and profiles could not be read.** Each part numbered its shared items from one, and the reader kept one list. The catalog's own random
   test missed it, since it never had both. Three of `TrialTest`'s cases found it. Profiles are now a message inside the snapshot, and that test writes both.
+- **A twin's profile outlasted the twin.** The survivor had been answered, and never sent its own again. The new check `KnownMetrics` found it at the sixth seed. A relay now
+  keeps both runs' profiles, and tells that of the run which it trusts.
 - **The agent held back a loss for 30 beats after any change,** which included its first announcement. `tolerance-of-a-metric-that-went.test` failed. Losses now have
   a ration of their own, of three at once.
 

@@ -39,6 +39,9 @@ final class ProfileCollector {
     @Nullable Profile profile;
     boolean isTold;
 
+    /** The run that was heard before, which may be a twin that outlives this one. */
+    @Nullable Heard other;
+
     Heard(long incarnation) {
       this.incarnation = incarnation;
     }
@@ -88,6 +91,14 @@ final class ProfileCollector {
       if (whole != null) {
         take(part.source(), heard, whole);
       }
+    }
+  }
+
+  /** Notes the run that alone speaks for a source, since its twin may have been heard after it. */
+  void onTrustedReport(String source, long incarnation) {
+    Heard heard = bySource.get(source);
+    if (heard != null && heard.other != null && heard.other.incarnation == incarnation) {
+      heardOf(source, incarnation);
     }
   }
 
@@ -148,9 +159,19 @@ final class ProfileCollector {
   private Heard heardOf(String source, long incarnation) {
     Heard heard = bySource.get(source);
     if (heard == null || heard.incarnation != incarnation) {
-      forget(source);
-      heard = new Heard(incarnation);
+      Heard displaced = heard;
+      heard = displaced == null ? null : displaced.other;
+      if (heard == null || heard.incarnation != incarnation) {
+        release(heard);
+        heard = new Heard(incarnation);
+      }
+      if (displaced != null) {
+        displaced.other = null;
+      }
+      heard.other = displaced;
+      heard.isTold = false;
       bySource.put(source, heard);
+      untold.add(source);
     }
     return heard;
   }
@@ -181,10 +202,14 @@ final class ProfileCollector {
   }
 
   private void forget(String source) {
-    Heard heard = bySource.remove(source);
+    release(bySource.remove(source));
+  }
+
+  private void release(@Nullable Heard heard) {
     if (heard != null) {
       dropParts(heard);
       known.remove(heard.profile);
+      release(heard.other);
     }
   }
 

@@ -494,6 +494,9 @@ public final class Relay implements StateMachine, Link.Listener {
           source.position(), report, readings == ReadingsDecoder.Readings.NO_ROOM, nowUs);
     }
     boolean counts = collected && credible && source.isTrusted(report.incarnation(), nowUs);
+    if (counts) {
+      profiles.onTrustedReport(source.id(), report.incarnation());
+    }
     if (moves != null && counts && !source.isRelabelled(assigned.sources())) {
       moves.onReport(source.tracked(), incarnation.gauges(), report, now);
     }

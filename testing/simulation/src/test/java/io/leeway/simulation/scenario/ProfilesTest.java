@@ -171,6 +171,22 @@ class ProfilesTest {
     assertThat(holdersOf("sum(lag)")).containsExactly("db");
   }
 
+  @Test
+  void aServerHasItsOwnProfileAgainOnceItsTwinHasGone() {
+    fleet.show(db, "lag", "job", Map.of("db", 1.0));
+    fleet.runBeats(8);
+    SourceHost twin = fleet.world.addSource("twin", db.config());
+    twin.addInput();
+    twin.start();
+    fleet.show(twin, "other", "job", Map.of("db", 1.0));
+    fleet.runBeats(8);
+    twin.kill();
+    fleet.runBeats(30);
+
+    assertThat(holdersOf("sum(lag)")).containsExactly("db");
+    assertThat(holdersOf("sum(other)")).isEmpty();
+  }
+
   private static Scrape pageOf(int metrics) {
     Scrape.Builder page = new Scrape.Builder(name -> true);
     IntStream.range(0, metrics).forEach(n -> page.add("m" + n, Labels.NONE, 1));
