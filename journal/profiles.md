@@ -23,6 +23,12 @@ A profile lists a server's jobs. Each job has its input's labels and a sorted li
 An input with no `job` is divided by its series' own. No other label of a series is in a profile, or each new series would be a write. An OTLP sender's `instance`
 is left out for the same reason.
 
+In one run on a busy machine, 60,000 servers in 300 zones, with 200 distinct profiles of 500 names, added 1.1 MB to a snapshot, and took 18 commands and 1.2 MB of log
+to record. A cached lookup took about 0.2 µs, and the first for each of 5,000 terms in each zone about 4 µs. That was a scratch program over `Catalog`, and is not kept.
+
+On real processes, with three daemons of this build and one of version 11, a reader saw a server's series of its recorded name 2.8 s after the page had them, and kept its page.
+After a restore into an empty catalog, no `absent` paged for two dead servers in maintenance, and a server that had died before the backup paged for both its jobs.
+
 ## What changed from the first design
 
 **Losses are dated.** The first design kept one list for each server, from which a name left after 15 minutes, and excused an `absent` while all holders were in
@@ -64,6 +70,8 @@ at only when a name comes or goes. The servers' labels play no part, since the f
   test missed it, since it never had both. Three of `TrialTest`'s cases found it. Profiles are now a message inside the snapshot, and that test writes both.
 - **A twin's profile outlasted the twin.** The survivor had been answered, and never sent its own again. The new check `KnownMetrics` found it at the sixth seed. A relay now
   keeps both runs' profiles, and tells that of the run which it trusts.
+- **A name that came back during the write of its loss was lost for good.** The owner found nothing to write, since the catalog still had the name, and then the loss landed.
+  `KnownMetrics` found it in 4 of 130 seeds. An owner now keeps what it last heard, and compares that with each change of the catalog, which also covers a write that lands twice.
 - **The agent held back a loss for 30 beats after any change,** which included its first announcement. `tolerance-of-a-metric-that-went.test` failed. Losses now have
   a ration of their own, of three at once.
 

@@ -39,6 +39,11 @@ final class KeptZone {
   /** One of a server's former profiles, by the time at which it ended. */
   private record Loss(String server, long untilUs) {}
 
+  private record Heard(Profile profile, long atUs) {}
+
+  /** A write may land late or twice, so each change of the catalog is compared with these. */
+  private final Map<String, Heard> heard = new HashMap<>();
+
   private final SortedMap<String, @Nullable ProfileRecord> unwritten = new TreeMap<>();
 
   /** How long each server has been heard in service since each of its losses. */
@@ -75,6 +80,7 @@ final class KeptZone {
       current = null;
       table = new ProfileTable();
       current().byServer().forEach(this::count);
+      heard.forEach(this::list);
       followedVersion = -1;
     }
   }
@@ -85,11 +91,9 @@ final class KeptZone {
     for (HeardProfiles.OfServer server : news.servers()) {
       if (zone.positionOf(server.id()) >= 0) {
         boolean fits = table.bytesToAdd(server.profile()) <= Math.max(0, room - table.bytes());
-        Profile profile = fits ? server.profile() : Profile.UNLISTED;
-        ProfileRecord old = recordOf(server.id());
-        change(
-            server.id(),
-            old == null ? ProfileRecord.of(profile) : old.listing(profile, beatUs + 1));
+        Heard latest = new Heard(fits ? server.profile() : Profile.UNLISTED, beatUs + 1);
+        heard.put(server.id(), latest);
+        list(server.id(), latest);
         followedVersion = -1;
       }
     }
@@ -116,7 +120,10 @@ final class KeptZone {
       String server = entry.getKey();
       ProfileRecord record = entry.getValue();
       int position = latest.positionOf(server);
-      if (position >= 0 && hasOnlyGauges(latest.member(position))) {
+      if (position < 0) {
+        heard.remove(server);
+      } else if (hasOnlyGauges(latest.member(position))) {
+        heard.remove(server);
         record = record.listing(Profile.EMPTY, beatUs + 1);
       }
       if (counting.maintenance().containsKey(server)) {
@@ -175,6 +182,15 @@ final class KeptZone {
 
   boolean mayWrite(long nowUs) {
     return writes.tryTake(nowUs);
+  }
+
+  private void list(String server, Heard latest) {
+    ProfileRecord old = recordOf(server);
+    change(
+        server,
+        old == null
+            ? ProfileRecord.of(latest.profile())
+            : old.listing(latest.profile(), latest.atUs()));
   }
 
   private @Nullable ProfileRecord recordOf(String server) {
