@@ -3,13 +3,11 @@ package io.leeway.daemon.otlp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.protocol.profile.Profile;
-import io.leeway.protocol.profile.Job;
-import java.util.TreeMap;
-import java.util.Map;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.profile.Job;
+import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.time.Clock;
 import io.opentelemetry.proto.common.v1.AnyValue;
 import io.opentelemetry.proto.common.v1.KeyValue;
@@ -19,6 +17,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +38,9 @@ class OtlpSendersTest extends OtlpFixture {
     Profile first = probe.store.profile();
     begin(5, "b", gauge(105, "r", 1));
 
-    assertThat(first.jobs()).extracting(Job::labels).containsExactly(new TreeMap<>(Map.of("job", "shop")));
+    assertThat(first.jobs())
+        .extracting(Job::labels)
+        .containsExactly(new TreeMap<>(Map.of("job", "shop")));
     assertThat(probe.store.profile()).isEqualTo(first);
   }
 

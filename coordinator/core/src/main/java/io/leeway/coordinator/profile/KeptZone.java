@@ -1,12 +1,11 @@
 package io.leeway.coordinator.profile;
 
-import io.leeway.model.roster.Member;
 import io.leeway.link.HeardProfiles;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.ProfileRecord.Rest;
 import io.leeway.model.profile.ProfileTable;
 import io.leeway.model.profile.ZoneProfiles;
-import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.time.CatalogTimes;
@@ -43,6 +42,9 @@ final class KeptZone {
 
   /** A write may land late or twice, so each change of the catalog is compared with these. */
   private final Map<String, Heard> heard = new HashMap<>();
+
+  /** The roster may say so of a server for a beat or two after its new agent's profile has come. */
+  private final Set<String> withOnlyGauges = new HashSet<>();
 
   private final SortedMap<String, @Nullable ProfileRecord> unwritten = new TreeMap<>();
 
@@ -100,8 +102,8 @@ final class KeptZone {
   }
 
   /**
-   * Dates the starts of maintenance, and drops the servers that have left. It also notes those whose
-   * agents no longer have inputs, since such an agent sends no profile.
+   * Dates the starts of maintenance, and drops the servers that have left. It also notes those
+   * whose agents no longer have inputs, since such an agent sends no profile.
    *
    * @param counting the version of the zone for a beat, which may be behind the latest
    */
@@ -110,6 +112,7 @@ final class KeptZone {
       return;
     }
     followedVersion = counting.version();
+    withOnlyGauges.clear();
     for (String server : counting.maintenance().keySet()) {
       // An agent with only gauges sends no profile, but its maintenance needs a date too.
       if (recordOf(server) == null && hasOnlyGauges(counting.member(counting.positionOf(server)))) {
@@ -123,8 +126,10 @@ final class KeptZone {
       if (position < 0) {
         heard.remove(server);
       } else if (hasOnlyGauges(latest.member(position))) {
-        heard.remove(server);
+        withOnlyGauges.add(server);
         record = record.listing(Profile.EMPTY, beatUs + 1);
+      } else if (heard.containsKey(server)) {
+        record = record.listing(heard.get(server).profile(), heard.get(server).atUs());
       }
       if (counting.maintenance().containsKey(server)) {
         Rest begun = new Rest(beatUs, !isHeard.test(server));
@@ -185,6 +190,9 @@ final class KeptZone {
   }
 
   private void list(String server, Heard latest) {
+    if (withOnlyGauges.contains(server)) {
+      return;
+    }
     ProfileRecord old = recordOf(server);
     change(
         server,

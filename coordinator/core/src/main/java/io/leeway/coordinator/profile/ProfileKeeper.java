@@ -2,7 +2,6 @@ package io.leeway.coordinator.profile;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Predicate;
 import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /**
  * Gives every zone's profiles: the catalog's, and for this coordinator's own zones also what their

@@ -187,6 +187,17 @@ class ProfilesTest {
     assertThat(holdersOf("sum(other)")).isEmpty();
   }
 
+  @Test
+  void aServerThatComesBackWithInputsHoldsTheirMetrics() {
+    SourceHost bare = fleet.addServerWithOnly("load", "bare", "ams");
+    fleet.runBeats(8);
+    bare.kill();
+    fleet.show(fleet.addServer("bare", "ams"), "lag", "job", Map.of("db", 1.0));
+    fleet.runBeats(12);
+
+    assertThat(holdersOf("sum(lag)")).containsExactly("bare");
+  }
+
   private static Scrape pageOf(int metrics) {
     Scrape.Builder page = new Scrape.Builder(name -> true);
     IntStream.range(0, metrics).forEach(n -> page.add("m" + n, Labels.NONE, 1));
