@@ -72,6 +72,8 @@ at only when a name comes or goes. The servers' labels play no part, since the f
   keeps both runs' profiles, and tells that of the run which it trusts.
 - **A name that came back during the write of its loss was lost for good.** The owner found nothing to write, since the catalog still had the name, and then the loss landed.
   `KnownMetrics` found it in 4 of 130 seeds. An owner now keeps what it last heard, and compares that with each change of the catalog, which also covers a write that lands twice.
+- **The first planted bug was not caught within four minutes of seeds.** It dropped the retry of an agent's first profile, which any later change of a page makes good.
+  `ProfilesTest` covers lost parts, and the planted bug is now a record that gains no name.
 - **The agent held back a loss for 30 beats after any change,** which included its first announcement. `tolerance-of-a-metric-that-went.test` failed. Losses now have
   a ration of their own, of three at once.
 

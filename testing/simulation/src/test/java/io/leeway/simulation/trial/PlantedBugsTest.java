@@ -72,13 +72,13 @@ class PlantedBugsTest {
         new Patch(
             "relay.evidence.Folder", "return ZoneReadings.reasonOf(reading);", "return null;")),
 
-    /** An agent sends its profile once, and does not try again if it is lost. */
-    A_LOST_PROFILE_IS_NOT_SENT_AGAIN(
+    /** A server's record follows the names that it loses, and not those that it gains. */
+    A_PROFILE_GAINS_NO_NAME(
         "KnownMetrics",
         new Patch(
-            "agent.ProfileAnnouncer",
-            "maySendBetweenBeats = true;",
-            "if (maySendBetweenBeats && serial == 1) return null; maySendBetweenBeats = true;")),
+            "model.profile.ProfileRecord",
+            "if (next.equals(listed)) {",
+            "if (next.includesAll(listed)) {")),
 
     /** A missing server is taken to add nothing to any key. */
     A_SILENT_SERVER_HOLDS_NO_KEY(
