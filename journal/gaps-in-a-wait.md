@@ -68,4 +68,7 @@ An agent that has restarted does not count as having lost its samples. It was mo
 
 A failure that an agent told of used to count only while it was in the last `for`. With many pauses a wait reaches much further back, so the held beats before the failure would have counted again. `WaitRun` now takes them back, from a bit for each of the last 64 beats.
 
-A group that cannot be replayed had its beats given up at once. But just after a restart of the coordinators that can last only a beat or two, and one case of `AggregateWaitsAcrossGapsTest` then fired late. They are now lost only once the alert is due.
+One case of `AggregateWaitsAcrossGapsTest` fired a whole wait late after a restart of the coordinators. The first guess was that its group could not be replayed for a beat, and had been given up too soon.
+Such beats are now lost only once the alert is due, and the case passed, but by chance. A trace showed the cause. A restarted coordinator's first plan lacks the terms of a grouped query, so agents drop its expression for a beat or two.
+One zone had it back a beat before the other, so the sum failed over those that reported, and the others had no sample to show that it held. That beat is now left out if it holds with those members as they came back.
+The lost beat or two after a restart remain.

@@ -309,7 +309,7 @@ public final class Replay {
         mayBreak ? series -> true : holdsAgainByThoseThatTold(heard, assumed);
     return series ->
         switch (asAssumed.apply(series)) {
-          case TRUE -> asRead.apply(series) == Truth.TRUE ? Outcome.HELD : Outcome.UNTOLD;
+          case TRUE -> asRead.apply(series) == Truth.TRUE ? Outcome.HELD : Outcome.UNSAMPLED;
           case FALSE -> isEnough && needsNoOther.test(series) ? Outcome.BROKEN : Outcome.UNTOLD;
           case UNKNOWN -> Outcome.UNTOLD;
         };

@@ -130,6 +130,9 @@ final class ReplayedWait {
         (beat, unseen) -> {
           if (outcomeOf(unseen) == UnseenBeat.Outcome.BROKEN) {
             brokenBeat = Math.max(brokenBeat, beat);
+          } else if (outcomeOf(unseen) == UnseenBeat.Outcome.UNSAMPLED) {
+            doubted.remove(beat);
+            leaveOut(beat);
           } else if (outcomeOf(unseen) == UnseenBeat.Outcome.UNTOLD) {
             leaveOut(beat);
           } else if (outcomeOf(unseen) == UnseenBeat.Outcome.LOST) {

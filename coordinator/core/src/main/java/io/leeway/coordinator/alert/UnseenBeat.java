@@ -19,6 +19,9 @@ final class UnseenBeat {
     /** What had been heard is too wide to decide it, so every member must be asked. */
     TOO_WIDE,
 
+    /** Some agents had no sample, and it holds with those as they were when it held again. */
+    UNSAMPLED,
+
     /** Its agents have no readings of it or are gone, and the wait leaves the beat out. */
     UNTOLD,
 

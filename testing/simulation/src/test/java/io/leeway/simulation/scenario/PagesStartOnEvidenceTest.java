@@ -388,6 +388,24 @@ class PagesStartOnEvidenceTest {
     assertThat(crashLoop(1)).contains(AlertState.FIRING);
   }
 
+  @ParameterizedTest
+  @CsvSource({"server, 1", "other, 0"})
+  void aBeatThatFailsOnlyForWantOfTheCulpritsSampleBreaksNoWait(String unsampled, int pages) {
+    SourceHost other = fleet.addServer("third", "ams");
+    fleet.show(other, "temp", "part", Map.of("cpu", 50.0));
+    fleet.put("q", "max(temp) > 80 for 30s");
+    show(95);
+    fleet.runBeats(10);
+    show(50);
+    fleet.stopShowing(unsampled.equals("server") ? server : other);
+    fleet.runBeats(2);
+    show(95);
+    fleet.show(other, "temp", "part", Map.of("cpu", 50.0));
+    fleet.runBeats(11);
+
+    assertThat(fleet.activePages("q")).hasSize(pages);
+  }
+
   @Test
   void theMinutesOfAnHourlyJobDoNotAddUpToAPage() {
     fleet.put("q", "temp > 80 for 20s tolerate 1 missing");
