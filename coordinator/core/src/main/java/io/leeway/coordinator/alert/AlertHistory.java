@@ -46,8 +46,10 @@ final class AlertHistory {
     /** The members that the beat lacks have said that they had no sample. */
     UNSAMPLED,
 
-    /** It failed over too few members. That breaks a wait, unless the others tell that it held, or
-     * had no sample and made it hold again. */
+    /**
+     * It failed over too few members. That breaks a wait, unless the others tell that it held, or
+     * had no sample and made it hold again.
+     */
     DOUBTED;
 
     boolean isUnseen() {

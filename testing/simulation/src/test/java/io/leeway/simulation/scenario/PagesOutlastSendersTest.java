@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page stays open when the sender at fault dies, and its agent then forgets it. */
 class PagesOutlastSendersTest {
@@ -113,12 +114,7 @@ class PagesOutlastSendersTest {
   void thePageOutlastsTheAgentIfThatKnowsItsEarlierSenders(String rule) {
     fleet.show(other, "depth", "queue", Map.of("a", 5.0, "b", 5.0));
     pageFor(rule);
-    byte[] saved = worker.source().series().knownSenders().save();
-    worker.kill();
-    worker.start();
-    worker.source().series().knownSenders().restore(saved);
-    feed = newFeed();
-    pushed.clear();
+    restartWithoutSenders();
     beUnknownForAWhile();
     run(10);
     assertThat(pages()).hasSize(1);
@@ -126,6 +122,16 @@ class PagesOutlastSendersTest {
     pushed.putAll(Map.of("a", 5.0, "b", 5.0));
     run(6);
     assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3080: a page that names nobody does not ask a server that only restarted")
+  void aPageThatNamesNobodyOutlastsARebootThatItsSenderDoesNot() {
+    pageFor("sum by (queue) (depth) > 100");
+    restartWithoutSenders();
+    run(16);
+
+    assertThat(pages()).hasSize(1);
   }
 
   @Test
@@ -197,6 +203,15 @@ class PagesOutlastSendersTest {
     Feed added = worker.source().series().addFeed(FeedConfig.of(Duration.ofSeconds(3)));
     added.takeFromSenders("");
     return added;
+  }
+
+  private void restartWithoutSenders() {
+    byte[] saved = worker.source().series().knownSenders().save();
+    worker.kill();
+    worker.start();
+    worker.source().series().knownSenders().restore(saved);
+    feed = newFeed();
+    pushed.clear();
   }
 
   private void pageFor(String rule) {
