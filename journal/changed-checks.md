@@ -268,7 +268,7 @@ These await a second reader.
 | `InstantDigestsTest.aMemberThatMissesOneBeatOrComesLateMovesNoCentre` | A digest now counts each last report as a report. The case expects the same one group, and that one last report. |
 | `TrueTalliesTest`, on last values | Two cases read the digest where they read a recall. That no value counts for an instant before its own is now a case of `KnownReportsTest`. `RecallTurnsTest` (1727) went with the asking, and `ReportTellerTest` limits the traffic instead. |
 | `OutlierTest.aSilentOutlierIsRememberedThroughARestartOfEverythingOrANewUnit` (1617) | A dead server's range is now open at both ends after a restart of everything, so the first half no longer leaves such answers out. The second shows that the catalog's mark was cleared by restarting only the coordinators. |
-| `OwnRanges` (1617) | **Looser.** It allows an open range for a server that the answering run of a coordinator has never counted, and whose gauge the zone's relay has not counted since it last took over, or whose present run lacks that gauge. `UncheckedRangeTest` requires a finite one while a relay or a coordinator is left. |
+| `OwnRanges` (1617) | **Looser.** It allows an open range for a server that the answering run of a coordinator has never counted, and whose gauge the zone's relay had not counted between its takeover and the beat before, or whose present run lacks that gauge. `UncheckedRangeTest` requires a finite one while a relay or a coordinator is left. |
 | the audit's `the_missing_cost_their_own_range` (1617) | **Looser** in the same way. After all coordinators were killed, it allows an open range for a server that no bounded answer has counted since, and not only for such a zone. |
 | `dead-servers.test`, and `PagesEndOnEvidenceTest.aServersPageEndsThoughAnotherCulpritsLastValueIsLost` | They need the last values to be lost, which a restart of the coordinators no longer does. They restart the relays too, and expect the same. |
 

@@ -133,10 +133,14 @@ final class OwnRanges implements Invariant {
       // Those that last heard the zone may have died with what they knew.
       return true;
     }
+    // The digests of the last beat may not be in a partial yet.
+    long beatBeforeUs = instantUs - truth.hearing().longestBeatSinceUs(id, instantUs);
     if (assumed.equals(Range.ALL)
         && startedAfterServers
         && !countedServers.contains(id)
-        && !truth.hearing().hasActiveRelayRead(part.zone().name(), id, metric.name(), instantUs)) {
+        && !truth
+            .hearing()
+            .hasActiveRelayRead(part.zone().name(), id, metric.name(), beatBeforeUs)) {
       // So may those that last heard the server.
       return true;
     }

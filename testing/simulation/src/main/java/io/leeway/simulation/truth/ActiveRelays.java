@@ -26,7 +26,10 @@ final class ActiveRelays {
       onAssigned(relay, whole);
     } else if (before != null && message instanceof ShortAssignment brief) {
       onAssigned(relay, brief.rest().withSources(before.sources()));
-    } else if (before != null && message instanceof Reassignment change) {
+    } else if (before != null
+        && message instanceof Reassignment change
+        && change.slots() >= before.sources().size()) {
+      // A smaller one is from a former owner, which the relay ignores.
       assignments.put(relay, change.applyTo(before));
     }
   }

@@ -128,6 +128,24 @@ public final class RareCases {
     }
   }
 
+  /** The only server at fault was well when the alert was put, and dies. */
+  public static final class OffenderThatWasWell implements Runnable {
+    @Override
+    public void run() {
+      ScenarioCluster scene = new ScenarioCluster();
+      scene.startRun("hot", "a", 1, 100);
+      scene.put("alert", "max(load) > 500 within 1 tolerate 1 missing");
+      scene.run(6 * BEAT_US);
+      scene.set("hot", 900);
+      assertThat(last(answersTo("alert", scene.run(4 * BEAT_US))).result().alert())
+          .isEqualTo(AlertState.FIRING);
+      scene.source("hot").kill();
+
+      assertThat(answersTo("alert", scene.run(4 * BEAT_US)))
+          .noneMatch(answer -> answer.result().alert() == AlertState.CLEAR);
+    }
+  }
+
   /** A server dies above a limit of its own, though inside its metric's range. */
   public static final class DeathAboveALimit implements Runnable {
     @Override

@@ -486,6 +486,14 @@ layout.apply(
         "AlertsEndOnEvidence",
         new Patch("coordinator.alert.PageRules", "&& seen.isAnswered().test(row.excused())", "")),
 
+    /** A relay tells the first value that a gauge had, and not the last. */
+    A_LAST_REPORT_IS_OUTDATED(
+        "AlertsEndOnEvidence",
+        new Patch(
+            "relay.evidence.LastValues",
+            "void keepGauge(int position, long instantUs, double lo, double hi) {",
+            "void keepGauge(int position, long instantUs, double lo, double hi) { if (hasValue(position)) { onValue(position); return; }")),
+
     AN_ALERT_IS_DECIDED_BEYOND_ITS_TOLERANCE(
         "TrueAlerts", new Patch("coordinator.answer.Condition", "&& coverage.tolerated()", "")),
 
@@ -635,6 +643,7 @@ reports[source] = said = new SourceReport(
               entry(Bug.A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT, new RenewedKeys()),
               entry(Bug.ALERTS_ARE_SHED_FIRST, new ShedAlerts()),
               entry(Bug.A_PAUSE_WITHOUT_SAMPLES_HAS_NO_LIMIT, new RareCases.RareSamples()),
+              entry(Bug.A_LAST_REPORT_IS_OUTDATED, new RareCases.OffenderThatWasWell()),
               entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
               entry(
                   Bug.A_SHARE_IS_NOT_HELD_AGAINST_EACH_SUM_OF_A_RATIO,
