@@ -297,8 +297,8 @@ layout.apply(
         "Containment",
         new Patch(
             "relay.evidence.Folder",
-            "int source = members.get(member);",
-            "if (member == 0 && members.size() > 2) continue; int source = members.get(member);")),
+            "int plain = mayBePlain",
+            "if (member == 0 && members.size() > 2) continue; int plain = mayBePlain")),
 
     A_GROUPS_MAX_IS_TAKEN_TO_BE_AT_ITS_CEILING(
         "Containment",
