@@ -767,6 +767,22 @@ class QueryScriptsTest {
         "query db absent(db_up) for 15s\ncut b\nretire b\nbeat 3\nrestart\nbeat 10");
   }
 
+  @Test
+  @ExpectedToFail("Bug 1625: reads take time, so a rate is an interval around its threshold")
+  void anExactTieOfRatesFiresAnAlert() {
+    run(
+        "tie",
+        """
+        page a sent_total=10
+        source a site=ams
+        query tie sum(rate(sent_total[4s])) >= 10
+        query lead sum(rate(sent_total[4s])) >= 9
+        beat 10
+        expect lead: firing
+        expect tie: firing
+        """);
+  }
+
   private static void assertAbsentFiresInASharedWindowAfter(String steps) {
     run(
         "shared window",
