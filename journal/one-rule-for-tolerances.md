@@ -25,6 +25,27 @@ those and of one instant's results. `ToleranceRule`, `HolderCount` and `ShortGro
 | What of `sum by (job) (max by (job, pod) (x))`? | The passing label is left out, so the job is the group, and each pod counts as a server. | Holders alone, as first designed. A job with two of three servers dead was then usable, which `HoldersOfGroupsTest` forbids. |
 | Is a new server a holder before its profile is in the catalog? | Yes, while its agent says that it is filling a window of the term. | No, as first designed. A busy zone writes its profiles once in 30 s, which would leave 2723 open for that long at every other coordinator. To count every new server would leave rare metrics unusable in a living fleet. |
 
+## Measured
+
+The three reproductions are clean on real processes. The generated test catches five planted bugs, of which one only makes the rule too strict.
+
+Each figure is of one `leeway replay` of `leeway bench generate w --series --living`, with the options shown, on a busy machine. None had an offence. The new code also has the profiles and the last reports.
+
+| options | usable at `295e4b20d` | usable now | a coordinator's mean beat, before and now |
+| --- | --- | --- | --- |
+| `--sources 3000 --queries 1000 --seconds 100`, before rankings were weighed | 99.66% | 99.64% | 121 and 116 ms |
+| `--sources 12000 --queries 600 --seed 44014 --seconds 45 --warmup 40`, nearly all in the surge | 99.70% | 99.72% | 133 and 138 ms |
+| `--sources 8000 --queries 800 --seed 7 --seconds 135 --warmup 40` | 99.75%, and 99.80% when calm | 99.74%, and 99.79% when calm | not taken |
+
+**Neither version reaches 99.9% here.** In the last run, 178 answers after the warm-up were not usable:
+
+- The rule refused 8. They were of two rankings of customers, in a rack of 25 servers and a pool of 186, which each had a short group that could change the result.
+- 8 were the first answers of new queries.
+- 162 were tolerated, and too wide or without a `reported`. Most were of ratios, which were 98.6% usable in both versions. A ratio has no `reported` while a server has
+  answered one side and is missing from the other. Which servers those were was not traced. The likely ones are new servers, whose two windows fill at different beats.
+
+The cost of a draft while members are missing was not timed by itself.
+
 ## Wrong guesses
 
 - A term with no missing holder was first passed over without reading its last reports. But an agent that restarts while its input is down may list no metrics, and
