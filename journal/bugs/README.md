@@ -740,4 +740,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3061](bug-3061-late-answer-is-cleared-by-a-later-end.md) | A late answer was cleared by an end that came after its instant. |
 | [3062](bug-3062-a-blind-rule-raises-nothing.md) | A rule could be blind for an hour, and raise nothing. |
 | [3080](bug-3080-nameless-page-of-a-dead-sender.md) | A page that names nobody can end with its sender. |
+| [3100](bug-3100-unread-input-on-a-server-without-the-metric.md) | An unread input makes its server missing from other servers' metrics. |
 | [3140](bug-3140-answer-given-after-it-expired.md) | An overloaded coordinator gave out an answer that had expired. |
