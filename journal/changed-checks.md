@@ -281,6 +281,7 @@ These changes await a second reader. [The design](one-input-and-its-limits.md) g
 | `OperatorTest`, on a lacking bucket | The bucket was unknown, and must now be exactly 2 to 6: from what Prometheus adds to that plus the next bucket. |
 | `histograms.test`, `median` and `nested` | Each had to hold a value near an edge of the span that all servers share. Each must now hold Prometheus's number, and the number with all of the odd server's requests in the lowest bucket. The real quantile is checked by `bucket`, which `median` did not check before. |
 | `PrometheusInputTest`, on an explosion | 5,001 series were over the limit. The page now has enough to pass the limit of memory, and the log must name that limit. |
+| the reproduction of `over_limit` that said `no_series` | Its 5,100 series are now within the limits, so one series also has overlong labels. |
 | `OtlpFixture` | An exponential histogram now states its count, since one whose buckets are not its count is refused. |
 
 ## Profiles

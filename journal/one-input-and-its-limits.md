@@ -36,13 +36,24 @@ since its two remainders are in cells of their own. Other gaps between zones sti
 
 | option | why not, or why |
 | --- | --- |
-| Raise 5,000 to 50,000. | A page of 10,000 slots has 700,000 series, and each wanted metric would be held whole. |
+| Raise 5,000 to 50,000. | A page of 10,000 slots has 566,000 series, and each wanted metric would be held whole. |
 | Hold the union of what selectors find. | One panel that selects everything would take the alert's series with it, and each small selector would be charged for the union. |
 | **Hold what each selector finds, once a metric is too large.** | Each stands or falls alone. Series that two selectors share are charged twice, and nothing of a sifted metric is recorded. |
 
 A selector that arrives during a read finds no list of its own, and is not evaluated until the next. It never takes another's list for the whole.
 Equal shares of 24 MiB left three inputs 8 MiB each, which is two selectors of 10,000 series, so pages may borrow a sixth of the heap.
 At first a loan was noted only after the read, so several large pages could each have filled the whole pool at once. A read that outgrows its share now holds what is left until it ends.
+
+These are three alternating runs each of `testing/prometheus/large_page.py SLOTS`, with a real HAProxy, on three cores of a busy machine. The alert for the server that was down fired in every answer.
+
+| slots | the page | the agent's time for a read | HAProxy's | the agent's peak |
+| --- | --- | --- | --- | --- |
+| 1,000 | 57,000 lines, 3.9 MB | 0.053, 0.050, 0.055 s | 0.018 to 0.021 s | 91 MB |
+| 10,000 | 566,000 lines, 40 MB | 0.646, 0.696, 0.664 s | 0.243 to 0.266 s | 113 to 115 MB |
+
+Ten times the page takes both programs about thirteen times as long. Counting the lines of unwanted metrics without decoding them, with two smaller savings in the parser, took a read of 10,000 slots
+from 1.12 s to 0.73 s in single runs. They were not measured apart. Each line of a sifted metric that no selector finds is still parsed at every read.
+With four more rules that select whole metrics or most of them, two were over the limit and said so, the alert still fired throughout, and the peak was 171 MB.
 
 A list of values is a lookup, so it is exempt from the limit of 1,000 characters, and its expression is sent in pieces. Sending digests of the values would have kept to one datagram only up to
 about a hundred values, and could select a wrong series. The name of a passed limit travels with the names of failing inputs, so no text is added to the path of answers.
