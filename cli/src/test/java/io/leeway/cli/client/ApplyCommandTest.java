@@ -45,6 +45,28 @@ class ApplyCommandTest {
   }
 
   @Test
+  void aQueryThatIsOverAnAgentsLimitIsWarnedOfWithTheLimit(@TempDir Path dir) throws IOException {
+    String file = manifest(dir, "[queries]\nnew = 'sum(slots) within 1'\n");
+    coordinator.reply(
+        "GET /v1/queries/new/answer",
+        200,
+        """
+        {"query":"new","revision":1,"status":"unavailable","timestamp_us":1000000,
+         "expires_us":60000000,"members":1,"missing":1,"reason":"over_limit"}
+        """);
+    coordinator.reply(
+        "GET /v1/queries/new/missing",
+        200,
+        """
+        {"query":"new","timestamp_us":1000000,"sources":[{"id":"lb-1","zone":"a","metric":"slots",
+         "reason":"over_limit","lo":0,"hi":1,"failing_inputs":["over the limit on the memory for windows"]}]}
+        """);
+
+    assertThat(coordinator.leeway("apply", file).err())
+        .contains("warning: new: lb-1 is over the limit on the memory for windows");
+  }
+
+  @Test
   void applyWritesOnlyWhatDiffersAndADryRunNothing(@TempDir Path dir) throws IOException {
     String file =
         manifest(

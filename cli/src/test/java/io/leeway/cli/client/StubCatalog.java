@@ -54,6 +54,17 @@ final class StubCatalog {
   private Reply replyTo(String request, StubCoordinator coordinator) {
     if (request.equals("POST /v1/ask")) {
       return ok(Map.of("answer", Map.of("groups", List.of())));
+    } else if (request.endsWith("/answer")) {
+      return ok(
+          Map.of(
+              "query",
+              "any",
+              "status",
+              "unavailable",
+              "reason",
+              "no_members",
+              "expires_us",
+              Long.MAX_VALUE / 2));
     } else if (request.startsWith("GET") || request.endsWith("/check")) {
       return ok(Map.of("queries", queries.values(), "data", exported, "open", Map.of()));
     }

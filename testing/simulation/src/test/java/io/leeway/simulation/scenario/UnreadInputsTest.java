@@ -6,10 +6,10 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.simulation.world.SourceHost;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnreadInputsTest {
   private final ExporterFleet fleet = new ExporterFleet(3);
@@ -19,7 +19,11 @@ class UnreadInputsTest {
   void anUnreadInputOfAnotherJobOnAnotherServerCostsNothing() {
     fleet.show(fleet.addServer("lb", "a"), "sessions", "job", Map.of("haproxy", 7.0));
     SourceHost database = fleet.addServer("db", "a");
-    database.source().series().addFeed(FeedConfig.of(Duration.ZERO).withLabels(Labels.of("job", "node"))).fail();
+    database
+        .source()
+        .series()
+        .addFeed(FeedConfig.of(Duration.ZERO).withLabels(Labels.of("job", "node")))
+        .fail();
     fleet.put("q", "sum(sessions) within 1%");
     fleet.runBeats(6);
 
