@@ -504,6 +504,16 @@ test("health says what is safe to restart, and shows a lost relay on every page"
   await see("#pages a", "Clusterat risk");
 });
 
+test("the cluster's page shows headroom, what is shed, and the budgets", async () => {
+  await visit("cluster");
+  await see(".card", /% of headroom.*Shed: nothing.*memory_bytes/);
+
+  const status = await (await fetch(`${cluster.url}/v1/status`)).json();
+  status.load.shed.unwatched = 7;
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await see(".card", /Shed: 7 unwatched queries/);
+});
+
 test("without its catalog no coordinator is said to serve, and the dead member is to be started", async () => {
   const status = await (await fetch(`${cluster.url}/v1/status`)).json();
   const states = { catalog: "down", coordinator: "unhealthy" };

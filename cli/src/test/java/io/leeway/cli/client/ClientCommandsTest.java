@@ -229,6 +229,25 @@ class ClientCommandsTest {
   }
 
   @Test
+  void theStatusShowsHeadroomWhatIsShedAndTheBudgetsInUse() {
+    coordinator.reply(
+        "GET /v1/status",
+        200,
+        """
+        {"coordinator":"c1","healthy":true,"ready":true,"problems":[],"warnings":[],"answers":{},
+         "coordinators":[{"id":"c1","http":"c1:7480","headroom_percent":17}],
+         "zones":[],"out_of_range":[],"processes":[],
+         "load":{"headroom_percent":9,"shed":{"questions":1,"unwatched":20,"watched":3,"critical":0},
+          "budgets":[{"name":"token_search_steps","token":"ops","used":4000,"limit":5000},
+                     {"name":"server_expressions","token":"","used":0,"limit":10000}]}}
+        """);
+
+    assertThat(coordinator.leeway("status").out())
+        .contains("9% at the busiest", "17%", "20 unwatched", "4,000 of 5,000, by ops")
+        .doesNotContain("server_expressions");
+  }
+
+  @Test
   void theStatusFailsWhenRedundancyIsLostAndSaysWhatIsSafeToRestart() {
     coordinator.reply(
         "GET /v1/status",

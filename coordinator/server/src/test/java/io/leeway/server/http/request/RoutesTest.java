@@ -62,8 +62,21 @@ class RoutesTest {
     assertThat(readReplyThatExpiresAt(1_001).headers().firstValue("Connection")).contains("close");
   }
 
-  /** Reads a reply that is made at 1,000 us. */
+  @Test
+  void aBusyClusterSaysWhenToRetryAndKeepsTheConnection() throws Exception {
+    HttpResponse<String> response = read(Future.failedFuture(ApiException.busy("busy", 1_200_000)));
+
+    assertThat(response.statusCode()).isEqualTo(503);
+    assertThat(response.headers().firstValue("Retry-After")).contains("2");
+    assertThat(response.headers().firstValue("Connection")).isEmpty();
+  }
+
   private HttpResponse<String> readReplyThatExpiresAt(long expiresUs) throws Exception {
+    return read(Future.succeededFuture(Reply.json("an answer").expiringAt(expiresUs)));
+  }
+
+  /** Reads a reply that is made at 1,000 us. */
+  private HttpResponse<String> read(Future<Reply> reply) throws Exception {
     Routes routes =
         new Routes(
             vertx,
@@ -77,7 +90,7 @@ class RoutesTest {
         "/answer",
         request -> {
           nowUs.set(1_000);
-          return Future.succeededFuture(Reply.json("an answer").expiringAt(expiresUs));
+          return reply;
         });
     int port =
         vertx

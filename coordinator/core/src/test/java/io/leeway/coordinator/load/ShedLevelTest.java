@@ -1,0 +1,60 @@
+package io.leeway.coordinator.load;
+
+import static io.leeway.coordinator.frame.LoadReport.NO_SHEDDING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** There are 1,000 queries of equal weight, and 600 of them are critical. */
+class ShedLevelTest {
+  private static final BeatLoad SATURATED = new BeatLoad(1, 1.3, true);
+  private static final BeatLoad FULL_BUT_IN_TIME = new BeatLoad(1, 0.9, false);
+  private static final BeatLoad LATE_FOR_OTHERS = new BeatLoad(0.3, 0.4, true);
+  private static final BeatLoad JUST_FITS = new BeatLoad(0.7, 0.9, false);
+
+  private final ShedOrder order =
+      new ShedOrder(
+          IntStream.range(0, 1_000)
+              .mapToObj(
+                  n ->
+                      new ShedOrder.Entry(
+                          n, "q" + n, "", n < 600 ? Rank.CRITICAL : Rank.WATCHED, 1, n))
+              .toList());
+  private final ShedLevel level = new ShedLevel();
+
+  @Test
+  void burstsOfTwoLateBeatsShedNothing() {
+    for (int burst = 0; burst < 10; burst++) {
+      assertThat(after(2, SATURATED)).isEqualTo(NO_SHEDDING);
+      after(1, JUST_FITS);
+    }
+  }
+
+  @Test
+  void nothingIsShedWhileAnswersAreInTimeOrLateForAnotherReason() {
+    assertThat(after(20, FULL_BUT_IN_TIME)).isEqualTo(NO_SHEDDING);
+    assertThat(after(20, LATE_FOR_OTHERS)).isEqualTo(NO_SHEDDING);
+  }
+
+  @Test
+  void criticalQueriesAreShedOnlyOnceTheyHaveBeenLateAlone() {
+    assertThat(after(3, SATURATED)).isEqualTo(600);
+    assertThat(after(2, SATURATED)).isEqualTo(600);
+    assertThat(after(1, SATURATED)).isLessThan(600);
+  }
+
+  @Test
+  void whateverFitsIsServedAgainThoughItLeavesLittleHeadroom() {
+    after(3, SATURATED);
+
+    assertThat(after(20, JUST_FITS)).isEqualTo(NO_SHEDDING);
+  }
+
+  private long after(int beats, BeatLoad load) {
+    for (int beat = 0; beat < beats; beat++) {
+      level.onBeat(load, level.get(), () -> order);
+    }
+    return level.get();
+  }
+}
