@@ -77,13 +77,14 @@ public final class Health {
   }
 
   /**
-   * What it tells its peers. One that is only behind with a flood of writes cannot answer, but it
-   * still vouches for its zones, and to move them would put the others behind too.
+   * What it tells its peers. One that is only behind with a flood of writes, or too overloaded to
+   * hear the catalog, cannot answer. But it still vouches for its zones, and to move them would put
+   * the others behind too.
    */
   public boolean mayKeepZones(long nowUs) {
     return isHealthy()
         || (clockSound
-            && replica.isCatchingUp(nowUs)
+            && (replica.isCatchingUp(nowUs) || peers.isOverloaded())
             && nowUs - healthyAtUs < LivenessTimes.LONGEST_CATCH_UP_US);
   }
 

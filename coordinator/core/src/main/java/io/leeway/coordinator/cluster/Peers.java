@@ -125,6 +125,13 @@ public final class Peers {
     load = present;
   }
 
+  /** Returns whether this coordinator lacks headroom, in a cluster that is shedding queries. */
+  boolean isOverloaded() {
+    return load.isStrained()
+        && peers.values().stream().map(Peer::load).reduce(load, LoadReport::worst).level()
+            != LoadReport.NO_SHEDDING;
+  }
+
   /** Returns the worst that any active peer has last reported of its load. */
   public LoadReport worstLoad(Placement placement) {
     LoadReport worst = LoadReport.IDLE;

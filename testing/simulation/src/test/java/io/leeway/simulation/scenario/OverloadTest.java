@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.simulation.world.Conditions;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -95,6 +96,21 @@ class OverloadTest {
       assertThat(shed.size() + beat.usable().size()).isEqualTo(cluster.catalog().queries().size());
     }
     assertThat(beats).allMatch(beat -> beat.usable("alert") == ALERTS);
+    assertThat(loaded.evictions()).isZero();
+  }
+
+  @Test
+  void aCoordinatorThatIsTooOverloadedToHearTheCatalogKeepsItsZones() {
+    putQueriesThatFit();
+    slowDownBy(3);
+    CoordinatorHost starved = cluster.ownerOf("a");
+    starved.processor().setStepUs(5 * STEP_US);
+    loaded.run(1);
+
+    cluster.world.log().impair((host, way) -> host == starved, Conditions.delayed(3 * SECOND_US, 0));
+    loaded.run(4);
+
+    assertThat(starved.isHealthy()).isFalse();
     assertThat(loaded.evictions()).isZero();
   }
 
