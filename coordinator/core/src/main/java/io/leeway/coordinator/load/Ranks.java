@@ -1,11 +1,11 @@
 package io.leeway.coordinator.load;
 
+import org.jspecify.annotations.Nullable;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.frame.WatchedQueries;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
-import io.leeway.model.query.Term;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
@@ -25,6 +25,9 @@ final class Ranks {
   /** What the peers were last told. This coordinator goes by it too, so that they agree. */
   private WatchedQueries own = WatchedQueries.NONE;
 
+  private @Nullable ShedOrder order;
+  private long orderedVersion;
+
   Ranks(TermRegistry registry, Peers peers, Predicate<String> isWantedHere) {
     this.registry = registry;
     this.peers = peers;
@@ -37,6 +40,7 @@ final class Ranks {
 
   void onWatched(String peer, WatchedQueries watched) {
     byPeer.put(peer, watched);
+    order = null;
   }
 
   /** Tells the peers what this coordinator's clients want, if that has changed. */
@@ -50,11 +54,25 @@ final class Ranks {
                 .toList());
     if (!present.equals(own)) {
       own = present;
+      order = null;
       peers.broadcast(own);
     }
   }
 
+  /** Has the order worked out afresh when it is next needed, since weights follow the roster. */
+  void forgetOrder() {
+    order = null;
+  }
+
   ShedOrder order() {
+    if (order == null || orderedVersion != registry.version()) {
+      orderedVersion = registry.version();
+      order = findOrder();
+    }
+    return order;
+  }
+
+  private ShedOrder findOrder() {
     byPeer.keySet().retainAll(peers.ids());
     IntSet watched = new IntOpenHashSet(own.idHashes());
     byPeer.values().forEach(ofPeer -> watched.addAll(ofPeer.idHashes()));
@@ -74,7 +92,7 @@ final class Ranks {
         standing.owner(),
         rankOf(query, watched),
         registry.weightOf(query),
-        standing.query().expression().terms().stream().mapToLong(Term::key).findFirst().orElse(0));
+        query.firstTermKey());
   }
 
   /** The ranking behind an alert only names its servers, so the alert can do without it. */

@@ -162,6 +162,7 @@ public final class Shedding {
 
   private void measure(boolean isLoaded, long nowUs) {
     isBeatMeasured = true;
+    ranks.forgetOrder();
     BeatLoad load = meter.measure(expectedAnswers, nowUs);
     if (warmBeats == WARM_UP_BEATS) {
       level.onBeat(load, levelInForce, ranks::order);

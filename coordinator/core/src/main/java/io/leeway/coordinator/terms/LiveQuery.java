@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.model.query.Term;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Profiles;
@@ -42,6 +43,7 @@ public final class LiveQuery {
   private @Nullable List<LiveGroup> ungrouped;
   private boolean suspended = true;
   private boolean hasFailed;
+  private long firstTermKey;
   private List<LiveTerm> terms = List.of();
   private final HiddenSeries hidden = new HiddenSeries();
   private StandingQuery standing;
@@ -88,6 +90,14 @@ public final class LiveQuery {
     return ungrouped == null
         ? requireNonNull(byRoster.get(roster.version()), "the roster was not admitted")
         : Optional.of(ungrouped);
+  }
+
+  /** Returns the key of its expression's first term, which takes long to work out each time. */
+  public long firstTermKey() {
+    if (firstTermKey == 0) {
+      firstTermKey = expression().terms().stream().mapToLong(Term::key).findFirst().orElse(1);
+    }
+    return firstTermKey;
   }
 
   /** Returns whether it is skipped because the cluster is overloaded. */
