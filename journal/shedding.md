@@ -13,3 +13,74 @@ the answers that were usable in time at each of seven beats, before any mending 
 | 300 µs | 80 to 100% | 0 to 597, and mostly 2 |
 
 So half as much work again as fits left nothing.
+
+## The charged simulation
+
+A prototype charged each phase's real processor time, so no two runs were alike. The simulation now counts instead: a call of
+`Progress.onStep`, or 100 bytes on a link, costs a fixed time on its host, and events queue as they do on an event loop. That needed no new
+counter in the product. Its weakness is that a loop with no such call is free, which hid the worst fault below.
+
+Its first run found [bug 3140](bugs/bug-3140-answer-given-after-it-expired.md). It also had a fault of its own: a segment that waited for TCP's
+window could leave before its busy host had written it, so clocks seemed to disagree and a coordinator was evicted.
+
+## The decisions
+
+| question | options | choice |
+| --- | --- | --- |
+| What is headroom? | The idle share of a beat, with a cut at 75% busy, was the plan. But answers were late from 67% busy, since they have 1.2 s of the 1.8. | The lesser of that share, and the share of the 1.2 s that is left when nine answers in ten have been given. |
+| When is the level cut? | By load alone, a flood of puts or a cold JVM would shed while every answer is in time. By lateness alone, a silent zone would. | Both, for three beats in a row. |
+| What is the level? | A share of the queries lets each new query add load. | A total cost. Queries that are put beyond it are shed at once, and deletions make room at once. |
+| What is a query's cost? | Measured steps differ between coordinators, and predicted steps are zero for ordinary queries. | Predicted memory, which all agree on. |
+| Who knows what is watched? | If each coordinator went by its own clients, it would not summarise what another's watch. | Each tells the others, and only while time is short. |
+| How does the level rise? | 3% a beat below 60% busy would take 37 beats from a third, and would never return to a load that fits at 70%. | In proportion to the headroom, up to threefold a beat, and by 3% while answers are in time. |
+| How is a put refused? | 429 is the usual status, but existing clients take any 4xx as final. | 503 with `Retry-After`. |
+
+The first rule for puts refused 225 of 300 in a new cluster on crowded cores, whose load had nothing to do with queries. So the first 1,000
+are not paced. Enrolments are not paced at all. A server that waits to enrol is a missing member of its queries, which makes answers dearer,
+and claims already wait for the log. That is reasoning, and was not measured.
+
+## What each part gains
+
+These are answers usable in time, as a mean of the 11th to the 20th beat after the slowdown, in the simulation of `OverloadTest`. All 2,005 fit
+at 200 µs a step.
+
+| slowdown | without shedding | with it | of what would fit in proportion | beats until all 200 alerts are back |
+| --- | --- | --- | --- | --- |
+| 1.5 | 445 | 1,539 | 115% | 0 |
+| 2 | not run | 1,164 | 116% | 3 |
+| 3 | 0 | 671 | 100% | 4 |
+| 4 | not run | 379 | 76% | 6 |
+
+| at a slowdown of 3, with all but | usable |
+| --- | --- |
+| skipping the summaries of shed terms | 0 |
+| dropping old beats | 655, and a beat later |
+| making plans wait | 685 |
+
+So skipping summaries is what matters, and making plans wait costs 2% in this workload. At a slowdown of 6 one poll lasts over 3 s, two
+coordinators are evicted, and the cost of the shed queries' digests and answers leaves time for only about 40 queries.
+
+## A busy coordinator is not dead
+
+With one coordinator three times as slow as the others, it was evicted twice. A read of the catalog was asked for at the start of a poll, sent
+at its end, and timed out in between. A read's time now runs from when it is sent until the last poll, and nobody is evicted. On real
+processes the catalog's client starved too, so a coordinator without headroom also keeps its zones for 30 s while the cluster sheds.
+
+## On real processes
+
+Each is one run, on seven cores of a machine that was otherwise overloaded, with security on. No interval was wrong, of 2,196 and 2,771 judged.
+
+**Two tokens put costly queries for 45 s each,** beside a third token's four small ones. There were 2,000 servers, and three coordinators with
+one core each. The small queries were 100% usable beside 1,296 costly ones, and 98.6% beside 1,940, of which 1,116 were shed. Nobody was evicted.
+With 1,000 servers, and the relays, the catalog, the agents and the clients all on one core, they were 0% usable. That core was saturated, and
+shedding does nothing for it.
+
+**Four coordinators with one core each were stopped for part of every 100 ms.** They had 1,000 servers and 9,112 watched queries. With half of
+the time all answers were usable, and after one coordinator was killed 99% were usable again within 2.7 s. With a third the cluster
+**collapsed**, though it shed all but 32 queries. A profile showed why: 55% of the coordinator's samples were in working out the order of
+shedding, two or three times a beat, mostly to print and hash each term. The simulation charges nothing for that loop. The key is now kept,
+and the order is found once a beat. The compilers also took three times as much processor time as the coordinator's own thread.
+
+## The catalog's outcomes
+
+A soak saw `Outcome` objects grow and found no limit. There is one: the catalog keeps the last 100,000, without their texts, and `WriteOrderTest` passes it.

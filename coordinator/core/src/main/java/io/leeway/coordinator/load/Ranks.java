@@ -1,6 +1,5 @@
 package io.leeway.coordinator.load;
 
-import org.jspecify.annotations.Nullable;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.frame.WatchedQueries;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each query its {@link Rank}, by what all coordinators have said that their clients want.

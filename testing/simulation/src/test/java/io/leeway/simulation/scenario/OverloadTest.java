@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.simulation.world.Conditions;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -18,6 +17,7 @@ import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.LoadedCluster.Beat;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +107,10 @@ class OverloadTest {
     starved.processor().setStepUs(5 * STEP_US);
     loaded.run(1);
 
-    cluster.world.log().impair((host, way) -> host == starved, Conditions.delayed(3 * SECOND_US, 0));
+    cluster
+        .world
+        .log()
+        .impair((host, way) -> host == starved, Conditions.delayed(3 * SECOND_US, 0));
     loaded.run(4);
 
     assertThat(starved.isHealthy()).isFalse();
