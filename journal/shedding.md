@@ -81,6 +81,19 @@ the time all answers were usable, and after one coordinator was killed 99% were 
 shedding, two or three times a beat, mostly to print and hash each term. The simulation charges nothing for that loop. The key is now kept,
 and the order is found once a beat. The compilers also took three times as much processor time as the coordinator's own thread.
 
+With that mended, and the rule for keeping zones, the same cluster ran again. The two changes were not measured apart. Each share lasted 40 s,
+and the figures are of its second half. Nobody was evicted, and none of 2,047 intervals was wrong.
+
+| share of a core | ordinary queries usable | alerts, and a controller's queries | at the worst 3 s |
+| --- | --- | --- | --- |
+| 100% | 100% | 100% | 100% |
+| 33%, which just fits | 100% | 100% | 100% |
+| 25% | 86.6% | 100% | 30% |
+| 17% | 59.0% | 100% | 30% |
+
+With the whole core again, 99% were usable within 3.5 s. A cut by a saturated coordinator goes far deeper than it needs to, which the last
+column shows. A third of the time that fits was not run after the mending.
+
 ## The catalog's outcomes
 
 A soak saw `Outcome` objects grow and found no limit. There is one: the catalog keeps the last 100,000, without their texts, and `WriteOrderTest` passes it.
