@@ -92,6 +92,14 @@ final class ReplayInquiries {
 
   private long beatUs;
 
+  /**
+   * The most agents that a replay may need at this beat. Listing them costs as much as answering, so
+   * once the budget has refused one replay, those that are as large are refused unlisted.
+   */
+  private int largest = Replay.MAX_QUESTIONS;
+
+  private int largestOfOpenPage = Replay.MAX_QUESTIONS;
+
   /** The budgets' time, which follows the beats and never runs backwards. */
   private long elapsedUs;
 
@@ -168,6 +176,8 @@ final class ReplayInquiries {
     if (nextUs > beatUs || nextUs < beatUs - patienceUs) {
       elapsedUs += beatUs == 0 ? 0 : Math.max(0, nextUs - beatUs);
       beatUs = nextUs;
+      largest = Replay.MAX_QUESTIONS;
+      largestOfOpenPage = Replay.MAX_QUESTIONS;
       inquiries.values().removeIf(old -> Math.abs(beatUs - old.askedAtUs) > patienceUs);
       fetches.values().removeIf(old -> Math.abs(beatUs - old.askedAtUs) > patienceUs);
     }
@@ -186,7 +196,8 @@ final class ReplayInquiries {
 
   private void ask(Inquiry inquiry, boolean isOfOpenPage) {
     Replay replay = inquiry.replay;
-    if (links.isShedding() || replay.size() > Replay.MAX_QUESTIONS) {
+    int size = replay.size();
+    if (links.isShedding() || size > (isOfOpenPage ? largestOfOpenPage : largest)) {
       replay.giveUp();
       return;
     }
@@ -197,8 +208,10 @@ final class ReplayInquiries {
                 .map(question -> fetches.get(requestFor(question, replay)))
                 .filter(fetch -> fetch == null || fetch.askedAtUs != beatUs)
                 .count();
-    if ((isOfOpenPage && !budgetOfOpenPages.tryTake(fresh, elapsedUs))
-        || !budget.tryTake(fresh, elapsedUs)) {
+    boolean isWithinShare = !isOfOpenPage || budgetOfOpenPages.tryTake(fresh, elapsedUs);
+    if (!isWithinShare || !budget.tryTake(fresh, elapsedUs)) {
+      largestOfOpenPage = Math.min(largestOfOpenPage, size - 1);
+      largest = isWithinShare ? size - 1 : largest;
       replay.giveUp();
       return;
     }
