@@ -626,13 +626,6 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
-    public BitSet zonesOfBusyOwners() {
-      return shedding.isStrained()
-          ? peers.zonesInTouch(replica.catalog(), clock.monotonicUs())
-          : new BitSet();
-    }
-
-    @Override
     public boolean isCutOffSince(long instantUs) {
       if (!peers.isCutOffSince(instantUs)) {
         return false;

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.cluster;
 
-import io.leeway.catalog.state.Catalog;
-import java.util.BitSet;
 import static io.leeway.protocol.time.LivenessTimes.PEER_HEARTBEAT_US;
 import static java.util.Objects.requireNonNull;
 
@@ -132,16 +130,6 @@ public final class Peers {
     return load.isStrained()
         && peers.values().stream().map(Peer::load).reduce(load, LoadReport::worst).level()
             != LoadReport.NO_SHEDDING;
-  }
-
-  /** Returns the numbers of the zones that this coordinator owns, or a peer that is in touch. */
-  public BitSet zonesInTouch(Catalog catalog, long nowUs) {
-    BitSet zones = new BitSet();
-    for (int zone = 0; zone < catalog.rosters().latest().zones().size(); zone++) {
-      CoordinatorEntry owner = catalog.placement().ownerOf(zone);
-      zones.set(zone, owner != null && (owner.id().equals(self) || isInTouch(owner.id(), nowUs)));
-    }
-    return zones;
   }
 
   /** Returns the worst that any active peer has last reported of its load. */

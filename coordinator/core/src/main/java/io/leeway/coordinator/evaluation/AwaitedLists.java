@@ -72,16 +72,6 @@ final class AwaitedLists {
     return !awaited.isEmpty();
   }
 
-  /** Returns the zones that no partial covers, and of which their owners have not given up. */
-  BitSet unspokenIn(Roster present) {
-    moveTo(present);
-    BitSet zones = (BitSet) enrolledZones.clone();
-    zones.andNot(merger.coveredZones());
-    zones.andNot(unserved);
-    zones.andNot(dark);
-    return zones;
-  }
-
   /** Notes that the partials or the roster have changed. */
   void onNews() {
     unheard = null;
@@ -149,7 +139,10 @@ final class AwaitedLists {
   private BitSet unheardIn(Roster present) {
     moveTo(present);
     if (unheard == null) {
-      BitSet zones = unspokenIn(present);
+      BitSet zones = (BitSet) enrolledZones.clone();
+      zones.andNot(merger.coveredZones());
+      zones.andNot(unserved);
+      zones.andNot(dark);
       if (isBeatOverdue) {
         zones.and(ofBeat.coveredZones());
       }

@@ -45,19 +45,6 @@ final class AwaitedMembers {
     return unheard > Math.max(FEW_UNHEARD, all / 4) && !tolerance.allows(unheard, all);
   }
 
-  /** Returns whether a query has members in some unheard zones, and lacks more than it tolerates. */
-  boolean lacksTooManyWithout(BitSet zones, LiveQuery query, Roster roster) {
-    Tolerance tolerance = query.standing().query().tolerance();
-    for (LiveTerm term : query.terms()) {
-      if (term.existsIn(roster)
-          && term.resolveMembers(roster).touches(zones)
-          && !tolerance.allows(countUnheard(term, roster), term.resolveMembers(roster).members())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   private int countUnheard(LiveTerm term, Roster roster) {
     return term.resolveMembers(roster).members() - merger.accountsFor(term);
   }

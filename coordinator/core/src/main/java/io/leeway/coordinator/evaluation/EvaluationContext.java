@@ -10,7 +10,6 @@ import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.coordinator.share.Subscribers;
 import io.leeway.link.Frame;
 import io.leeway.model.roster.Progress;
-import java.util.BitSet;
 
 /** What evaluating queries needs from the rest of the coordinator. */
 public interface EvaluationContext extends FailureListener, Certifier.CatalogView {
@@ -27,12 +26,6 @@ public interface EvaluationContext extends FailureListener, Certifier.CatalogVie
    * fleet.
    */
   boolean isCutOffSince(long instantUs);
-
-  /**
-   * Returns the numbers of the zones whose owners are in touch, if the cluster is short of time, and
-   * otherwise none.
-   */
-  BitSet zonesOfBusyOwners();
 
   OutlierRegistry outliers();
 

@@ -339,44 +339,17 @@ public final class QueryEvaluator {
 
   private void conclude(Pacing pacing) {
     AnswerBuilder builder = newBuilder();
-    BitSet queuedZones = findQueuedZones();
     long steps = 0;
     for (LiveQuery query : queue.takeSome(registry)) {
       if (steps > QueryQueue.STEPS_PER_TURN) {
         queue.add(query.number());
-      } else if (!queries.includes(query) || !context.answered().includes(query)) {
-        continue;
-      } else if (isUselessWithout(queuedZones, query)) {
-        lackingLists.set(query.number());
-        queue.markHeld(query.number());
-      } else {
+      } else if (queries.includes(query) && context.answered().includes(query)) {
         answerOrGiveUp(query, builder, pacing);
         steps += registry.time().stepsMeasured(query.standing().id());
         context.progress().onStep();
       }
     }
     tune(builder, pacing);
-  }
-
-  /**
-   * Returns the zones whose evidence is overdue only because their owners are busy. A query that needs
-   * them waits even past the deadline. To give a useless answer and then another would double the
-   * work of a cluster that is already late.
-   */
-  private BitSet findQueuedZones() {
-    BitSet zones = deadline.isEvidenceDue() ? lists.unspokenIn(roster) : new BitSet();
-    if (!zones.isEmpty()) {
-      zones.and(context.zonesOfBusyOwners());
-    }
-    return zones;
-  }
-
-  /** An alert never is, since the zones that have been heard may be enough to make it fire. */
-  private boolean isUselessWithout(BitSet zones, LiveQuery query) {
-    return !zones.isEmpty()
-        && !query.isShed()
-        && query.standing().query().alert() == null
-        && members.lacksTooManyWithout(zones, query, roster);
   }
 
   private void tune(AnswerBuilder builder, Pacing pacing) {

@@ -79,11 +79,6 @@ public final class Shedding {
         byRank);
   }
 
-  /** Returns whether any coordinator was short of time at the last beat. */
-  public boolean isStrained() {
-    return worst.isStrained();
-  }
-
   /** Returns whether any query is shed. */
   public boolean isActive() {
     return registry.isShedding();
