@@ -403,7 +403,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     maintainedBeatUs = beatUs;
 
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
-    if (!shedding.isBehind() || planner.hasNewZones() || PlanningTimes.isFullyPlanned(beatUs, timetable())) {
+    if (!shedding.isBehind() || PlanningTimes.isFullyPlanned(beatUs, timetable())) {
       planner.onBeatClosed(beatUs);
     }
     lastReports.onBeatClosed(beatUs, replica.catalog().placement());

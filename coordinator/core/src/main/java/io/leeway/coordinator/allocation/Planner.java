@@ -59,14 +59,6 @@ public final class Planner {
     closedBeatUs = beatUs;
   }
 
-  /**
-   * Returns whether a zone has lately come without rules. It reports every value until it has some,
-   * which costs more than any plan.
-   */
-  public boolean hasNewZones() {
-    return plans.zonesGained() != zonesGained || plansSinceGain + 1 < FULL_PLANS_AT_FIRST;
-  }
-
   /** Plans if it is time to, and returns when to be called again. */
   public long poll(TimeFix now, Settings settings, Roster roster) {
     if (!tasks.isEmpty()) {
@@ -82,9 +74,8 @@ public final class Planner {
     plans.noteEndedSessions();
     plansSinceGain = plans.zonesGained() == zonesGained ? plansSinceGain + 1 : 0;
     zonesGained = plans.zonesGained();
-    boolean isForNewZones = plansSinceGain < FULL_PLANS_AT_FIRST;
     boolean isFull =
-        isForNewZones
+        plansSinceGain < FULL_PLANS_AT_FIRST
             || PlanningTimes.isFullyPlanned(plannedBeatUs, settings.timetable());
     if (registry.index().removals() != sweptRemovals) {
       sweptRemovals = registry.index().removals();
@@ -99,7 +90,7 @@ public final class Planner {
         List.copyOf(registry.terms()),
         TERMS_PER_TASK,
         term -> {
-          if (isDue(term, isFull) && (isForNewZones || !term.isShed())) {
+          if (isDue(term, isFull)) {
             plan(term, roster, sums);
           }
         });
@@ -119,7 +110,7 @@ public final class Planner {
 
   private static boolean isDue(LiveTerm term, boolean isFull) {
     TermStatistics statistics = term.statistics();
-    if (statistics.latest() == null || term.isUnused()) {
+    if (statistics.latest() == null || term.isUnused() || term.isShed()) {
       return false;
     }
     return statistics.needsPlan()
