@@ -93,8 +93,8 @@ final class ReplayInquiries {
   private long beatUs;
 
   /**
-   * The most agents that a replay may need at this beat. Listing them costs as much as answering, so
-   * once the budget has refused one replay, those that are as large are refused unlisted.
+   * The most agents that a replay may need at this beat. Listing them costs as much as answering,
+   * so once the budget has refused one replay, those that are as large are refused unlisted.
    */
   private int largest = Replay.MAX_QUESTIONS;
 
