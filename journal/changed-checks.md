@@ -310,3 +310,8 @@ These follow from [the rule](one-rule-for-tolerances.md), and await a second rea
 | `tolerance-of-inner-groups.test` | `sum(sum by (app) (req))` is a result over several groups, and is 900 with the short one as last reported and 300 without. It is now unusable. |
 | `tolerance-of-named-metrics.test` | A server that died before the put is one of two holders of `errors`, whatever codes it had, so 40% no longer covers it. |
 | `tolerance-of-a-failed-exporter.test` | The failed server is the only holder of `days_left`, so that alert is unknown at once. The old expectations, clear and then unknown, are kept for a second metric that has another holder. |
+
+## A seed that passes again, and a longer limit
+
+- **`HardshipTest`, with `TIES`.** Seed 2 passes again, so it is back among the seeds that must. Its marked case and `lopsidedPathsCostOnlyWidth`, which allowed it one kind of failure, have gone. That is stricter. Bug 2502 keeps its marked case in `ClockSyncTest`.
+- **`UnreadableWriteTest`.** A query may now have 100,000 characters, so its selector was lengthened to lie at that limit as it lay at the old one. Its assertions are unchanged.

@@ -11,4 +11,4 @@ A trace showed the two taking turns three times a second. The first guess, that 
 
 **What was rejected, without a trial.** To remember the fastest message that proved innocent, and suspect only faster ones. A pause of 80 ms would then go unseen while only the slower way in is heard, and that makes answers wrong.
 
-**Tests.** `ClockSyncTest.aDeclaredClockIsBelievedBetweenCoordinatorsWhoseSlowWaysAreOpposite` is expected to fail. So is that seed, which `HardshipTest.everyPromiseHoldsWithTiesOverLopsidedPaths` runs unchanged.
+**Tests.** `ClockSyncTest.aDeclaredClockIsBelievedBetweenCoordinatorsWhoseSlowWaysAreOpposite` is expected to fail. That seed takes another course under version 12, by chance and not by a fix, and must pass again like the others.

@@ -17,8 +17,8 @@ class UnreadableWriteTest {
   @Test
   void aWriteThatCouldNotBeReadBackNeverReachesTheLog() {
     String selector =
-        IntStream.range(0, 10)
-            .mapToObj(index -> "%c='%s'".formatted('a' + index, "x".repeat(1_633)))
+        IntStream.range(0, 11)
+            .mapToObj(index -> "%c='%s'".formatted('a' + index, "x".repeat(9_085)))
             .collect(joining(",", "{", "}"));
     LoneReplica lone = new LoneReplica(Clock.SYSTEM);
     List<Outcome> outcomes = new ArrayList<>();

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every promise holds in harsher trials too. {@link TrialTest} has those with frozen clocks. */
 class HardshipTest {
@@ -36,22 +35,9 @@ class HardshipTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 3, 4})
+  @ValueSource(longs = {1, 2, 3, 4})
   void everyPromiseHoldsWithTies(long seed) {
     assertPassesWithTies(seed);
-  }
-
-  @Test
-  @ExpectedToFail("Bug 2502: a relay doubts its declared clock between lopsided paths")
-  void everyPromiseHoldsWithTiesOverLopsidedPaths() {
-    assertPassesWithTies(2);
-  }
-
-  @Test
-  void lopsidedPathsCostOnlyWidth() {
-    assertThat(
-            Trial.run(2, ClusterSize.SMALL, Inputs.GAUGES, Set.of(Hardship.TIES), null).failures())
-        .allMatch(failure -> failure.description().contains("its dead, yet is too wide"));
   }
 
   @ParameterizedTest
