@@ -66,6 +66,9 @@ With one coordinator three times as slow as the others, it was evicted twice. A 
 at its end, and timed out in between. A read's time now runs from when it is sent until the last poll, and nobody is evicted. On real
 processes the catalog's client starved too, so a coordinator without headroom also keeps its zones for 30 s while the cluster sheds.
 
+A pause of 20 s once counted as the first of the three late beats, and catching up made the other two. A pause of over 3 s in a coordinator
+that was keeping up now excuses three beats.
+
 ## On real processes
 
 Each is one run, on seven cores of a machine that was otherwise overloaded, with security on. No interval was wrong, of 2,196 and 2,771 judged.

@@ -22,6 +22,10 @@ final class LoadMeter {
     this.measuredAtUs = nowUs;
   }
 
+  long measuredAtUs() {
+    return measuredAtUs;
+  }
+
   BusyTime busy() {
     return busy;
   }

@@ -12,6 +12,9 @@ import java.util.function.Supplier;
 final class ShedLevel {
   private static final int LATE_BEATS_BEFORE_SHEDDING = 3;
 
+  /** These are the beat of the pause itself, and those in which the coordinator catches up. */
+  private static final int BEATS_EXCUSED_BY_A_PAUSE = 3;
+
   /** The first beat after a cut may still be paying for the beats before it. */
   private static final int LATE_BEATS_BETWEEN_CUTS = 2;
 
@@ -31,14 +34,25 @@ final class ShedLevel {
 
   private long level = NO_SHEDDING;
   private int lateBeats;
+  private int excusedBeats;
+  private boolean wasOverloaded;
 
   long get() {
     return level;
   }
 
+  /** Notes that the beat about to be measured held a long pause, after which sessions restart. */
+  void onPause() {
+    if (!wasOverloaded && level == NO_SHEDDING) {
+      excusedBeats = BEATS_EXCUSED_BY_A_PAUSE;
+    }
+  }
+
   /** Takes the load of a beat at which the cluster's level was {@code inForce}. */
   void onBeat(BeatLoad load, long inForce, Supplier<ShedOrder> order) {
-    lateBeats = load.isOverloaded() ? lateBeats + 1 : 0;
+    wasOverloaded = load.isOverloaded();
+    lateBeats = wasOverloaded && excusedBeats == 0 ? lateBeats + 1 : 0;
+    excusedBeats = Math.max(0, excusedBeats - 1);
     if (lateBeats == 0 && level != NO_SHEDDING) {
       raise(load, order.get());
     } else if (lateBeats > 0 && lateBeats >= lateBeatsBeforeCutting(inForce, order.get())) {

@@ -163,6 +163,9 @@ public final class Shedding {
   private void measure(boolean isLoaded, long nowUs) {
     isBeatMeasured = true;
     ranks.forgetOrder();
+    if (nowUs - meter.measuredAtUs() > timetable.beatUs() + LivenessTimes.LONGEST_TURN_US) {
+      level.onPause();
+    }
     BeatLoad load = meter.measure(expectedAnswers, nowUs);
     if (warmBeats == WARM_UP_BEATS) {
       level.onBeat(load, levelInForce, ranks::order);
