@@ -39,6 +39,9 @@ The first rule for puts refused 225 of 300 in a new cluster on crowded cores, wh
 are not paced. Enrolments are not paced at all. A server that waits to enrol is a missing member of its queries, which makes answers dearer,
 and claims already wait for the log. That is reasoning, and was not measured.
 
+A refusal must be cheap too. At first a put was rehearsed and priced before it was refused. In the simulation, 1,000 clients that retried every
+0.7 s then left no usable answer at all. A token that has been told to wait is now refused before any search, and the alerts stay in time.
+
 ## What each part gains
 
 These are answers usable in time, as a mean of the 11th to the 20th beat after the slowdown, in the simulation of `OverloadTest`. All 2,005 fit

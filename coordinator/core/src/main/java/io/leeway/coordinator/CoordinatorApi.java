@@ -386,6 +386,11 @@ public final class CoordinatorApi {
     return admission.refusalOf(put);
   }
 
+  /** As {@link Admission#refusalForTime}. */
+  public @Nullable Outcome refusalForTime(PutQuery put) {
+    return admission.refusalForTime(put);
+  }
+
   /** As {@link Admission#rehearse}. */
   public void rehearse(PutQuery put) {
     admission.rehearse(put);

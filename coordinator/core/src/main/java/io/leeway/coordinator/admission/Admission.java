@@ -99,8 +99,25 @@ public final class Admission {
     }
   }
 
+  /**
+   * Returns the refusal of a new query for which there is no time, or null. It takes no search of
+   * the roster, so that clients which retry do not use up the time that they are waiting for.
+   */
+  public @Nullable Outcome refusalForTime(PutQuery put) {
+    if (replica.catalog().queries().containsKey(put.id())) {
+      return null;
+    }
+    boolean isCritical = replica.catalog().settings().isCritical(put.query(), put.owner());
+    return pacer.refusalAtAnyCost(put.owner(), isCritical, clock.monotonicUs());
+  }
+
   /** As {@link CatalogReplica#submit}. */
   public void submit(WriteKey key, PutQuery put, Consumer<Outcome> done) {
+    Outcome busy = refusalForTime(put);
+    if (busy != null) {
+      done.accept(busy);
+      return;
+    }
     int characters = put.query().toString().length() + put.metadata().characters();
     if (waitingCharacters + characters > MAX_WAITING_CHARACTERS) {
       done.accept(OVERLOADED);

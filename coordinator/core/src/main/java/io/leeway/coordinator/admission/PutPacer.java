@@ -4,6 +4,7 @@ import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.protocol.time.LivenessTimes;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,10 @@ public final class PutPacer {
 
   private final QueryBudget budget;
   private final Map<String, Integer> putsByOwner = new HashMap<>();
+
+  /** The tokens that have used up this beat's allowance. */
+  private final Set<String> waitingOwners = new HashSet<>();
+
   private Load load = Load.NONE;
   private long ceilingBytes = Long.MAX_VALUE;
   private long nextBeatAtUs;
@@ -56,6 +61,7 @@ public final class PutPacer {
     load = measured;
     nextBeatAtUs = untilUs;
     putsByOwner.clear();
+    waitingOwners.clear();
     long registered = budget.registeredInAll().bytes();
     double growth = load.shedOwners().isEmpty() ? load.spare() / 2 / load.share() : 0;
     ceilingBytes = (long) (registered + growth * (registered + BYTES_OF_OTHER_WORK));
@@ -67,18 +73,28 @@ public final class PutPacer {
    * @param pending the puts that have been admitted here and have no outcome yet, this one included
    */
   @Nullable Outcome refusalOf(String owner, boolean isCritical, Account pending, long nowUs) {
+    boolean fits =
+        putsByOwner.merge(owner, 1, Integer::sum) <= PUTS_OF_EACH_TOKEN
+            || budget.registeredQueries() < FEW_QUERIES
+            || budget.registeredInAll().fitsWith(pending, ceilingBytes);
+    if (!fits) {
+      waitingOwners.add(owner);
+    }
+    return refusalAtAnyCost(owner, isCritical, nowUs);
+  }
+
+  /** Returns the refusal that a token's new query would meet however little it cost, or null. */
+  @Nullable Outcome refusalAtAnyCost(String owner, boolean isCritical, long nowUs) {
     if (wouldBeShed(owner, isCritical)) {
       return Outcome.busy(
           "the coordinators are overloaded, and are shedding queries like this one; delete some, or add coordinators",
           LivenessTimes.OVERLOADED_RETRY_US);
-    } else if (putsByOwner.merge(owner, 1, Integer::sum) <= PUTS_OF_EACH_TOKEN
-        || budget.registeredQueries() < FEW_QUERIES
-        || budget.registeredInAll().fitsWith(pending, ceilingBytes)) {
-      return null;
+    } else if (waitingOwners.contains(owner)) {
+      return Outcome.busy(
+          "the coordinators have little headroom, and take new queries a few at a beat",
+          Math.max(0, nextBeatAtUs - nowUs));
     }
-    return Outcome.busy(
-        "the coordinators have little headroom, and take new queries a few at a beat",
-        Math.max(0, nextBeatAtUs - nowUs));
+    return null;
   }
 
   private boolean wouldBeShed(String owner, boolean isCritical) {

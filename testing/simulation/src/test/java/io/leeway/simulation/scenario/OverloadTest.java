@@ -183,6 +183,17 @@ class OverloadTest {
   }
 
   @Test
+  void putsThatAreRefusedAgainAndAgainTakeNoTimeFromAnswers() {
+    putQueriesThatFit();
+    slowDownBy(3);
+
+    loaded.putSums("retried", "team", 1_000);
+
+    assertThat(loaded.run(6))
+        .allMatch(beat -> beat.usable("alert") == ALERTS && beat.usable("sum") > SUMS / 6);
+  }
+
+  @Test
   void aFloodOfPutsIsSlowedBeforeAnyAnswerIsLate() {
     loaded.putSums("sum", "team", SUMS / 2);
     loaded.run(6);

@@ -352,6 +352,9 @@ public final class CoordinatorGateway {
   private Optional<Outcome> tryPut(WriteKey key, Command.PutQuery put) {
     Outcome refusal = frontCoordinatorApi.catalog().certainRefusalOf(key, put);
     if (refusal == null) {
+      refusal = frontCoordinatorApi.refusalForTime(put);
+    }
+    if (refusal == null) {
       frontCoordinatorApi.rehearse(put);
     }
     return Optional.ofNullable(refusal);
