@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Says every few seconds how far a run has got, and the cluster's own status. */
 record Progress(Timeline timeline, List<Fault> faults, LocalCluster cluster, Consumer<String> out) {
@@ -37,15 +38,27 @@ record Progress(Timeline timeline, List<Fault> faults, LocalCluster cluster, Con
   private static String state(LeewayClient client) {
     try {
       ClusterStatus status = client.status();
-      return "%,d sources (%,d silent), %,d of %,d queries bounded"
+      return "%,d sources (%,d silent), %,d of %,d queries bounded%s"
           .formatted(
               status.sources(),
               status.silentSources(),
               status.answers().bounded(),
-              status.queries());
+              status.queries(),
+              loadText(status.load()));
     } catch (LeewayException e) {
       return "no coordinator answers";
     }
+  }
+
+  private static String loadText(ClusterStatus.@Nullable Load load) {
+    if (load == null) {
+      return "";
+    }
+    ClusterStatus.Shed shed = load.shed();
+    return ", %,d shed, %d%% headroom"
+        .formatted(
+            shed.questions() + shed.unwatched() + shed.watched() + shed.critical(),
+            load.headroomPercent());
   }
 
   private String remarks(long atUs) {

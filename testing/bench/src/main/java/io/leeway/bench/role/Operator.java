@@ -24,6 +24,9 @@ final class Operator {
   /** A lane has one operation in flight, on a connection whose handshake takes that thread. */
   private static final int LANES_PER_SOCKET_THREAD = 64;
 
+  /** An operation that is still waiting for its turn so long after the end is given up unsent. */
+  private static final long LAST_CALL_US = 5_000_000;
+
   private final List<Operation> operations;
   private final Map<String, Integer> clientByQuery;
   private final Timeline timeline;
@@ -70,6 +73,10 @@ final class Operator {
     LeewayClient client = Objects.requireNonNull(clients.get(clientOf(operation)));
     long sentUs = Timeline.nowUs();
     rows.addAtOnce(new OperationRow(line, sentUs, null, null));
+    if (sentUs > timeline.endUs() + LAST_CALL_US) {
+      LOG.log(Level.WARNING, "operation on {0} failed: the run is over", operation.id());
+      return;
+    }
     try {
       long revision =
           operation instanceof Operation.Put put

@@ -38,6 +38,9 @@ final class Recorder {
 
   private final BlockingQueue<Record> backlog = new ArrayBlockingQueue<>(BACKLOG);
 
+  /** Set when the writing has ended. Clients may go on receiving while a put is still retried. */
+  private volatile boolean isOver;
+
   private final boolean keepsDetails;
   private final ZoneSites sites;
 
@@ -99,6 +102,8 @@ final class Recorder {
           }
         }
       }
+    } finally {
+      isOver = true;
     }
   }
 
@@ -154,6 +159,9 @@ final class Recorder {
   }
 
   private void note(Record row) {
+    if (isOver) {
+      return;
+    }
     try {
       backlog.put(row);
     } catch (InterruptedException e) {
