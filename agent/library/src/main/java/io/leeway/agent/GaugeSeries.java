@@ -23,7 +23,8 @@ final class GaugeSeries {
   /** After the threads that poll for the gauges' values, and still before the beat. */
   private static final long LAG_US = 50_000;
 
-  private static final long RETRY_US = 5_000;
+  /** An evaluation that another thread is in the way of is tried again after this long. */
+  static final long RETRY_US = 5_000;
 
   private final SourceConfig config;
   private final List<Gauge> gauges;

@@ -85,6 +85,12 @@ public final class Source implements StateMachine {
 
   private boolean hasSaidHello;
 
+  /** Whether this run follows one that had other labels. */
+  private final boolean isRelabelled;
+
+  /** Whether some expressions have been ordered that must not wait for an input's next reading. */
+  private boolean hasUrgentExpressions;
+
   private InetSocketAddress relay;
   private Timetable timetable = Timetable.DEFAULT;
   private long offsetUs;
@@ -152,6 +158,7 @@ public final class Source implements StateMachine {
         predecessor == null
             ? new SeriesStore(clock, config.id(), config.labels())
             : predecessor.series;
+    this.isRelabelled = predecessor != null && !config.labels().equals(predecessor.config.labels());
     series.relabel(config.labels());
     series.whenInputsChange(wakeUp);
     this.incarnation = random.nextLong();
@@ -181,7 +188,7 @@ public final class Source implements StateMachine {
       earlierIncarnation = predecessor.incarnation;
       enrolled =
           predecessor.isReady()
-              && config.labels().equals(predecessor.config.labels())
+              && !isRelabelled
               && Set.copyOf(config.gauges()).equals(Set.copyOf(predecessor.config.gauges()))
               && config.limits().equals(predecessor.config.limits());
       deniedInputs = predecessor.deniedInputs;
@@ -287,8 +294,10 @@ public final class Source implements StateMachine {
       obey(order);
     } else if (datagram instanceof ExpressionOrder order && order.incarnation() == incarnation) {
       expressions.obey(order);
+      onExpressionsOrdered();
     } else if (datagram instanceof ExpressionPiece piece && piece.incarnation() == incarnation) {
       expressions.obey(piece);
+      onExpressionsOrdered();
     } else if (datagram instanceof StreakRequest request) {
       port.send(from, expressions.replyTo(request, incarnation));
     } else if (datagram instanceof ReplayRequest request) {
@@ -302,6 +311,15 @@ public final class Source implements StateMachine {
     } else if (datagram instanceof StandbyReply) {
       port.send(from, datagram);
     }
+  }
+
+  /**
+   * A relabelled server is asked for more expressions just before it counts in its new queries. If
+   * only its old ones had values at that beat, it would count in one side of a ratio and be missing
+   * from the other, which no tolerance covers.
+   */
+  private void onExpressionsOrdered() {
+    hasUrgentExpressions |= isRelabelled && !ready;
   }
 
   /** Any thread may call. */
@@ -338,8 +356,14 @@ public final class Source implements StateMachine {
       sendIfAny(announcer.onChange(series.profile()));
     }
     long sampleAtUs = gaugeSeries.poll(now.monotonicUs(), beatPhase);
-    long workAtUs = Math.min(Math.min(reportAtUs, sampleAtUs), pollFilters(now));
+    long evaluateAtUs = Math.min(sampleAtUs, pollUrgentExpressions(now.monotonicUs()));
+    long workAtUs = Math.min(Math.min(reportAtUs, evaluateAtUs), pollFilters(now));
     return Math.min(workAtUs, time.nextReadAtUs());
+  }
+
+  private long pollUrgentExpressions(long nowUs) {
+    hasUrgentExpressions = hasUrgentExpressions && !series.tryToEvaluateAdded();
+    return hasUrgentExpressions ? nowUs + GaugeSeries.RETRY_US : NEVER;
   }
 
   private void onReplayRequest(InetSocketAddress from, ReplayRequest request) {

@@ -281,7 +281,7 @@ final class Evaluator {
           graph.remove(feed);
           feed.onClose();
           adoptRequest();
-          evaluate(feed, leaf -> leaf.onFailure(feed));
+          evaluate(feed.isOfGauges(), leaf -> leaf.onFailure(feed));
         });
   }
 
@@ -313,7 +313,7 @@ final class Evaluator {
             for (Block block : blocks) {
               block.take(scrape, context);
             }
-            evaluate(feed, leaf -> leaf.take(feed, scrape, context));
+            evaluate(feed.isOfGauges(), leaf -> leaf.take(feed, scrape, context));
           }
         });
   }
@@ -448,6 +448,21 @@ final class Evaluator {
     }
   }
 
+  /**
+   * Evaluates the expressions that have been added since a feed was last read. It does nothing if
+   * the older ones wait for a reading too, since a limit on this work could cost them their
+   * windows.
+   */
+  void evaluateAdded() {
+    change(
+        () -> {
+          if (adopted != null && adopted != requested) {
+            adoptRequest();
+            evaluate(/* delaysReport= */ true, leaf -> {});
+          }
+        });
+  }
+
   void fail(Feed feed) {
     change(
         () -> {
@@ -458,7 +473,7 @@ final class Evaluator {
             graph.onMoreMetricsOf(feed);
           }
           adoptRequest();
-          evaluate(feed, leaf -> leaf.onFailure(feed));
+          evaluate(feed.isOfGauges(), leaf -> leaf.onFailure(feed));
         });
   }
 
@@ -485,8 +500,10 @@ final class Evaluator {
   /**
    * Tells the leaves of each block that is awake of a change to a feed, and recomputes what depends
    * on those that it affects.
+   *
+   * @param delaysReport whether this is the thread that makes the reports
    */
-  private void evaluate(Feed feed, Consumer<SelectorNode> change) {
+  private void evaluate(boolean delaysReport, Consumer<SelectorNode> change) {
     if (isIdNew && !lost.isOfNewServer() && !hadEarlierRun) {
       lost = new LostTime(lost.fromUs(), lost.untilUs(), true);
     }
@@ -500,7 +517,7 @@ final class Evaluator {
     }
     if (!due.isEmpty()) {
       putInOrder(due);
-      evaluate(due, feed, change);
+      evaluate(due, delaysReport, change);
       awake.forEach(block -> block.tryToCompile(lost, clock));
     }
   }
@@ -520,8 +537,8 @@ final class Evaluator {
             .thenComparingLong(Root::rank));
   }
 
-  private void evaluate(List<Root> due, Feed feed, Consumer<SelectorNode> change) {
-    budget.beginEvaluation(feed.isOfGauges());
+  private void evaluate(List<Root> due, boolean delaysReport, Consumer<SelectorNode> change) {
+    budget.beginEvaluation(delaysReport);
     long nowUs = clock.monotonicUs();
     suspensions.clear();
     boolean hasPutOffSome = false;
@@ -530,7 +547,7 @@ final class Evaluator {
         root.suspend(Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
         hasPutOffSome = true;
       }
-      root.resumeIfDue(graph, nowUs, feed.isOfGauges());
+      root.resumeIfDue(graph, nowUs, delaysReport);
       budget.beginTurn(root.hasHadAValue(), root.isQuestion(), root.demand().token, nowUs);
       try {
         for (Node node : root.nodes()) {

@@ -356,6 +356,14 @@ public final class SeriesStore {
     evaluator.requestToo(added, demandsOf(questions));
   }
 
+  /**
+   * Evaluates the added expressions from the recordings, without waiting for an input's next
+   * reading. It returns false, and does nothing, while another thread is evaluating.
+   */
+  public boolean tryToEvaluateAdded() {
+    return evaluator.runIfIdle(evaluator::evaluateAdded);
+  }
+
   /** Says which token an expression is charged to, given the very object that was set or added. */
   public void charge(ServerExpression expression, int token) {
     Demand demand = demands.get(expression);

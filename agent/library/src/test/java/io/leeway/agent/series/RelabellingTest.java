@@ -78,6 +78,34 @@ class RelabellingTest extends StoreFixture {
     assertThat(valueOf(byEnv)).isEqualTo(KeyedValue.of(new Key(List.of("test")), 5, 5));
   }
 
+  @Test
+  void anAddedExpressionIsFilledFromTheRecordingBeforeTheNextReading() {
+    ServerExpression highest = sum(over(WindowCall.Function.MAX_OVER_TIME, 10));
+    want(sum(LOWEST));
+    fill("x 9");
+    store.relabel(Map.of("pool", "new"));
+    scrape("x 3");
+    store.addExpressions(List.of(highest));
+
+    assertThat(store.tryToEvaluateAdded()).isTrue();
+
+    assertIsCloseTo(highest, 9, 0);
+    assertIsCloseTo(sum(LOWEST), 3, 0);
+  }
+
+  @Test
+  void anAddedExpressionWaitsForTheNextReadingIfTheOthersDo() {
+    want(LOWEST);
+    fill("x 9");
+    store.relabel(Map.of("pool", "new"));
+    store.addExpressions(List.of(X));
+
+    assertThat(store.tryToEvaluateAdded()).isTrue();
+
+    assertThat(List.of(LOWEST, X))
+        .allMatch(it -> store.read(it, nowUs + 1, nowUs + 1).values().isEmpty());
+  }
+
   private void fill(String... lines) {
     for (int second = 0; second < 12; second++) {
       scrape(lines);

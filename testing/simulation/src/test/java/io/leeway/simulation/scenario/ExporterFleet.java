@@ -36,9 +36,6 @@ import java.util.function.Consumer;
 final class ExporterFleet {
   private static final long CLOCK_ERROR_US = 1_000;
 
-  /** Pages are read this long after a beat, when no instant is near. */
-  private static final long READ_AFTER_US = 1_200_000;
-
   private static final AnswerListener DEAF =
       new AnswerListener() {
         @Override
@@ -57,6 +54,9 @@ final class ExporterFleet {
 
   /** How long it takes to read a page. */
   long readUs;
+
+  /** Pages are read this long after a beat. By default, no instant is near. */
+  long readAfterUs = 1_200_000;
 
   ExporterFleet(int coordinators) {
     for (int added = 0; added < coordinators; added++) {
@@ -148,7 +148,7 @@ final class ExporterFleet {
     for (int beat = 0; beat < beats; beat++) {
       pages.forEach((server, page) -> server.publish(page, readUs));
       long nowUs = world.timeline().nowUs();
-      world.timeline().runUntil(Timetable.DEFAULT.beatAfter(nowUs) + READ_AFTER_US);
+      world.timeline().runUntil(Timetable.DEFAULT.beatAfter(nowUs) + readAfterUs);
     }
   }
 
