@@ -56,6 +56,7 @@ public final class ReplayText {
     addFigure("bounded_share_calm", figures.boundedShareCalm());
     Figures.WhileMissing missing = figures.whileMissing();
     addFigure("usable_share", missing.usableShare());
+    addFigure("  away_from_faults", missing.usableShareCalm());
     addFigure("  worst_10s", missing.usableShareWorst10s());
     addFigure("  where_reported", missing.usableShareWhereReported());
     missing.usableShareByKind().forEach((kind, share) -> addFigure("  " + kind, share));
