@@ -86,6 +86,7 @@ These explain today's design.
 | [server-or-series-labels](server-or-series-labels.md) | A label is a server's if most servers have it when the query is put. Replaced by [compiled-once](compiled-once.md). |
 | [compiled-once](compiled-once.md) | What a query asks of a server follows from that server's own record. |
 | [windows-through-changes](windows-through-changes.md) | Agents keep their windows under new labels, and fill them in maintenance. |
+| [unusable-answers-of-a-living-fleet](unusable-answers-of-a-living-fleet.md) | A relabelled agent evaluates its new expressions at once. The other unusable answers come from readings that end at a beat. |
 | [two-readings](two-readings.md) | A window's interval holds both readings of a counter that appears or slips, and of the scaling of `increase`. Samples keep their own timestamps. |
 | [one-doubt-for-a-page](one-doubt-for-a-page.md) | Agents cancel the doubt about a reading's time, and report the differences that ties and high quantiles need. |
 | [empty-and-nan](empty-and-nan.md) | A count of none decides no comparison, and a NaN travels beyond all numbers. |

@@ -742,3 +742,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3080](bug-3080-nameless-page-of-a-dead-sender.md) | A page that names nobody can end with its sender. |
 | [3100](bug-3100-unread-input-on-a-server-without-the-metric.md) | An unread input makes its server missing from other servers' metrics. |
 | [3140](bug-3140-answer-given-after-it-expired.md) | An overloaded coordinator gave out an answer that had expired. |
+| [3260](bug-3260-relabelled-server-in-one-side-for-a-beat.md) | A relabelled server cost its new pool's ratios one beat. |
