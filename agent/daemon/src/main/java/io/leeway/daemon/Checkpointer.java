@@ -50,6 +50,7 @@ final class Checkpointer implements AutoCloseable {
             folder -> {
               restore(LastingFile.ofBootTimes(folder), store.bootTimes()::restore, "boots");
               restore(LastingFile.ofSenders(folder), store.knownSenders()::restore, "senders");
+              restore(LastingFile.ofPages(folder), store.lastingNotes()::restore, "pages");
             });
     CheckpointFile file = fileOf(config);
     if (file != null && Files.isRegularFile(file.path())) {
@@ -114,6 +115,7 @@ final class Checkpointer implements AutoCloseable {
     if (!store.bootTimes().isEmpty()) {
       LastingFile.ofBootTimes(folder).save(store.bootTimes().save());
     }
+    LastingFile.ofPages(folder).save(store.lastingNotes().save());
     LastingFile senders = LastingFile.ofSenders(folder);
     if (store.knownSenders().isEmpty()) {
       Files.deleteIfExists(senders.path());

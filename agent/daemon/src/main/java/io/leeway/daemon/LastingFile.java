@@ -19,6 +19,10 @@ record LastingFile(Path path) {
     return new LastingFile(stateDir.resolve("senders"));
   }
 
+  static LastingFile ofPages(Path stateDir) {
+    return new LastingFile(stateDir.resolve("pages"));
+  }
+
   void save(byte[] contents) throws IOException {
     Path draft = path.resolveSibling(path.getFileName() + ".new");
     Files.write(draft, withChecksum(contents));

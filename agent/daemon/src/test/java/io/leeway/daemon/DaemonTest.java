@@ -13,6 +13,7 @@ import io.leeway.daemon.input.Input;
 import io.leeway.daemon.input.InputSample;
 import io.leeway.daemon.input.Sampling;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
@@ -123,6 +124,32 @@ class DaemonTest {
       // Each reading was seen a little late, and an offset from before the first would be unknown.
       Duration offset = betweenReadings.multipliedBy(4).dividedBy(5);
       relay.awaitReading(new SeriesSelector("x", List.of(), offset), "7.0");
+    }
+  }
+
+  @Test
+  void anExporterThatDoesNotComeBackFromARebootStillClaimsWhatItGave() throws IOException {
+    Path state = folder.resolve("state");
+    String input = "[[prometheus]]\nurl = '%s'\njob = '%s'\n";
+    String config =
+        "state_dir = '%s'\n".formatted(state)
+            + input.formatted(first.url(), "cache")
+            + input.formatted(second.url(), "queue");
+    Aggregation clients = Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("clients"));
+    first.serve("clients 10\nhits 1\n");
+    second.serve("clients 90\n");
+    try (Daemon ignored = start(config)) {
+      relay.awaitReading(clients, "100.0");
+    }
+
+    second.fail();
+    for (int reboot = 1; reboot <= 2; reboot++) {
+      Files.delete(state.resolve("checkpoint"));
+      first.serve("clients 10\nhits 1%d\n".formatted(reboot));
+      try (Daemon ignored = start(config)) {
+        relay.awaitReading(SeriesSelector.of("hits"), "[job, cache]=1%d.0".formatted(reboot));
+        relay.awaitReading(clients, "INPUT_FAILED");
+      }
     }
   }
 

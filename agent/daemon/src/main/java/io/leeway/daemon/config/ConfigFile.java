@@ -233,7 +233,14 @@ public final class ConfigFile {
           throw rule.mistake(
               label, "write a rule as { LABEL = \"PATTERN\" }, and not as in Prometheus");
         }
-        patterns.put(label, rule.required(label, SeriesFilter::checkPattern));
+        String pattern = rule.required(label, SeriesFilter::checkPattern);
+        String added = labels(section).get(label);
+        // Such a rule would fit every series in Prometheus, and none here.
+        if (!added.isEmpty() && SeriesFilter.matches(pattern, added)) {
+          throw rule.mistake(
+              label, "a rule sees only the page's own labels, so remove this test of the input's");
+        }
+        patterns.put(label, pattern);
       }
       rules.add(patterns);
     }

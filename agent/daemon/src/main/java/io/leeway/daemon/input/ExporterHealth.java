@@ -70,6 +70,7 @@ final class ExporterHealth implements InputNotes.Keeper {
   }
 
   private final Map<String, Had> had = new ConcurrentHashMap<>();
+  private final GivenNames givenNames = new GivenNames(had.keySet());
   private final Predicate<String> given = this::mayHaveGiven;
   private final PartHistory parts = new PartHistory();
   private final MetricNames expected;
@@ -176,6 +177,9 @@ final class ExporterHealth implements InputNotes.Keeper {
             .filter(flag -> flag.isAboutCollecting() || cut.stream().anyMatch(flag::covers))
             .toList();
     failedParts = failedPartsOf(page, neverWorked);
+    if (failures.isEmpty() && neverWorked.isEmpty()) {
+      givenNames.onHealthyPage();
+    }
     return failing.isEmpty() ? built : builder.build();
   }
 
@@ -211,11 +215,15 @@ final class ExporterHealth implements InputNotes.Keeper {
 
   /** Returns whether the page has had a metric, or too many to tell. Any thread may call. */
   private boolean mayHaveGiven(String metric) {
-    return nameCharacters > MAX_NAME_CHARACTERS || had.containsKey(metric);
+    return nameCharacters > MAX_NAME_CHARACTERS || givenNames.contains(metric);
   }
 
   private Claim claim() {
     return new Claim(given, expected, failingNames);
+  }
+
+  GivenNames givenNames() {
+    return givenNames;
   }
 
   FailedParts failedParts() {

@@ -183,6 +183,7 @@ public final class PrometheusInput implements Input {
     Feed read = pageFeed;
     up.readEvery(sampling.interval());
     own.store().notes().add("health " + exporter, health);
+    own.store().lastingNotes().add("names " + digestOf(endpoint.url()), health.givenNames());
     // A read that has not ended has not failed, so the last verdict stands until it does.
     up.standFor(sampling.maxAge().plus(endpoint.timeout()));
     if (read == null) {
@@ -211,6 +212,7 @@ public final class PrometheusInput implements Input {
     feeds.unseen().close();
     feeds.failedParts().close();
     feeds.store().notes().remove(health);
+    feeds.store().lastingNotes().remove(health.givenNames());
   }
 
   @Override

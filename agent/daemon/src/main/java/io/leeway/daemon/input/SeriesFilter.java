@@ -51,6 +51,10 @@ public final class SeriesFilter {
     return text;
   }
 
+  public static boolean matches(String pattern, String value) {
+    return testOf(pattern).test(value);
+  }
+
   /** Returns the test of the series of a metric that stay, or null if none can. */
   @Nullable Predicate<Labels> of(String metric) {
     if (dropped.isEmpty() && kept.isEmpty()) {

@@ -106,6 +106,9 @@ class ConfigFileTest {
           [[prometheus]];url='http://a';timeout='0s'  | line 5: prometheus.timeout:
           [[prometheus]];url='http://a';metrics=['a_.*'] | a prefix such as node_*
           [[prometheus]];url='http://a';interval='5s';gauges.x='y' | at the agent's interval
+          [[prometheus]];url='http://a';job='lb';keep=[{job='lb'}] | line 6: prometheus.keep.job: a rule sees only
+          [[prometheus]];url='http://a';drop=[{regex='go_.*'}] | not as in Prometheus
+          [[prometheus]];url='http://a';drop=[{state='('}] | line 5: prometheus.drop.state:
           [statsd];job='a';labels.job='b'             | line 4: statsd.job: give it here or in labels
           [otlp];port=4318                            | line 4: otlp.port: there is no such key
           [[prometheus]];url='http://a';rates.x='y{'  | line 5: prometheus.rates.x: expected a series

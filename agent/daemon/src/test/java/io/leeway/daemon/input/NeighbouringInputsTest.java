@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One input of a server is in trouble, and another is healthy. */
 class NeighbouringInputsTest {
@@ -155,6 +156,32 @@ class NeighbouringInputsTest {
     readBoth(2, readerOf(troubledPage, "other", "*"), NO_ANSWER);
 
     assertThat(server.read(ofOther)).isEqualTo("INPUT_FAILED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MATCHES, proxy|other, INPUT_FAILED",
+    "MATCHES, .*r.*, INPUT_FAILED",
+    "MATCHES, .*, 7.0",
+    "MATCHES, .+, 7.0",
+    "NOT_EQUAL, db, 7.0"
+  })
+  void aSelectorThatNamesBothJobsNeedsBothInputs(
+      LabelMatcher.Kind kind, String jobs, String value) {
+    SeriesSelector ofBoth = SeriesSelector.of("sessions", new LabelMatcher("job", kind, jobs));
+    server.want(ofBoth);
+    readBoth(2, readerOf(troubledPage, "other", "*"), NO_ANSWER);
+
+    assertThat(server.read(ofBoth)).endsWith(value);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3300: nothing tells a copy that has never answered from another exporter")
+  void aCopyUnderAnotherJobThatHasNeverAnsweredIsNotLeftOut() {
+    server.want("sessions");
+    readBoth(2, readerOf(troubledPage, "proxy-2", "*"), NO_ANSWER);
+
+    assertThat(server.read("sessions")).isEqualTo("INPUT_FAILED");
   }
 
   private void readBoth(int seconds, Reader troubled, String trouble) {

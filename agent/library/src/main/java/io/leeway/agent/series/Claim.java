@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  * @param flags the metrics by which its page reports the failure. It is empty if there is no page.
  */
 public record Claim(Predicate<String> given, MetricNames listed, Set<String> flags) {
-  private static final String JOB = "job";
+  static final String JOB = "job";
 
   /** Returns whether the input, which has these labels, may have a metric that another gives. */
   boolean mayShare(String metric, Labels labels, Feed other) {

@@ -419,6 +419,10 @@ public final class Feed implements AutoCloseable {
     return new Loss(whole.metrics().except(spared), whole.labels(), whole.kind());
   }
 
+  boolean hasAJob() {
+    return !config.labels().get(Claim.JOB).isEmpty();
+  }
+
   boolean hasAClaim() {
     return claim != null;
   }

@@ -36,6 +36,17 @@ public final class InputNotes {
     keepers.values().remove(keeper);
   }
 
+  public byte[] save() {
+    WireWriter out = new WireWriter();
+    write(out);
+    return out.toBytes();
+  }
+
+  /** Takes what an earlier run saved, before any keeper is added. */
+  public void restore(byte[] saved) {
+    read(WireReader.ofTrusted(saved));
+  }
+
   synchronized void write(WireWriter out) {
     out.list(keepers.entrySet(), (it, to) -> to.text(it.getKey()).bytes(notesOf(it.getValue())));
   }

@@ -31,6 +31,7 @@ record Selection(
 
   private static final String BUCKET = "bucket";
   private static final String EXPORTED = "exported_";
+  private static final String NOBODYS_JOB = "?";
 
   /** Some series, and the index of each among those that were offered. */
   @SuppressWarnings("ArrayRecordComponent") // These are never compared, and never changed.
@@ -95,6 +96,16 @@ record Selection(
     return selector.matchers().stream()
         .filter(matcher -> !feed.labels().get(matcher.label()).isEmpty())
         .anyMatch(matcher -> !matcher.compile(steps -> {}).test(""));
+  }
+
+  /**
+   * Says whether the selector picks certain jobs, and so expects the metric of each that it picks.
+   * A test such as {@code job=~".+"} or {@code job!="db"} picks none.
+   */
+  boolean namesJobs() {
+    return selector.matchers().stream()
+        .filter(matcher -> matcher.label().equals(Claim.JOB))
+        .anyMatch(matcher -> !matcher.compile(steps -> {}).test(NOBODYS_JOB));
   }
 
   /**

@@ -38,6 +38,7 @@ final class SelectorNode extends Node {
   private long droppedUnlistedUntilUs = Long.MIN_VALUE;
 
   private final boolean mayNeedAnEarlierRun;
+  private final boolean namesJobs;
   private @Nullable Gauge gauge;
 
   private final Clock clock;
@@ -50,6 +51,7 @@ final class SelectorNode extends Node {
     this.clock = clock;
     this.selection = selection;
     this.mayNeedAnEarlierRun = Loss.OF_AN_EARLIER_RUN.mayAffect(selection);
+    this.namesJobs = selection.namesJobs();
   }
 
   /** Notes the edition of the graph's feeds, and returns the one that it knew before. */
@@ -395,7 +397,7 @@ final class SelectorNode extends Node {
   }
 
   private boolean leavesItToAnother(FeedPart part) {
-    if (!part.feed().hasAClaim()) {
+    if (!part.feed().hasAClaim() || (namesJobs && part.feed().hasAJob())) {
       return false;
     }
     for (FeedPart other : byFeed) {

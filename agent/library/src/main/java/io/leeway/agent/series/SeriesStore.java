@@ -59,6 +59,7 @@ public final class SeriesStore {
   private final Evaluator evaluator;
   private final WorkBudget readingBudget;
   private final InputNotes notes = new InputNotes();
+  private final InputNotes lastingNotes = new InputNotes();
   private final ProfileBuilder profiles = new ProfileBuilder();
   private final ClockSlips slips = new ClockSlips();
 
@@ -157,6 +158,11 @@ public final class SeriesStore {
     return notes;
   }
 
+  /** Returns the notes that hold at any age, and so are kept apart from a checkpoint. */
+  public InputNotes lastingNotes() {
+    return lastingNotes;
+  }
+
   public BootTimes bootTimes() {
     return evaluator.bootTimes();
   }
@@ -241,14 +247,12 @@ public final class SeriesStore {
    * went on from them would take back whatever had been reported since.
    */
   public byte[] saveNotes() {
-    WireWriter out = new WireWriter();
-    notes.write(out);
-    return out.toBytes();
+    return notes.save();
   }
 
   /** Takes the notes of an earlier run that has crashed, before any feed has published. */
   public void restoreNotes(byte[] saved) {
-    notes.read(WireReader.ofTrusted(saved));
+    notes.restore(saved);
     evaluator.onEarlierCrash();
   }
 
