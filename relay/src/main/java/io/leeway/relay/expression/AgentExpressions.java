@@ -51,6 +51,10 @@ public final class AgentExpressions {
     return lacksSomeExpressions() ? MOST_OF_EARLIER_VERSIONS : EncodedReadings.MAX_EXPRESSIONS;
   }
 
+  boolean takesPieces() {
+    return version >= Versions.OLDEST_AGENT_WITH_PIECES;
+  }
+
   public boolean remembersBeats() {
     return version >= Versions.OLDEST_AGENT_WITH_STREAKS;
   }

@@ -90,9 +90,11 @@ final class ExpressionOrders {
 
   private void add(EncodedExpression expression) {
     if (expression.length() > ServerExpressionCodec.MAX_BYTES) {
-      pieces.addAll(
-          ExpressionPiece.split(
-              agent.source(), agent.incarnation(), expression, tokenOf(expression.id())));
+      if (agent.expressions().takesPieces()) {
+        pieces.addAll(
+            ExpressionPiece.split(
+                agent.source(), agent.incarnation(), expression, tokenOf(expression.id())));
+      }
       return;
     }
     withRoomFor(BYTES_BESIDE_AN_EXPRESSION + expression.length())

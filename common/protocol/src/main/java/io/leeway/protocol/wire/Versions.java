@@ -38,6 +38,9 @@ public final class Versions {
   /** An agent of an earlier version refuses an order that names steps of the cluster's time. */
   public static final int OLDEST_AGENT_WITH_STEPS = 11;
 
+  /** An agent of an earlier version refuses the pieces of a long expression. */
+  public static final int OLDEST_AGENT_WITH_PIECES = 12;
+
   /**
    * The version that datagrams and replies to joins are marked with. They have since only gained
    * fields at their ends, so one reader serves every agent from this version on.

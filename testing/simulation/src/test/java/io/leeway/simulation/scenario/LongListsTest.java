@@ -6,10 +6,14 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Command.DeleteQuery;
+import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.query.Query;
 import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,5 +41,29 @@ class LongListsTest {
     assertThat(fleet.latest("all").status()).isEqualTo(Status.BOUNDED);
     Range range = requireNonNull(fleet.latest("all").range());
     assertThat(sum).isBetween(range.lo(), range.hi());
+  }
+
+  @Test
+  void oneTokenMayHaveHalfOfTheRoomForListsAndGetsItBackByDeleting() {
+    fleet.runBeats(4);
+    int accepted = 0;
+    while (accepted < 100 && putsAListOf90Kb(accepted, "team")) {
+      accepted++;
+    }
+
+    assertThat(accepted).isBetween(50, 60);
+    assertThat(putsAListOf90Kb(100, "another")).isTrue();
+    assertThat(fleet.submit(new PutQuery("short", Query.parse("sum(x) within 1"), "team")))
+        .isTrue();
+    assertThat(fleet.submit(new DeleteQuery("q0"))).isTrue();
+    fleet.runBeats(1);
+    assertThat(putsAListOf90Kb(101, "team")).isTrue();
+  }
+
+  private boolean putsAListOf90Kb(int number, String token) {
+    String list =
+        IntStream.range(number, number + 900).mapToObj("%099d"::formatted).collect(joining("|"));
+    Query query = Query.parse("sum(sessions{server=~\"%s\"}) within 1".formatted(list));
+    return fleet.submit(new PutQuery("q" + number, query, token));
   }
 }

@@ -1,6 +1,7 @@
 package io.leeway.simulation.scenario;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Answer;
@@ -8,14 +9,18 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.number.Range;
+import io.leeway.simulation.world.Network;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of two servers has an agent whose hello gives no version. */
 class OldAgentTest {
@@ -84,12 +89,7 @@ class OldAgentTest {
 
   @Test
   void oneOfVersion8CountsInWhatItCanHoldAndIsOutdatedInTheRest() {
-    old.kill();
-    fleet
-        .world
-        .network()
-        .corrupt(old, sent -> List.of(sent instanceof Hello hello ? ofVersion(8, hello) : sent));
-    old.start();
+    restartAsVersion(8);
     for (int n = 0; n < 256; n++) {
       fleet.put("q" + n, "sum(queue * %d) within 1".formatted(n));
     }
@@ -99,6 +99,48 @@ class OldAgentTest {
 
     assertThat(fleet.latest("series").reason()).isNull();
     assertThat(fleet.latest("last").reason()).isEqualTo(Reason.AGENT_OUTDATED);
+  }
+
+  @Test
+  void oneOfVersion11IsMissingFromALongListAndIsSentNoneOfItsPieces() {
+    List<String> sent = new ArrayList<>();
+    Network.Lie noting =
+        message -> {
+          if (message instanceof ExpressionPiece piece) {
+            sent.add(piece.source());
+          }
+          return List.of(message);
+        };
+    fleet.world.relaysOf("ams").forEach(it -> fleet.world.network().corrupt(it, noting));
+    putALongListBesideVersion11();
+
+    assertThat(sent).containsOnly("new");
+    assertThat(fleet.latest("listed").missingSources()).containsExactly("old");
+    assertThat(fleet.latest("series").status()).isEqualTo(Status.BOUNDED);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3302: all that an agent has not evaluated is given one reason")
+  void oneOfVersion11IsCalledOutdatedForALongList() {
+    putALongListBesideVersion11();
+
+    assertThat(fleet.latest("listed").reason()).isEqualTo(Reason.AGENT_OUTDATED);
+  }
+
+  private void putALongListBesideVersion11() {
+    restartAsVersion(11);
+    String pools = IntStream.range(0, 500).mapToObj(n -> "|pool" + n).collect(joining());
+    fleet.put("listed", "sum(queue{pool=~\"a%s\"}) within 1".formatted(pools));
+    fleet.runBeats(6);
+  }
+
+  private void restartAsVersion(int version) {
+    old.kill();
+    fleet
+        .world
+        .network()
+        .corrupt(old, sent -> List.of(sent instanceof Hello it ? ofVersion(version, it) : sent));
+    old.start();
   }
 
   @Test
