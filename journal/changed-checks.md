@@ -238,7 +238,7 @@ These await a second reader.
 
 ## Overload
 
-These changes await a second reader.
+A second reader has accepted these. The removed test also showed that a question is answered once the overload ends. `OverloadTest` now shows that it is no longer refused, but not its answer, which the invariants cannot judge.
 
 | check | change, and the rule that it follows |
 | --- | --- |
@@ -274,7 +274,8 @@ These await a second reader.
 
 ## Exporters
 
-These changes await a second reader. [The design](one-input-and-its-limits.md) gives the reasons.
+[The design](one-input-and-its-limits.md) gives the reasons, and a second reader has accepted these. The case of `OperatorTest` was `aBucketThatOnlySomeOfTheAddedHistogramsHaveIsUnknown`, and is stricter under its new name.
+`histograms.test` asks less of the interval, by the break that the design names. `StubCatalog` only answers two more requests.
 
 | check | change, and the rule that it follows |
 | --- | --- |
@@ -315,3 +316,5 @@ These follow from [the rule](one-rule-for-tolerances.md), and await a second rea
 
 - **`HardshipTest`, with `TIES`.** Seed 2 passes again, so it is back among the seeds that must. Its marked case and `lopsidedPathsCostOnlyWidth`, which allowed it one kind of failure, have gone. That is stricter. Bug 2502 keeps its marked case in `ClockSyncTest`.
 - **`UnreadableWriteTest`.** A query may now have 100,000 characters, so its selector was lengthened to lie at that limit as it lay at the old one. Its assertions are unchanged.
+
+A second reader has accepted both.

@@ -16,7 +16,7 @@ An input that has never shown a healthy page may have any metric. These were wei
 | **The same, unless it has given the name, lists it, or is of the other's kind.** | Two copies with different jobs, of which one has never answered, are added up as Prometheus does. |
 
 Inputs are of one kind if they have one `job`, or share the metric that reports the failure. Nothing gives way until an input's first read has ended,
-or each start of the agent would bound a sum of the quickest input alone. A selector's own labels need no rule: one that names the troubled job does not follow the healthy input.
+or each start of the agent would bound a sum of the quickest input alone. Nor does anything give way for a selector that picks the troubled input's job.
 
 The first version passed its tests and the reproduction, and still lost a page beside real servers. A rule file's windows may be partial, and the empty window of the input that had
 given way counted as one that was still filling. Only the comparison with Prometheus in `testing/prometheus/cdn.py` showed it.
@@ -65,3 +65,19 @@ A total whose start moves at each export may be a right total, or deltas under t
 Prometheus 3 gives `le` one spelling in every metric whose type is a histogram, so it would not find `le=~"00.100"` either. That was read in its parser and not run, and nothing was changed.
 
 Always asking for OpenMetrics, as Prometheus does, would rename some counters under stored queries. So a page with counters is tried once, and keeps OpenMetrics only if that adds `_created` and loses no name.
+
+## A trial by a second reader
+
+These ran on real processes, on a busy machine, once each.
+
+| tried | outcome |
+| --- | --- |
+| Two copies of an exporter, of which one gives no page. | **Broke** under different jobs: [bug 3300](bugs/bug-3300-copy-under-another-job-is-left-out.md). It held under one job, with `redis_up 0`, and through a restart or a crash with `state_dir`. |
+| 40 histograms with random unlike edges, on five servers in three zones, in 280 queries. | Held. All 300 healthy intervals held Prometheus's value, and so did those after one and then two servers were killed. |
+| Five pages of 80,000 series in one agent with the default heap, and 40 queries of whole metrics. | Held. 13 were bounded and 27 `over_limit`, a narrow alert paged, and the process peaked at 220 MB. The pages that borrow first keep the spare memory. |
+| A page that changes between text and OpenMetrics every 7 s. | Held. Its rate stayed bounded and right. |
+| Lists of 2,200 values, up to the limit of 10 MB. | Held. 120 were right, also after a restart of the agent, the coordinator and the catalog, and the next was refused. `LongListsTest` now has a token's limit. |
+| A long list with unescaped dots, anchors or a suffix. | Refused with a message, since it is no plain list. |
+| A long list, and an agent of version 11. | **Broke:** [bug 3302](bugs/bug-3302-long-lists-and-old-agents.md). |
+| 600 origins down on one HAProxy. | **Broke:** [bug 3301](bugs/bug-3301-over-500-at-fault-on-one-server.md). |
+| `drop` and `keep`, in 27 ways of saving the file and 17 of writing a rule. | Each file was read, or refused with its line or cause. A rule on the input's own `job` fitted no series, so `keep` emptied the page in silence. That is now refused. A `keep` that fits nothing in another way still gives no warning, and `--check` counts a large metric's series before any are dropped by their labels. |

@@ -743,3 +743,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3100](bug-3100-unread-input-on-a-server-without-the-metric.md) | An unread input makes its server missing from other servers' metrics. |
 | [3140](bug-3140-answer-given-after-it-expired.md) | An overloaded coordinator gave out an answer that had expired. |
 | [3260](bug-3260-relabelled-server-in-one-side-for-a-beat.md) | A relabelled server cost its new pool's ratios one beat. |
+| [3300](bug-3300-copy-under-another-job-is-left-out.md) | A copy of an exporter that has never answered is left out of a bounded sum. |
+| [3301](bug-3301-over-500-at-fault-on-one-server.md) | Over 500 series at fault on one server page nobody. |
+| [3302](bug-3302-long-lists-and-old-agents.md) | An agent of version 11 was sent a long list for ever, and is said to be warming up. |

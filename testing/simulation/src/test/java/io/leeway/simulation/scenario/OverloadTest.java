@@ -167,7 +167,8 @@ class OverloadTest {
     assertThat(refusal.kind()).isEqualTo(Outcome.Kind.BUSY);
     assertThat(refusal.problem()).contains("overloaded");
     assertThat(refusal.retryAfterUs()).isPositive();
-    assertThat(ask()).isInstanceOf(QuestionResult.Busy.class);
+    assertThat(refusalsOfAQuestion()).singleElement().isInstanceOf(QuestionResult.Busy.class);
+    loaded.run(3);
     String sameSum = requireNonNull(cluster.catalog().queries().get("sum7")).query().toString();
     assertThat(
             Stream.of(
@@ -180,6 +181,7 @@ class OverloadTest {
     loaded.setStepUs(STEP_US);
     loaded.run(BEATS_TO_RECOVER);
     assertThat(tryOnce(refused).kind()).isEqualTo(Outcome.Kind.DONE);
+    assertThat(refusalsOfAQuestion()).isEmpty();
   }
 
   @Test
@@ -262,13 +264,13 @@ class OverloadTest {
     return outcomes.get(0);
   }
 
-  private QuestionResult ask() {
+  /** It stops before any answer, since the invariants know only of standing queries. */
+  private List<QuestionResult> refusalsOfAQuestion() {
     List<QuestionResult> results = new ArrayList<>();
     Query question = Query.parse("max(load) within 1");
     cluster.world.coordinators().get(0).request(api -> api.ask(question, false, results::add));
-    loaded.run(3);
-    assertThat(results).hasSize(1);
-    return results.get(0);
+    cluster.world.timeline().runUntil(cluster.world.timeline().nowUs() + 300_000);
+    return results;
   }
 
   private long openPages() {

@@ -59,6 +59,19 @@ class WideIncidentsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      "Bug 3301: an expression with over 500 groups on one server is unknown as a whole")
+  void aProxyWith600OriginsDownPages() {
+    Map<String, Double> origins = new HashMap<>();
+    IntStream.range(0, 600).forEach(origin -> origins.put("origin" + origin, 1.0));
+    fleet.show(fleet.addServer("proxy", "a"), "is_down", "origin", origins);
+    fleet.put("q", "is_down == 1");
+    fleet.runBeats(8);
+
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.FIRING);
+  }
+
+  @Test
   void anUnlistedSeriesWaitsForItsWholeForAfterADip() {
     beginIncident("used > 90 for 36s");
     fleet.runBeats(12);
