@@ -100,6 +100,30 @@ and the figures are of its second half. Nobody was evicted, and none of 2,047 in
 With the whole core again, 99% were usable within 3.5 s. A cut by a saturated coordinator goes far deeper than it needs to, which the last
 column shows. A third of the time that fits was not run after the mending.
 
+## A start that overloads the cluster is slow to end
+
+This is still open. With 60,000 servers, thousands of queries that were put at once were cut to about 300, and the level took over two minutes
+to climb back. A charged replay shows the same in about a minute of real time:
+
+    ./leeway bench generate w --series --living --sources 2000 --queries 1200 --seconds 130 --seed 7702
+    ./leeway replay --workload w --coordinators 4    # with processor().setStepUs(...) added to the simulation's CoordinatorHost
+
+At 50 µs a step nothing is shed, and a calm beat needs about 0.2 of the time for answers. So 170 µs should need about 0.7, and fit. But the
+first beats, and the one at which windows fill, cost two to three times as much. Up to 1,000 of 1,440 queries were then shed, and 227 still
+were 60 beats later. In the runs below a shed query's answer was free, and each is one run:
+
+| at 200 µs a step | usable |
+| --- | --- |
+| no shedding | 0% |
+| shedding as it is | 64.9% |
+| plans do not wait | 63.2% |
+| shed queries are suspended | 2.5%, since beats at which they resume need up to 11 times the time that there is |
+| shedding is switched off at the 31st beat | 8.5% |
+
+So a faster climb is no cure: releasing the last 440 queries at once doubled the load, and the cluster collapsed. The likely cause is that a
+term which is shed before it has been planned keeps exact filters, and so is dear both while it is shed and when it resumes. That was not
+measured by itself. The next thing to try is a rule under which a relay reports nothing of a shed term, and a climb that allows for the cost of resuming.
+
 ## The catalog's outcomes
 
 A soak saw `Outcome` objects grow and found no limit. There is one: the catalog keeps the last 100,000, without their texts, and `WriteOrderTest` passes it.
