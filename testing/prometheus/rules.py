@@ -10,6 +10,7 @@ takes about six minutes, and leaves nothing running.
 from __future__ import annotations
 
 import json
+import re
 import subprocess
 import time
 from collections.abc import Sequence
@@ -177,7 +178,7 @@ def make_trouble(servers: list[Server], alertmanager: Alertmanager) -> None:
 def differences(pages: list[Page]) -> list[str]:
     """Pairs each of Prometheus's pages with Leeway's next one that has the same labels."""
     ours = [page for page in pages if page.monitor == "leeway"]
-    found = [f"{page} has no link" for page in ours if "/#/" not in page.link]
+    found = [f"{page} has no link" for page in ours if not re.search(r"/(\?cluster=\w+)?#/", page.link)]
     for theirs in (page for page in pages if page.monitor == "prometheus"):
         twin = next((page for page in ours if page.labels == theirs.labels), None)
         if twin is None:

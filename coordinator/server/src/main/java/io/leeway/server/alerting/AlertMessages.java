@@ -22,11 +22,14 @@ final class AlertMessages {
   private static final String WITHHELD = "LeewayAlertsWithheld";
   private static final String NUMBER_LABEL = "leeway_page";
 
-  private static final String QUERY_PATH = "/#/queries/";
+  private static final String QUERY_PATH = "#/queries/";
   private static final int MAX_CHARACTERS_REMEMBERED = 10_000_000;
 
   private final Map<String, String> clusterLabels;
   private final Supplier<String> console;
+
+  /** A page's link has this after the console's address. The console ignores its parameter. */
+  private final String pagePath;
 
   /**
    * Labels are needed at every look, so a rule's are filled in once: by their templates, and then
@@ -40,6 +43,8 @@ final class AlertMessages {
   AlertMessages(Map<String, String> clusterLabels, Supplier<String> consoleUrl) {
     this.clusterLabels = clusterLabels;
     this.console = consoleUrl;
+    this.pagePath =
+        "/?cluster=%x%s".formatted(new TreeMap<>(clusterLabels).toString().hashCode(), QUERY_PATH);
   }
 
   /**
@@ -89,7 +94,7 @@ final class AlertMessages {
         labels,
         facts,
         () -> annotations(query, metadata, page, labels, facts),
-        console.get() + QUERY_PATH + URLEncoder.encode(query, UTF_8).replace("+", "%20"),
+        console.get() + pagePath + URLEncoder.encode(query, UTF_8).replace("+", "%20"),
         snapshot.pastInstantOf(page.sinceUs()),
         snapshot.now().plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS));
   }
@@ -99,6 +104,15 @@ final class AlertMessages {
     return !held.query().isEmpty()
         && held.link().contains(QUERY_PATH)
         && held.labels().entrySet().containsAll(clusterLabels.entrySet());
+  }
+
+  /**
+   * Returns whether a page was sent under exactly this cluster's labels, and links to its console
+   * or to one of these addresses. An address alone may be another cluster's too, as loopback is.
+   */
+  boolean isOwnPage(AlertmanagerAlert held, Set<String> addresses) {
+    return held.link().startsWith(console.get() + pagePath)
+        || addresses.stream().anyMatch(at -> held.link().contains("://" + at + pagePath));
   }
 
   /** Returns one of Leeway's own alerts. */

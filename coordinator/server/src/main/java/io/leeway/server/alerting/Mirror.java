@@ -258,7 +258,8 @@ final class Mirror {
     Predicate<Map<String, String>> isOpen = isOfOpenPage(snapshot);
     return abandoned.stream()
         .filter(page -> snapshot.problem() == null && !isOpen.test(page.labels()))
-        .filter(page -> StrayPages.isOver(page, snapshot, cluster, consoleUrl.get()))
+        .filter(page -> messages.isOwnPage(page, cluster.addresses()))
+        .filter(page -> StrayPages.isOver(page, snapshot, cluster))
         .map(page -> page.endingAt(snapshot.now()))
         .toList();
   }

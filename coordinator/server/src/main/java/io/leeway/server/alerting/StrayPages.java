@@ -56,21 +56,13 @@ final class StrayPages {
         .toList();
   }
 
-  /**
-   * Returns whether a page is this cluster's and its trouble is over. Another cluster may have the
-   * same labels and more, but its pages link to its own console.
-   */
-  static boolean isOver(
-      AlertmanagerAlert page, AlertSnapshot snapshot, Cluster cluster, String consoleUrl) {
-    boolean isOwn =
-        page.link().startsWith(consoleUrl + "/#")
-            || cluster.addresses().stream().anyMatch(at -> page.link().contains("://" + at + "/#"));
+  /** Returns whether the trouble of one of this cluster's pages is over. */
+  static boolean isOver(AlertmanagerAlert page, AlertSnapshot snapshot, Cluster cluster) {
     AlertSnapshot.Entry alert = snapshot.alerts().get(page.query());
     // A catalog with no alerts at all may have been lost, and be waiting for its restore.
-    return isOwn
-        && (alert == null
-            ? !cluster.alerts().isEmpty() && !cluster.alerts().contains(page.query())
-            : isClear(page, alert));
+    return alert == null
+        ? !cluster.alerts().isEmpty() && !cluster.alerts().contains(page.query())
+        : isClear(page, alert);
   }
 
   /**

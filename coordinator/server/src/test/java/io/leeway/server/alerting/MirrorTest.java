@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -211,6 +212,33 @@ class MirrorTest {
 
     assertThat(mirror.endsOfStrays(mirror.abandoned(snapshot().now()), snapshot(), cluster))
         .hasSize(ended);
+  }
+
+  /** Both clusters' consoles have the same address, as they do on loopback. */
+  @ParameterizedTest
+  @CsvSource({"'', 1", "staging, 0"})
+  void anAbandonedPageIsLeftAloneIfItsClusterHasMoreLabels(String env, int ended) {
+    Map<String, String> labels = new HashMap<>(AlertingOptions.DEFAULT_LABELS);
+    labels.put("env", env);
+    labels.remove("env", "");
+    Mirror sender = mirrorOfCluster(labels);
+    Mirror reader = mirrorOfCluster(AlertingOptions.DEFAULT_LABELS);
+    pages = List.of(page(Map.of()));
+    List<AlertmanagerAlert> held = sender.due(snapshot(), true);
+    pages = List.of();
+    result = Snapshots.result(AlertDecision.of(AlertState.CLEAR, Basis.REPORTED), List.of());
+    reader.onRead(held, snapshot());
+    second += 60;
+
+    List<AlertmanagerAlert> abandoned = reader.abandoned(snapshot().now());
+    StrayPages.Cluster cluster = new StrayPages.Cluster(Set.of("Hot"), Set.of("127.0.0.1:7400"));
+    assertThat(abandoned).hasSize(1);
+    assertThat(reader.endsOfStrays(abandoned, snapshot(), cluster)).hasSize(ended);
+  }
+
+  private static Mirror mirrorOfCluster(Map<String, String> labels) {
+    return new Mirror(
+        "am", new AlertingOptions(List.of(), labels, Duration.ZERO), () -> "http://127.0.0.1:7400");
   }
 
   @Test
@@ -428,7 +456,7 @@ class MirrorTest {
     assertThat(alert.annotations())
         .containsEntry("summary", "1.50")
         .doesNotContainKey(Metadata.RULE_FILE);
-    assertThat(alert.link()).isEqualTo("http://console/#/queries/Hot");
+    assertThat(alert.link()).matches("http://console/\\?cluster=\\p{XDigit}+#/queries/Hot");
   }
 
   @Test
