@@ -139,6 +139,10 @@ final class GuardedPeer extends QuorumPeer {
    */
   void goOnAtALoss() throws IOException {
     long skipped = getAcceptedEpoch() + StatusSurvey.EPOCHS_SKIPPED_AFTER_LOSS;
+    DataNode mark = database.getNode(Nodes.ROLLED_BACK);
+    if (mark != null) {
+      skipped = Math.max(skipped, RollbackMark.epochBeyond(mark.getData()));
+    }
     epochToOutbid.accumulateAndGet(Math.max(skipped, LossEpochs.at(Instant.now())), Math::max);
     DiskAwareLeader asLeader = leading;
     Follower asFollower = follower;

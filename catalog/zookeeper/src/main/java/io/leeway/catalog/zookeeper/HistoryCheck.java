@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
@@ -154,7 +155,7 @@ final class HistoryCheck {
     boolean isMarked =
         Request.await(mark).filter(set -> RollbackMark.stands(set.getMzxid(), zxid)).isPresent();
     if (isMostlyRolledBack(name, hasLost) && !isMarked) {
-      RollbackMark.set(member);
+      RollbackMark.set(member, mostLossesOf(shown, delivered, remembered, ofWitness));
     }
     if (hasLost || isMarked) {
       // A coordinator that has taken no history yet has nothing to give up, and waits.
@@ -182,6 +183,14 @@ final class HistoryCheck {
     holders = shownHolders;
     history.updateAndGet(known -> shown.supersedes(known) ? shown : known);
     return OptionalLong.of(lastIndex);
+  }
+
+  private static long mostLossesOf(HistoryId shown, Reading... readings) {
+    return Stream.of(readings)
+        .filter(reading -> reading.binds(shown))
+        .mapToLong(reading -> reading.history().losses())
+        .max()
+        .orElse(0);
   }
 
   static Request<Optional<Stat>> entryAt(Reading reading) {

@@ -21,6 +21,11 @@ final class LossEpochs {
 
   private LossEpochs() {}
 
+  /** Returns the first epoch with more losses than these, or zero if they cannot be right. */
+  static long after(long losses) {
+    return losses < 0 || losses > LONGEST.toDays() ? 0 : (losses + 1) * EPOCHS_SKIPPED_AFTER_LOSS;
+  }
+
   /** Returns zero for a time that cannot be right. */
   static long at(Instant now) {
     Duration since = Duration.between(FIRST, now);

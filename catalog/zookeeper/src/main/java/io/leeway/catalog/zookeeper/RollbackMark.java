@@ -1,6 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
@@ -24,13 +25,24 @@ final class RollbackMark {
 
   private RollbackMark() {}
 
-  static void set(ZooKeeper member) throws KeeperException, InterruptedException {
+  /** Marks a catalog, and records the most losses of any history in which a write was read. */
+  static void set(ZooKeeper member, long lossesRead) throws KeeperException, InterruptedException {
+    byte[] data = ByteBuffer.allocate(Long.BYTES).putLong(lossesRead).array();
     try {
       member.create(
-          Nodes.ROLLED_BACK, new byte[0], member.getACL(Nodes.ROOT, null), CreateMode.PERSISTENT);
+          Nodes.ROLLED_BACK, data, member.getACL(Nodes.ROOT, null), CreateMode.PERSISTENT);
     } catch (KeeperException.NodeExistsException e) {
-      member.setData(Nodes.ROLLED_BACK, new byte[0], Nodes.ANY_VERSION);
+      member.setData(Nodes.ROLLED_BACK, data, Nodes.ANY_VERSION);
     }
+  }
+
+  /**
+   * Returns the least epoch that gives up all that a mark's setter had read. The disks may be older
+   * than a loss of the same day, which the date cannot tell from this one. An earlier build's mark
+   * is empty.
+   */
+  static long epochBeyond(byte[] mark) {
+    return mark.length == Long.BYTES ? LossEpochs.after(ByteBuffer.wrap(mark).getLong()) : 0;
   }
 
   /** Whether a mark that one transaction set still stands at another. */

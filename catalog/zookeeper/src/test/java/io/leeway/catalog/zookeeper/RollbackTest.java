@@ -51,6 +51,29 @@ class RollbackTest {
     }
   }
 
+  /** The date cannot tell two losses of one day apart (bug 3201). */
+  @ParameterizedTest
+  @CsvSource({"1", "3"})
+  void disksThatAreOlderThanTodaysLossServeOnceOneMoreIsAccepted(int size) throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, size)) {
+      List<Path> oldest = foundAndCopy(members);
+      members.close();
+      for (List<Path> old : List.of(foundAndCopy(members), oldest)) {
+        try (Client witness = witnessOf(members)) {
+          witness.write("acknowledged");
+        }
+        restartOn(old, members);
+
+        try (Client witness = witnessOf(members)) {
+          awaitMark(members);
+          Files.createFile(members.folder(1).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+
+          assertThat(witness.read()).containsOnly("first");
+        }
+      }
+    }
+  }
+
   @Test
   void aReaderThatWasQuickerThanTheWitnessGivesUpThoughItHasFilledTheGap() throws Exception {
     try (LocalMembers members = new LocalMembers(dir, 1)) {
