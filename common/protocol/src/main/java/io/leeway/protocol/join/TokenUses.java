@@ -1,8 +1,8 @@
 package io.leeway.protocol.join;
 
 import io.leeway.protocol.seal.TokenNumber;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,10 +29,22 @@ final class TokenUses {
       return true;
     }
     Set<String> ids = idsOf(token);
-    if (!ids.contains(id) && ids.size() < token.maxServers()) {
-      ids.addAll(enrolledWith.apply(token.number()));
+    if (ids.contains(id) || ids.size() < token.maxServers()) {
+      putEnrolledFirst(ids, token);
     }
     return ids.contains(id) || ids.size() < token.maxServers();
+  }
+
+  /** An id may have asked before the relay had its roster, and so loses its place to those. */
+  private void putEnrolledFirst(Set<String> ids, JoinToken.Claims token) {
+    List<String> earlier = List.copyOf(ids);
+    ids.clear();
+    ids.addAll(enrolledWith.apply(token.number()));
+    for (String id : earlier) {
+      if (ids.size() < token.maxServers()) {
+        ids.add(id);
+      }
+    }
   }
 
   void record(JoinToken.Claims token, String id) {
@@ -45,6 +57,6 @@ final class TokenUses {
     if (idsByToken.size() >= MAX_TOKENS && !idsByToken.containsKey(token)) {
       idsByToken.remove(idsByToken.keySet().iterator().next());
     }
-    return idsByToken.computeIfAbsent(token, first -> new HashSet<>());
+    return idsByToken.computeIfAbsent(token, first -> new LinkedHashSet<>());
   }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leeway.protocol.join.JoinExchange.Outcome;
 import io.leeway.protocol.join.JoinExchange.Purpose;
 import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.TokenNumber;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireWriter;
@@ -46,6 +47,7 @@ class JoinServerTest implements JoinServer.Zone, Clock {
       new JoinServer(() -> zoneKeys, this, this, (to, packet) -> replies.add(packet));
   private boolean linked = true;
   private boolean active = true;
+  private List<String> enrolledWithTokens = List.of();
   private long enrolledSalt;
   private Map<String, String> statedLabels = Map.of();
   private long nowUs;
@@ -67,6 +69,21 @@ class JoinServerTest implements JoinServer.Zone, Clock {
     }
     assertRefused("c", forTwo, Verdict.WRONG_KEY);
     assertThat(ask("c", limitedToken(2)).keys()).isNotNull();
+  }
+
+  /** A server that was refused goes on asking while its relay restarts (bug 3202). */
+  @Test
+  void anIdThatAsksBeforeTheRosterIsKnownTakesNoPlaceOfAnEnrolledOne() {
+    Credential forTwo = limitedToken(2);
+    linked = false;
+    assertRefused("b", forTwo, Verdict.NO_COORDINATOR);
+    assertRefused("c", forTwo, Verdict.NO_COORDINATOR);
+
+    linked = true;
+    enrolledWithTokens = List.of("a");
+
+    assertRefused("c", forTwo, Verdict.WRONG_KEY);
+    assertThat(ask("b", forTwo).keys()).isNotNull();
   }
 
   @Test
@@ -410,6 +427,11 @@ class JoinServerTest implements JoinServer.Zone, Clock {
         ? new SourceStatus(
             nowUs, active, enrolled.contains(source), reporting.contains(source), enrolledSalt)
         : null;
+  }
+
+  @Override
+  public List<String> enrolledWith(TokenNumber number) {
+    return enrolledWithTokens;
   }
 
   @Override
