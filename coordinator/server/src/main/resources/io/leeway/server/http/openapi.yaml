@@ -1446,6 +1446,7 @@ components:
         servers: {type: array, items: {type: string}}
         number: {type: integer}
         server_labels: {type: object, additionalProperties: {type: string}}
+        value: {type: array, items: {type: string}, description: The two ends of the value at which an unlisted series fired.}
 
     Backup:
       type: object

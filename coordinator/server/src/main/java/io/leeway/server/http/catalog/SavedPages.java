@@ -10,6 +10,7 @@ import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.protocol.number.Range;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -22,7 +23,7 @@ record SavedPages(
     String query, String owner, @JsonSetter(contentNulls = Nulls.FAIL) List<Open> groups) {
   private static final int PAGES_PER_COMMAND = 200;
 
-  /** A page's server labels may be left out. */
+  /** A page's server labels and its value may be left out. */
   static final class Open {
     @JsonProperty private final SortedMap<String, String> labels;
     @JsonProperty private final long firedUs;
@@ -35,6 +36,12 @@ record SavedPages(
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
     private SortedMap<String, String> serverLabels = Collections.emptySortedMap();
+
+    /** The two ends of the value are text, since JSON has no infinite number. */
+    @JsonProperty
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+    private List<String> value = List.of();
 
     @JsonCreator
     Open(
@@ -63,6 +70,10 @@ record SavedPages(
               page.servers(),
               page.number());
       open.serverLabels = page.serverLabels();
+      Range fired = page.value();
+      if (fired != null) {
+        open.value = List.of(Double.toString(fired.lo()), Double.toString(fired.hi()));
+      }
       return open;
     }
 
@@ -75,7 +86,16 @@ record SavedPages(
           .opened(firedUs, list, members)
           .naming(servers)
           .labelled(serverLabels)
+          .valued(value.isEmpty() ? null : valueAsRange())
           .stored(0, list, number);
+    }
+
+    private Range valueAsRange() {
+      double[] ends = value.stream().mapToDouble(Double::parseDouble).toArray();
+      if (ends.length != 2 || !(ends[0] <= ends[1])) {
+        throw new IllegalArgumentException("a page's value must be a lower and an upper end");
+      }
+      return new Range(ends[0], ends[1]);
     }
   }
 

@@ -23,11 +23,13 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.protocol.datagram.Limits;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Clock;
 import io.leeway.server.http.request.Json;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -241,13 +243,16 @@ class RandomBackupsTest {
     commit(cluster, new Command.PutQuery("hot", alert), NOW_US);
     StandingQuery query = requireNonNull(cluster.replica.catalog().queries().get("hot"));
     Excused dead = Excused.of(Set.of("dead"));
+    List<Range> values =
+        Arrays.asList(null, new Range(0.1, 0.3), new Range(2, Double.POSITIVE_INFINITY));
     List<PageChange.Row> rows = new ArrayList<>();
     for (int site = 0; site < 300; site++) {
       rows.add(
           PageChange.Row.of(
               query,
               Page.none(new TreeMap<>(Map.of("site", "s" + site)))
-                  .opened(7, site % 2 == 0 ? dead : Excused.NOBODY, 5)));
+                  .opened(7, site % 2 == 0 ? dead : Excused.NOBODY, 5)
+                  .valued(values.get(site % values.size()))));
     }
     rows.add(PageChange.Row.of(query, Page.none(Page.OVERFLOW).opened(9, dead, 5)));
     commit(cluster, new PageChange.Write(rows), NOW_US);
