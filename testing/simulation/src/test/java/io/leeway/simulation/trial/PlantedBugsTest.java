@@ -11,6 +11,7 @@ import io.leeway.simulation.scenario.RandomTolerances;
 import io.leeway.simulation.scenario.RareCases;
 import io.leeway.simulation.scenario.ShedAlerts;
 import io.leeway.simulation.scenario.SteppedClocks;
+import io.leeway.simulation.scenario.TrueWideIncidents;
 import io.leeway.simulation.scenario.UnlistedOffender;
 import io.leeway.simulation.trial.Mutant.Patch;
 import java.io.IOException;
@@ -109,6 +110,20 @@ class PlantedBugsTest {
 
     A_PAUSE_WITHOUT_SAMPLES_HAS_NO_LIMIT(
         "TrueAlerts", new Patch("coordinator.alert.WaitRun", "pause < beatsBack)", "true)")),
+
+    A_TURN_ENDS_THE_PAGES_OF_SERVERS_THAT_IT_DID_NOT_READ(
+        "TrueWideIncidents",
+        new Patch(
+            "coordinator.alert.UnlistedSeries",
+            "&& reading.servers().contains(row.group().get(Schema.INSTANCE))",
+            "")),
+
+    AN_UNLISTED_SERIES_WAITS_FROM_WHEN_ITS_ALERT_WAS_PUT(
+        "TrueWideIncidents",
+        new Patch(
+            "coordinator.alert.UnlistedWaits",
+            "wait.sinceUs = Math.max(wait.sinceUs, asked.heldFromUs());",
+            "")),
 
     A_PAGE_IS_NOT_KEPT_FIRING(
         "KeptPages",
@@ -642,6 +657,8 @@ reports[source] = said = new SourceReport(
                   new RareCases.SeriesBesideAGauge()),
               entry(Bug.A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT, new RenewedKeys()),
               entry(Bug.ALERTS_ARE_SHED_FIRST, new ShedAlerts()),
+              entry(Bug.A_TURN_ENDS_THE_PAGES_OF_SERVERS_THAT_IT_DID_NOT_READ, new TrueWideIncidents()),
+              entry(Bug.AN_UNLISTED_SERIES_WAITS_FROM_WHEN_ITS_ALERT_WAS_PUT, new TrueWideIncidents()),
               entry(Bug.A_PAUSE_WITHOUT_SAMPLES_HAS_NO_LIMIT, new RareCases.RareSamples()),
               entry(Bug.A_LAST_REPORT_IS_OUTDATED, new RareCases.OffenderThatWasWell()),
               entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
