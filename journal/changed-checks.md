@@ -212,7 +212,7 @@ A forgery counts as noticed if any of about 50 forged answers is. That shows tha
 
 ## Safe defaults
 
-These await a second reader.
+A second reader found each as strict, or changed only by a break that the design names. The cases of 1601 and 1602 now need a witness, and the guarantees state what is left without one.
 
 | check | change |
 | --- | --- |
@@ -225,7 +225,7 @@ These await a second reader.
 
 ## Alerts that are never blind, and Alertmanager read back
 
-These await a second reader.
+A second reader found each as strict or stricter, apart from the reversal that the design asks for.
 
 | check | change |
 | --- | --- |
@@ -318,3 +318,12 @@ These follow from [the rule](one-rule-for-tolerances.md), and await a second rea
 - **`UnreadableWriteTest`.** A query may now have 100,000 characters, so its selector was lengthened to lie at that limit as it lay at the old one. Its assertions are unchanged.
 
 A second reader has accepted both.
+
+## With the independent test of alerts
+
+These await a second reader.
+
+| check | change |
+| --- | --- |
+| `MirrorTest`'s link, and that of `testing/prometheus/rules.py` | They allow the parameter `cluster` ([bug 3200](bugs/bug-3200-cluster-ends-anothers-pages.md)), and the first requires it. |
+| `RandomWideIncidentsTest` | Its seeds and checks are the same, and are now in `TrueWideIncidents`, so that planted bugs can run them. |

@@ -31,3 +31,7 @@ Revoking retires nobody, since the token's real servers would leave the answers 
 So a thief who enrols nobody can fetch that many keys again from each relay, and after each restart. A token with a limit has a random serial number, or two that were made in one second would share their places. Agents of version 11 cannot read it.
 
 There is no limit by default. A real server beyond it is in no answer, as one with a wrong token is not, and only the status and its own readiness show that. A default of 500 would do that to an ordinary rollout.
+
+## An independent test
+
+On real processes, a relay's restart [let one more server in](bugs/bug-3202-used-up-token-admits-more.md), which is mended.

@@ -19,3 +19,5 @@ Two more guards came from asking what a restore does. A catalog with no alerts e
 The plan also had a coordinator post no closing page before its first read. That is not enough for 2805, since the read then finds the page and the post follows. A coordinator instead leaves any older page that Alertmanager has for 15 s, by when it has been decided. Its annotations are that much later.
 
 **What no read mends** is the time until the next one, and a copy of an end. The search for a design that does better found only [the three that were known](bugs/bug-405-expired-verdicts.md#why-the-rest-cannot-be-mended), and one more: a silence for each ended page. That would hide its relapse too.
+
+**An independent test** found that the console's address [does not tell two clusters apart](bugs/bug-3200-cluster-ends-anothers-pages.md), since it is loopback by default. The link now has a hash of the cluster's labels too.

@@ -24,3 +24,9 @@ A relay whose position is lost is sent no other, so a coordinator that dies befo
 
 A write of the last 0.1 s may have reached no relay, and with *n* relays one of them may be *n* / 10 s behind. A position whose entry has since been compacted away shows nothing, which takes a relay that returns long after the others.
 Your own ZooKeeper has no count of losses, so going on without the writes needs the relays restarted.
+
+## An independent test
+
+One member, one coordinator and two relays ran with security on. A rollback of the member and of `state_dir` was refused, after a rotation of keys too.
+The catalog served after a plain restart, a rotation, `accept-loss`, the return of a relay that had been paused through that, and a new founding under the old relays.
+A second rollback to the same snapshot [needed `accept-loss` twice](bugs/bug-3201-loss-is-accepted-twice.md), which is mended.

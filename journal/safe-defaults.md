@@ -42,3 +42,11 @@ It answered again afterwards. No fault of the product showed.
 
 `keys zone` now changes only the labels that it names, and prints each pin that goes. Making `--label` only add values was rejected, since a script that narrows a zone would then leave it wide.
 `keys hosts` had the same fault, and now adds.
+
+## An independent test
+
+On real processes, with one server of three dead, eleven kinds of instant query were each a 422, and three that the dead server could not change succeeded. Pins and the mark of an untrusted zone outlasted `keys zone`.
+`maintenance extend` shortened no window, took in no new server, and outlasted a restart. Dry runs of `apply --prune` said what the real ones did.
+Three alerts on sums and means of every triple of NaN, both infinities, ±1e308 and 3 were never wrong. Each was unknown for 37 of the 56, all of which mix infinities, NaN and such huge numbers, or have -1e308.
+
+The bugs that had become assumptions were read again. [1689](bugs/bug-1689-conversion-is-not-exact.md) and [2502](bugs/bug-2502-lopsided-paths-shake-a-clock.md) have no sound argument, and are known issues again.

@@ -45,3 +45,18 @@ A firing that is read a beat late must not excuse its own server, which may have
 `RandomWideIncidentsTest` judges each start and end by its own record of 1,920 disks, through restarts and deaths. With 960 it missed a planted bug that ended the pages of servers which a reply did not cover, since each zone then fitted in one reply.
 
 **On real processes,** in one run on four busy cores, three coordinators had 5,000 series at fault on 200 servers, under a rule file's `for: 20s`. The alert's room took 4,272 pages, each with its own value, and `LeewayAlertsWithheld` stood for the rest. None ended early. When half the servers recovered, the pages were right after 19 s, and when all did, after 8 s. Another query was bounded at all 144 beats.
+
+## An independent test
+
+Each case ran once, on real processes with a real Alertmanager, and was judged by the test's own record of the values.
+
+| case | result |
+| --- | --- |
+| Eight rules, five with a `for`, fired at once for 4,578 series of 120 servers in three zones. | All had pages after 34 s, where the longest `for` was 30 s. |
+| For a minute, series then flipped, agents crashed and returned, and a coordinator was killed. Then four servers died, and the rest recovered. | Of 10,000 starts and ends, none was early or false, and none was lacking. The dead servers' 138 pages stayed. |
+| An unlisted series dipped, or its server was in maintenance, during a `for` of 40 s. | The wait started again, as for a listed one. So no beat of the window counted, though that had been feared. |
+| Its agent restarted 20 s into that wait. | It paged 20 s later than a listed one, since its wait starts again. |
+| A backup with 600 open pages was restored. | None ended falsely, but the unlisted [lost their values](bugs/bug-3203-restore-loses-pages-values.md). The 100 that had ended since the backup fired and ended again within 10 s. One that had started since, and was over, stayed for the 100 s that it was watched, since a cut list shows no group to be clear. |
+| 23 usual rules, with windows of up to six hours, were applied to two new agents of a real node exporter. | There was one warning in five minutes, for the one rule whose collector had no value. Rule files allow partial windows, so none was `warming_up`. |
+
+`PlantedBugsTest` now has two bugs of the turns. A third, in which every turn reads the same servers, escapes the script's seed. Its values change at every beat, so each series is probably listed at some time.

@@ -1,6 +1,8 @@
 # Bug 1689: converting a catalog of protocol version 6 or earlier is not exact
 
-**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-see) now state. Converting a catalog of protocol version 6 or earlier can end maintenance a few beats early. With a full zone or over 1,000 servers that had not enrolled, it can also apply an enrolment or a retirement that lost a race with a failover. Compare the servers with your backup afterwards.
+**Open.** Converting a catalog of protocol version 6 or earlier can end maintenance a few beats early. With a full zone or over 1,000 servers that had not enrolled, it can also apply an enrolment or a retirement that lost a race with a failover. Compare the servers with your backup afterwards.
+
+It was once listed as an assumption, because the log was thought to lack the facts. But the old build works them out from that same log, so a fuller replay could too.
 
 Found by reading: see [where the replay is not exact](../one-version.md#where-the-replay-is-not-exact).
 

@@ -1,6 +1,8 @@
 # Bug 2502: a relay doubts its declared clock between coordinators with lopsided paths
 
-**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-keep-narrow) now state. If a relay's path is slower on the way out to one coordinator, and on the way back from another, it keeps losing its belief in its declared clock. Tight bounds are then missed, but the answers are true. No remedy has been tried.
+**Open.** If a relay's path is slower on the way out to one coordinator, and on the way back from another, it keeps losing its belief in its declared clock. Tight bounds are then missed, but the answers are true. No remedy has been tried.
+
+It was once listed as an assumption, but no argument shows that every design must fail. Each path is steady by itself, so the fastest message could be remembered for each coordinator. That has not been tried.
 
 Found by the simulation, when the fix of [1655](bug-1655-not-bounded-after-faults.md) gave seed 2 of `TIES` a new run. It has not been shown on real processes.
 
