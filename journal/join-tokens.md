@@ -34,4 +34,5 @@ There is no limit by default. A real server beyond it is in no answer, as one wi
 
 ## An independent test
 
-On real processes, a relay's restart [let one more server in](bugs/bug-3202-used-up-token-admits-more.md), which is mended.
+On real processes, a relay's restart [let one more server in](bugs/bug-3202-used-up-token-admits-more.md), which is mended. `revoke-join` also took another zone's token, and said nothing, while the token went on working. It now refuses that.
+Revocation held through the first two steps of a rotation, spared another token's servers, and was undone for one server by a token for its id.

@@ -135,7 +135,7 @@ class SecurityCommandsTest {
 
   @Test
   void aJoinTokenIsRevokedByItsTextOrItsNumber() throws IOException {
-    assertThat(run("init", dir.toString(), "--zones", "eu/ams")).isZero();
+    assertThat(run("init", dir.toString(), "--zones", "eu/ams,eu/fra")).isZero();
     assertThat(keys("join ams --max-servers 0")).isEqualTo(Exit.BAD_INPUT.code());
     assertThat(keys("join ams --max-servers 2")).isZero();
     String token =
@@ -146,7 +146,9 @@ class SecurityCommandsTest {
             .findAny()
             .orElseThrow();
 
+    assertThat(keys("revoke-join fra " + token)).isEqualTo(Exit.BAD_INPUT.code());
     assertThat(keys("revoke-join ams " + token)).isZero();
+    assertThat(keys("revoke-join ams " + token)).as("a second time").isZero();
     assertThat(keys("revoke-join ams 00beef")).isZero();
     assertThat(keys("revoke-join ams beef")).isEqualTo(Exit.BAD_INPUT.code());
 

@@ -158,7 +158,7 @@ public final class KeysCommand {
               description = "The token, or its number as 'keys join' and the relays' logs give it.")
           String token)
       throws IOException {
-    TokenNumber number = token.startsWith("leeway_") ? numberOf(token) : TokenNumber.parse(token);
+    TokenNumber number = token.startsWith("leeway_") ? numberOf(token, zone) : TokenNumber.parse(token);
     print("Copy " + authority().revokeJoinToken(zone, number) + " to the zone's relays.");
     print(
         "Its servers then go missing. 'leeway source list --join-token "
@@ -167,11 +167,16 @@ public final class KeysCommand {
     print("Give each real one a token from 'leeway keys join --id', and retire the others.");
   }
 
-  private static TokenNumber numberOf(String token) {
-    JoinToken.Claims claims = JoinToken.parse(token).claims();
+  private TokenNumber numberOf(String text, String zone) throws IOException {
+    JoinToken token = JoinToken.parse(text);
+    JoinToken.Claims claims = token.claims();
     if (claims.source() != null) {
       throw new IllegalArgumentException(
           "that token is for " + claims.source() + " alone: use 'leeway keys revoke-source'");
+    } else if (!authority().knowsJoinToken(zone, token)) {
+      throw new IllegalArgumentException(
+          "no present key of %s made that token. Check the zone, or if its keys have been replaced since, give the token's number, %s"
+              .formatted(zone, claims.number()));
     }
     return claims.number();
   }

@@ -130,6 +130,12 @@ public record JoinToken(Claims claims, SecretKey secret) {
     return new JoinToken(claims, secrets.get(0));
   }
 
+  /** Returns whether one of a zone's present keys made this token, or the zone has revoked it. */
+  public boolean isKnownTo(KeyRing zoneKeys) {
+    return claims.secrets(zoneKeys).contains(secret)
+        || zoneKeys.revokedTokens().contains(claims.number());
+  }
+
   public static JoinToken parse(String text) {
     try {
       WireReader.require(text.strip().startsWith(PREFIX), "it has no prefix");

@@ -121,6 +121,10 @@ public final class Authority {
     return JoinToken.issueLimited(zoneKeys(zone), expiresAt, maxServers);
   }
 
+  public boolean knowsJoinToken(String zone, JoinToken token) throws IOException {
+    return token.isKnownTo(zoneKeys(zone));
+  }
+
   /** Ends a join token and the keys that it fetched, and returns the file for the zone's relays. */
   public Path revokeJoinToken(String zone, TokenNumber token) throws IOException {
     change(() -> writeDurably(folder.zoneKey(zone), zoneKeys(zone).revoking(token).text()));
