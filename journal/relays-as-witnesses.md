@@ -28,5 +28,5 @@ Your own ZooKeeper has no count of losses, so going on without the writes needs 
 ## An independent test
 
 One member, one coordinator and two relays ran with security on. A rollback of the member and of `state_dir` was refused, after a rotation of keys too.
-The catalog served after a plain restart, a rotation, `accept-loss`, the return of a relay that had been paused through that, and a new founding under the old relays.
+The catalog served after a plain restart, a rotation, `accept-loss`, the return of a relay that had been paused through that, a new founding under the old relays, and a restore into that.
 A second rollback to the same snapshot [needed `accept-loss` twice](bugs/bug-3201-loss-is-accepted-twice.md), which is mended.

@@ -158,7 +158,8 @@ public final class KeysCommand {
               description = "The token, or its number as 'keys join' and the relays' logs give it.")
           String token)
       throws IOException {
-    TokenNumber number = token.startsWith("leeway_") ? numberOf(token, zone) : TokenNumber.parse(token);
+    TokenNumber number =
+        token.startsWith("leeway_") ? numberOf(token, zone) : TokenNumber.parse(token);
     print("Copy " + authority().revokeJoinToken(zone, number) + " to the zone's relays.");
     print(
         "Its servers then go missing. 'leeway source list --join-token "

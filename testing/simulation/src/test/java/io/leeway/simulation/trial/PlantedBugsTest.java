@@ -657,8 +657,12 @@ reports[source] = said = new SourceReport(
                   new RareCases.SeriesBesideAGauge()),
               entry(Bug.A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT, new RenewedKeys()),
               entry(Bug.ALERTS_ARE_SHED_FIRST, new ShedAlerts()),
-              entry(Bug.A_TURN_ENDS_THE_PAGES_OF_SERVERS_THAT_IT_DID_NOT_READ, new TrueWideIncidents()),
-              entry(Bug.AN_UNLISTED_SERIES_WAITS_FROM_WHEN_ITS_ALERT_WAS_PUT, new TrueWideIncidents()),
+              entry(
+                  Bug.A_TURN_ENDS_THE_PAGES_OF_SERVERS_THAT_IT_DID_NOT_READ,
+                  new TrueWideIncidents()),
+              entry(
+                  Bug.AN_UNLISTED_SERIES_WAITS_FROM_WHEN_ITS_ALERT_WAS_PUT,
+                  new TrueWideIncidents()),
               entry(Bug.A_PAUSE_WITHOUT_SAMPLES_HAS_NO_LIMIT, new RareCases.RareSamples()),
               entry(Bug.A_LAST_REPORT_IS_OUTDATED, new RareCases.OffenderThatWasWell()),
               entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
