@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 
 /**
@@ -18,24 +19,35 @@ import java.util.function.LongPredicate;
  * unless it fires after a wait that left out beats for which the coordinator had no bounded answer.
  */
 final class StrictAlerts {
+  /** An agent is given so long to get its orders, and to fill the windows of a trial's queries. */
+  static final long RECOVERY_US = 10_000_000;
+
   private static final long LONGEST_TRIAL_US = 600_000_000;
 
   private final Truth truth;
   private final Map<String, Set<Long>> boundedUs = new HashMap<>();
 
-  /** The instants at which a living member was missing. Its reason is checked elsewhere. */
+  /** The instants at which a living member was missing, and some member truly had no sample. */
   private final Map<String, Set<Long>> unsampledUs = new HashMap<>();
 
   StrictAlerts(Truth truth) {
     this.truth = truth;
   }
 
-  void note(String key, Answer answer) {
+  /** Takes an answer, and whether the truth shows that some member's input gave no sample for it. */
+  void note(String key, Answer answer, BooleanSupplier lackedASample) {
     if (answer.status() == Status.BOUNDED) {
       boundedUs.computeIfAbsent(key, first -> new HashSet<>()).add(answer.timestampUs());
-    } else if (TrueAlerts.lacksALivingMember(answer)) {
+    } else if (TrueAlerts.lacksALivingMember(answer) && (lackedASample.getAsBoolean() || lacksANewRun(answer))) {
       unsampledUs.computeIfAbsent(key, first -> new HashSet<>()).add(answer.timestampUs());
     }
+  }
+
+  private boolean lacksANewRun(Answer answer) {
+    return answer.result().coverage().missing().sources().stream()
+        .flatMap(server -> truth.fleet().runsOf(server).stream())
+        .map(run -> answer.timestampUs() - run.startedUs())
+        .anyMatch(ageUs -> 0 <= ageUs && ageUs <= RECOVERY_US);
   }
 
   boolean isBorneOut(

@@ -65,7 +65,10 @@ final class TrueFormulas implements Invariant {
     AlertState state = claim.answer().result().alert();
     require((alert == null) == (state == null), "only an alert has a state, and each has", claim);
     String key = claim.answer().query() + claim.labels();
-    alerts.note(key, claim.answer());
+    alerts.note(
+        key,
+        claim.answer(),
+        () -> formula.lackedAValue(truth, claim.rosters(), claim.answer().timestampUs()));
     if (alert == null || state == AlertState.UNKNOWN) {
       return;
     }

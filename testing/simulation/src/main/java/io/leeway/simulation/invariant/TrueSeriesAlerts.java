@@ -38,7 +38,7 @@ final class TrueSeriesAlerts {
     if (question == null || alert == null) {
       return;
     }
-    alerts.note(answer.query(), answer);
+    alerts.note(answer.query(), answer, () -> lackedASample(answer));
     Check check = new Check(answer, query, alert, atUs -> offendersAt(atUs, query, question));
     answer.groups().forEach(group -> check.ofGroup(group.labels(), group.result()));
     if (answer.result().alert() == AlertState.CLEAR) {
@@ -50,6 +50,14 @@ final class TrueSeriesAlerts {
           answer.groups().stream().anyMatch(group -> group.result().alert() == AlertState.FIRING),
           "it is firing, and no group is");
     }
+  }
+
+  /** Returns whether the input of a server that the answer lacks had lately failed to be read. */
+  private boolean lackedASample(Answer answer) {
+    long untilUs = answer.timestampUs();
+    long fromUs = untilUs - StrictAlerts.RECOVERY_US;
+    return answer.result().coverage().missing().sources().stream()
+        .anyMatch(server -> !truth.pages().wereAllRead(server, fromUs, untilUs));
   }
 
   /** For each way that things may have stood, the groups of which the condition held. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Arithmetic between two aggregates of gauges, and its true value worked out by hand.
@@ -81,6 +82,13 @@ public record GaugeFormula(String left, Operation operation, String right) {
     return extremesOf(left, truth, roster, instantUs, counted, mayBeMissing).stream()
         .flatMap(one -> rights.stream().map(other -> operation.apply(one, other)))
         .toList();
+  }
+
+  /** Returns whether a member of either side had no value at an instant. */
+  public boolean lackedAValue(Truth truth, List<Roster> rosters, long instantUs) {
+    return Stream.of(left, right)
+        .flatMap(side -> truth.moments(queryOf(side), instantUs, rosters).stream())
+        .anyMatch(moment -> moment.unknown() > 0);
   }
 
   /** Whether either side selects no source. */

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Every page that each server has had, and what the queries of series ask of them. */
 public final class Pages {
+  /** A page with more lines has more groups than an agent reports. */
+  private static final int MOST_LINES = 400;
+
+  /** A simulated exporter is read at least this often, unless its host sleeps. */
+  private static final long TURN_US = 1_500_000;
+
   private final Map<String, List<NavigableMap<Long, Page>>> bySource = new HashMap<>();
   private final Map<String, SeriesQuestion> questions = new HashMap<>();
   private final Set<String> unrecorded = new HashSet<>();
@@ -76,6 +82,24 @@ public final class Pages {
   /** Returns the pages of each server that has had this id, by the time from which each stands. */
   public List<NavigableMap<Long, Page>> of(String source) {
     return bySource.getOrDefault(source, List.of());
+  }
+
+  /** Returns whether a server's input gave a page within the limits at every turn of some span. */
+  public boolean wereAllRead(String source, long fromUs, long untilUs) {
+    for (NavigableMap<Long, Page> pages : of(source)) {
+      long readUs = fromUs;
+      for (Map.Entry<Long, Page> next : pages.subMap(fromUs, true, untilUs, true).entrySet()) {
+        Page page = next.getValue();
+        if (!page.readable() || page.lines().size() > MOST_LINES || next.getKey() - readUs > TURN_US) {
+          return false;
+        }
+        readUs = next.getKey();
+      }
+      if (untilUs - readUs > TURN_US) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the page that stands at an instant, or one for each twin. */
