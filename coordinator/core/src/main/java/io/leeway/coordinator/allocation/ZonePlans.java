@@ -178,6 +178,10 @@ public final class ZonePlans implements SubjectNumbers {
   private void catchUp() {
     Map<Integer, RelaySession> sessions = context.relaySessions();
     Roster roster = context.rosterInFocus();
+    if (hasNewSessions) {
+      // Grouped queries have terms only in admitted rosters, and agents drop what a layout lacks.
+      registry.admit(roster);
+    }
     hasNewSessions = false;
     for (int number : List.copyOf(byZone.keySet())) {
       if (!sessions.containsKey(number)) {

@@ -86,11 +86,7 @@ class AggregateWaitsAcrossGapsTest {
       int dip = incident % 2 == 0 ? random.nextInt(unseen) : -1;
       IntStream.range(0, unseen).forEach(beat -> beat(beat != dip));
       mend.run();
-      // Coordinators that have restarted may ask agents for nothing at their first two beats.
-      int unread = incident / 2 == 2 ? 1 : 0;
-      for (int mended = 0;
-          mended < 8 || heldBeats < WINDOW_BEATS + unread * (unseen + 2);
-          mended++) {
+      for (int mended = 0; mended < 8 || heldBeats < WINDOW_BEATS; mended++) {
         beat(true);
       }
       assertThat(states())
@@ -111,6 +107,18 @@ class AggregateWaitsAcrossGapsTest {
     }
 
     assertThat(fleet.activePages("q")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aGroupedQueryLosesNoBeatToARestartOfTheCoordinators(int downBeats) {
+    put("sum by (pool) (temp) > 100");
+    IntStream.range(0, 5).forEach(hot -> beat(true));
+    Runnable mend = kill(fleet.world.coordinators());
+    IntStream.range(0, downBeats).forEach(unseen -> beat(true));
+    mend.run();
+
+    holdUntilItMustFire();
   }
 
   @Test
