@@ -3,6 +3,7 @@ package io.leeway.coordinator.alert;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
@@ -63,6 +64,7 @@ final class AlertDecider {
       Value value,
       @Nullable Page row,
       UnseenBeats unseen,
+      @Nullable Silence silence,
       long instantUs,
       Timetable timetable) {
     long forUs = requireNonNull(query.alert()).forUs();
@@ -89,7 +91,7 @@ final class AlertDecider {
         overAll.observe(forUs, AlertState.of(condition.overAll()), instantUs, timetable);
     AlertState tolerant =
         overTolerated.observe(
-            forUs, verdictOn(query, value, condition, row, isWaiting), instantUs, timetable);
+            forUs, verdictOn(query, value, condition, row, silence, isWaiting), instantUs, timetable);
     if (value.condition() == null) {
       return AlertDecision.UNKNOWN;
     }
@@ -125,7 +127,7 @@ final class AlertDecider {
   }
 
   private AlertHistory.Verdict verdictOn(
-      Query query, Value value, Condition condition, @Nullable Page row, boolean isWaiting) {
+      Query query, Value value, Condition condition, @Nullable Page row, @Nullable Silence silence, boolean isWaiting) {
     Coverage coverage = value.result().coverage();
     boolean lacksEvidence =
         condition.overAll() == Truth.UNKNOWN
@@ -153,7 +155,7 @@ final class AlertDecider {
     if (!lacksEvidence) {
       return AlertHistory.Verdict.of(AlertState.of(condition.overTolerated()));
     }
-    return isWaiting && lacksOnlySamples(query, value)
+    return isWaiting && lacksOnlySamples(query, value) && !failsAsLastReported(query, value, row, silence)
         ? AlertHistory.Verdict.UNSAMPLED
         : AlertHistory.Verdict.PAUSED;
   }
@@ -173,6 +175,18 @@ final class AlertDecider {
     return count > 0
         && coverage.missing().reason() != Reason.ZONE_SILENT
         && query.tolerance().allows(coverage.missing().count() - count, coverage.members());
+  }
+
+  /**
+   * Returns whether an aggregate has stopped holding through the members that reported. The samples
+   * that the others lack then excuse nothing, or one server's spikes would add up to a wait.
+   */
+  private static boolean failsAsLastReported(
+      Query query, Value value, @Nullable Page row, @Nullable Silence silence) {
+    return silence != null
+        && !lacksItsOwnServer(query, value)
+        && silence.asLastReported(row == null ? Excused.NOBODY : row.excused()).of(value.labels())
+            == Truth.FALSE;
   }
 
   /** A short wait leaves out no beat, and no agent knows whether it was heard. */

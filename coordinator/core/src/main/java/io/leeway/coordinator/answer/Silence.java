@@ -25,6 +25,7 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -90,6 +91,7 @@ public final class Silence {
 
   private final Map<Term, Pick> picks;
   private final Supplier<List<Witnesses>> witnesses;
+  private final Map<Excused, Outcome> outcomes = new HashMap<>(0);
 
   /**
    * Takes each term's result, and where each term's missing members come from.
@@ -165,6 +167,23 @@ public final class Silence {
           .ifPresent(completed::add);
     }
     return completed.size() < terms.size() ? Outcome.UNKNOWN : outcomeOf(query, completed);
+  }
+
+  /**
+   * Returns the same by the reports that the missing left in their present zones. That is too little
+   * to end a page, since a server may have been heard in another zone.
+   */
+  public Outcome asLastReported(Excused excused) {
+    return outcomes.computeIfAbsent(excused, first -> asLastReported(excused, Silence::lastValueOf));
+  }
+
+  private static @Nullable LastValue lastValueOf(String server, Origin origin) {
+    return origin.missing().parts().stream()
+        .map(MissingMembers.Part::zone)
+        .filter(zone -> zone.positionOf(server) >= 0)
+        .findFirst()
+        .map(zone -> origin.lastValues().valueOf(zone, server))
+        .orElse(null);
   }
 
   /**

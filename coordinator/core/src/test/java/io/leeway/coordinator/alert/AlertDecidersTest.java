@@ -71,7 +71,7 @@ class AlertDecidersTest {
                   query,
                   value,
                   null,
-                  new UnseenBeats(),
+                  new UnseenBeats(), null,
                   beat * Timetable.DEFAULT.beatUs(),
                   Timetable.DEFAULT)
               .state();

@@ -147,6 +147,17 @@ class PagesOutlastSendersTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 3241: an agent knows of no successor on another server")
+  void aNewerSeriesOnAnotherServerSucceedsTheSender() {
+    pageFor("max(depth) > 100");
+    fleet.show(other, "depth", "queue", Map.of("a", 5.0, "new", 5.0));
+    die("a");
+    run(16);
+
+    assertThat(pages()).isEmpty();
+  }
+
+  @Test
   void retiringItsServerEndsThePage() {
     pageFor("max(depth) > 100");
     die("a");
