@@ -248,8 +248,6 @@ A second reader has accepted these. The removed test also showed that a question
 
 ## Gaps and pushed series
 
-These changes await a second reader.
-
 | check | change, and the rule that it follows |
 | --- | --- |
 | `LostSamplesTest`, on drops (2470) | A page's name that was never pushed now outlasts a drop, so the case of a page that is no known exporter expects a value. `aPagesMetricMayAlsoHaveBeenInDroppedDatagrams` pushes the name once first. The two tests of ambiguity became one that expects both inputs' sum, and an empty window after a drop. |
@@ -258,6 +256,14 @@ These changes await a second reader.
 | `OtlpRefusalsTest`, the marked case of 1634 | The sender must be refused until the operator's command, and believed after it. |
 | `LostSamplesTest`, the marked case of 1822 | Its mean now allows partial windows. A mean that does not, a sum, a count and a maximum must still wait. |
 | `ReportedSeriesTest` and `series.test` (1804) | Every window is widened by 200 ppm. Where a healthy rate had to be exactly 100, it must now be exactly that much wider. A ratio of 5 over two servers must hold 5 and be within 0.003 of it, where it had to be within 0.001. |
+
+A second reader found that each change follows a break that the design names, but for one.
+
+- **`StrictAlerts` was too loose, and is mended.** It took the answer's word for who had no sample. The simulated world must now show it too: a gauge without a value, an input that failed or was not read, or an agent under 10 s old.
+  In 30 seeds it bore out all but 11 of 5,742 such answers. Those 11 beats count as unseen. No planted bug tests this part.
+- `TrueAlerts` excuses a beat at which any member had no value, so it did not catch bug 3240. `alerts-for-spikes.test` does.
+- A slope in `ReportedSeriesTest` is 0.2% wide, five times as much as a rate. On real processes a rate met `within 0.05%`, and a slope no longer met `within 0.1%`. The changelog says so.
+- Four parts were taken out in a copy: the drift, the restart after a lost beat, an aggregate's pause without samples, and the hold of a forgotten sender. The new tests failed for each.
 
 ## Last reports
 

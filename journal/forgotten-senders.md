@@ -49,3 +49,14 @@ A leaf with pushed series keeps a copy of their values. The second evaluation ru
 
 A sender that is moved to another server while at fault holds its page for a day, and now does so for aggregates too. After a restart, any sender of the same metric passes for the dead one.
 A group that borrows series from servers without its label is not asked, and nor is a page that names nobody if every coordinator restarted before it could.
+
+## Attempts to break it
+
+Four real agents took StatsD, with `forget_after` at 15 s, under five forms of rule.
+
+| case | outcome |
+| --- | --- |
+| The pod at fault is replaced on its server. | Every page ended. |
+| It is replaced on another server. | **Every page stayed open,** which is [bug 3241](bugs/bug-3241-moved-sender-holds-its-pages.md). |
+| `source forget`, before or after the agent has forgotten the sender. | The pages ended within 8 s. |
+| Its agent is of version 11. | `source forget` says that the agent is too old. Only the page of the rule on each series outlasts the sender. |

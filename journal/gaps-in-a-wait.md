@@ -71,4 +71,19 @@ A failure that an agent told of used to count only while it was in the last `for
 One case of `AggregateWaitsAcrossGapsTest` fired a whole wait late after a restart of the coordinators. The first guess was that its group could not be replayed for a beat, and had been given up too soon.
 Such beats are now lost only once the alert is due, and the case passed, but by chance. A trace showed the cause. A restarted coordinator's first plan lacks the terms of a grouped query, so agents drop its expression for a beat or two.
 One zone had it back a beat before the other, so the sum failed over those that reported, and the others had no sample to show that it held. That beat is now left out if it holds with those members as they came back.
-The lost beat or two after a restart remain.
+The first plan [now has those terms](bugs/bug-3242-first-layout-lacks-grouped-queries.md).
+
+## Attempts to break it
+
+These ran on real processes, with a real Alertmanager.
+
+| case | outcome |
+| --- | --- |
+| A condition holds for 25 s, its zone is silent for 70 s while it is well, and it then holds for 20 s. The wait is 30 s. | No page. |
+| A job is at fault for 6 s in every 30, and its input fails in between. The wait is 15 s. | No page. |
+| A crash loop is at fault for 5 s in every 13. The wait is 20 s. | It paged after 56 s, for each series and for a `max`. |
+| One server spikes for 4 s in every 13, while two others' exporters are down. The wait is 20 s. | **A false page** after 59 s, which is [bug 3240](bugs/bug-3240-spikes-add-up-beside-bystanders.md). |
+| One of three coordinators is killed every 16 s. The wait is 40 s. | All five rules paged after 43 s. |
+| The only coordinator is killed every 22 s. | The rules on series paged after 51 and 60 s, and the three on `leeway_source_up` after 81 s. |
+
+An old reproduction expects no page after 38 s of trouble under `for 30s`, in which a zone was silent for two beats. Its condition does hold throughout, and agents now replay those beats, so the page is right.

@@ -750,3 +750,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3201](bug-3201-loss-is-accepted-twice.md) | A loss had to be accepted twice. |
 | [3202](bug-3202-used-up-token-admits-more.md) | A join token that was used up admitted more servers after a relay's restart. |
 | [3203](bug-3203-restore-loses-pages-values.md) | A restore took the values from the pages of a wide incident. |
+| [3240](bug-3240-spikes-add-up-beside-bystanders.md) | One server's spikes added up to a page while others had no sample. |
+| [3241](bug-3241-moved-sender-holds-its-pages.md) | A sender that is replaced on another server holds its pages for a day. |
+| [3242](bug-3242-first-layout-lacks-grouped-queries.md) | A restarted coordinator's first layout lacked grouped queries. |
