@@ -261,6 +261,8 @@ A second reader found that each change follows a break that the design names, bu
 
 - **`StrictAlerts` was too loose, and is mended.** It took the answer's word for who had no sample. The simulated world must now show it too: a gauge without a value, an input that failed or was not read, or an agent under 10 s old.
   In 30 seeds it bore out all but 11 of 5,742 such answers. Those 11 beats count as unseen. No planted bug tests this part.
+- **`TrueDeadHosts` is now looser, which awaits a second reader.** It had not been taught the pause of bug 1771, and seed 6104029 failed. A rule with `or silent` that fires over the reported may now pass over beats at which its server was heard, but
+  its simulated agent was under 10 s old or its input had failed within 10 s. It must still be down at a whole window's beats, and no pause may be longer than the window. A rule on `leeway_source_up` may pass over none.
 - `TrueAlerts` excuses a beat at which any member had no value, so it did not catch bug 3240. `alerts-for-spikes.test` does.
 - A slope in `ReportedSeriesTest` is 0.2% wide, five times as much as a rate. On real processes a rate met `within 0.05%`, and a slope no longer met `within 0.1%`. The changelog says so.
 - Four parts were taken out in a copy: the drift, the restart after a lost beat, an aggregate's pause without samples, and the hold of a forgotten sender. The new tests failed for each.

@@ -84,6 +84,6 @@ These ran on real processes, with a real Alertmanager.
 | A crash loop is at fault for 5 s in every 13. The wait is 20 s. | It paged after 56 s, for each series and for a `max`. |
 | One server spikes for 4 s in every 13, while two others' exporters are down. The wait is 20 s. | **A false page** after 59 s, which is [bug 3240](bugs/bug-3240-spikes-add-up-beside-bystanders.md). |
 | One of three coordinators is killed every 16 s. The wait is 40 s. | All five rules paged after 43 s. |
-| The only coordinator is killed every 22 s. | The rules on series paged after 51 and 60 s, and the three on `leeway_source_up` after 81 s. |
+| The only coordinator is killed every 22 s. | The rules on series paged after 51 and 60 s (both 49 s since the fix of bug 3242), and the three on `leeway_source_up` after 81 s. |
 
 An old reproduction expects no page after 38 s of trouble under `for 30s`, in which a zone was silent for two beats. Its condition does hold throughout, and agents now replay those beats, so the page is right.

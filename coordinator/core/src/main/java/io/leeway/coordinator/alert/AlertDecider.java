@@ -91,7 +91,10 @@ final class AlertDecider {
         overAll.observe(forUs, AlertState.of(condition.overAll()), instantUs, timetable);
     AlertState tolerant =
         overTolerated.observe(
-            forUs, verdictOn(query, value, condition, row, silence, isWaiting), instantUs, timetable);
+            forUs,
+            verdictOn(query, value, condition, row, silence, isWaiting),
+            instantUs,
+            timetable);
     if (value.condition() == null) {
       return AlertDecision.UNKNOWN;
     }
@@ -127,7 +130,12 @@ final class AlertDecider {
   }
 
   private AlertHistory.Verdict verdictOn(
-      Query query, Value value, Condition condition, @Nullable Page row, @Nullable Silence silence, boolean isWaiting) {
+      Query query,
+      Value value,
+      Condition condition,
+      @Nullable Page row,
+      @Nullable Silence silence,
+      boolean isWaiting) {
     Coverage coverage = value.result().coverage();
     boolean lacksEvidence =
         condition.overAll() == Truth.UNKNOWN
@@ -155,7 +163,9 @@ final class AlertDecider {
     if (!lacksEvidence) {
       return AlertHistory.Verdict.of(AlertState.of(condition.overTolerated()));
     }
-    return isWaiting && lacksOnlySamples(query, value) && !failsAsLastReported(query, value, row, silence)
+    return isWaiting
+            && lacksOnlySamples(query, value)
+            && !failsAsLastReported(query, value, row, silence)
         ? AlertHistory.Verdict.UNSAMPLED
         : AlertHistory.Verdict.PAUSED;
   }

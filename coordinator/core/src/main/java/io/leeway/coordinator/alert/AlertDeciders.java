@@ -141,7 +141,8 @@ public final class AlertDeciders {
           if (silentUs != null && value.holds()) {
             decider.doubtFailuresFrom(silentUs);
           }
-          AlertDecision decision = decider.decide(query, value, row, unseen, evaluation.silence(), instantUs, timetable);
+          AlertDecision decision =
+              decider.decide(query, value, row, unseen, evaluation.silence(), instantUs, timetable);
           return value.withAlert(
               row != null || hasOverflowed || value.holds()
                   ? new AlertDecision(

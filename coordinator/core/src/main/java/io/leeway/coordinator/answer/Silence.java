@@ -170,11 +170,12 @@ public final class Silence {
   }
 
   /**
-   * Returns the same by the reports that the missing left in their present zones. That is too little
-   * to end a page, since a server may have been heard in another zone.
+   * Returns the same by the reports that the missing left in their present zones. That is too
+   * little to end a page, since a server may have been heard in another zone.
    */
   public Outcome asLastReported(Excused excused) {
-    return outcomes.computeIfAbsent(excused, first -> asLastReported(excused, Silence::lastValueOf));
+    return outcomes.computeIfAbsent(
+        excused, first -> asLastReported(excused, Silence::lastValueOf));
   }
 
   private static @Nullable LastValue lastValueOf(String server, Origin origin) {

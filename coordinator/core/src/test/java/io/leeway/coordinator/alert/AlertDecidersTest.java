@@ -71,7 +71,8 @@ class AlertDecidersTest {
                   query,
                   value,
                   null,
-                  new UnseenBeats(), null,
+                  new UnseenBeats(),
+                  null,
                   beat * Timetable.DEFAULT.beatUs(),
                   Timetable.DEFAULT)
               .state();

@@ -19,9 +19,6 @@ import java.util.function.LongPredicate;
  * unless it fires after a wait that left out beats for which the coordinator had no bounded answer.
  */
 final class StrictAlerts {
-  /** An agent is given so long to get its orders, and to fill the windows of a trial's queries. */
-  static final long RECOVERY_US = 10_000_000;
-
   private static final long LONGEST_TRIAL_US = 600_000_000;
 
   private final Truth truth;
@@ -34,20 +31,21 @@ final class StrictAlerts {
     this.truth = truth;
   }
 
-  /** Takes an answer, and whether the truth shows that some member's input gave no sample for it. */
+  /**
+   * Takes an answer, and whether the truth shows that some member's input gave no sample for it.
+   */
   void note(String key, Answer answer, BooleanSupplier lackedASample) {
     if (answer.status() == Status.BOUNDED) {
       boundedUs.computeIfAbsent(key, first -> new HashSet<>()).add(answer.timestampUs());
-    } else if (TrueAlerts.lacksALivingMember(answer) && (lackedASample.getAsBoolean() || lacksANewRun(answer))) {
+    } else if (TrueAlerts.lacksALivingMember(answer)
+        && (lackedASample.getAsBoolean() || lacksANewRun(answer))) {
       unsampledUs.computeIfAbsent(key, first -> new HashSet<>()).add(answer.timestampUs());
     }
   }
 
   private boolean lacksANewRun(Answer answer) {
     return answer.result().coverage().missing().sources().stream()
-        .flatMap(server -> truth.fleet().runsOf(server).stream())
-        .map(run -> answer.timestampUs() - run.startedUs())
-        .anyMatch(ageUs -> 0 <= ageUs && ageUs <= RECOVERY_US);
+        .anyMatch(server -> truth.hadLatelyStarted(server, answer.timestampUs()));
   }
 
   boolean isBorneOut(

@@ -13,6 +13,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.truth.Truth;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * A server is up only at an instant for which a relay had its report, and silent only at one for
@@ -72,15 +73,13 @@ final class TrueDeadHosts implements Invariant {
     Answer answer = claim.answer();
     for (Answer.Group group : answer.groups()) {
       String id = instanceOf(group);
+      LongPredicate isDown =
+          atUs -> mayBeSilent(id, atUs) || (alert.countsSilence() && mayShowUp(id, 0, atUs));
       require(
           group.result().alert() != AlertState.FIRING
               || TrueAlerts.isBorneOut(
-                  truth,
-                  alert,
-                  answer.timestampUs(),
-                  AlertState.FIRING,
-                  atUs ->
-                      mayBeSilent(id, atUs) || (alert.countsSilence() && mayShowUp(id, 0, atUs))),
+                  truth, alert, answer.timestampUs(), AlertState.FIRING, isDown)
+              || wasDownWheneverSampled(claim, group, isDown),
           "it is wrongly firing for " + id,
           claim);
     }
@@ -95,6 +94,28 @@ final class TrueDeadHosts implements Invariant {
           "it is wrongly clear",
           claim);
     }
+  }
+
+  /** A target's wait is paused while its agent is heard, but has no sample of it. */
+  private boolean wasDownWheneverSampled(Claim claim, Answer.Group group, LongPredicate isDown) {
+    Alert alert = requireNonNull(claim.query().alert());
+    String id = instanceOf(group);
+    long instantUs = claim.answer().timestampUs();
+    LongPredicate wasUnsampled =
+        atUs ->
+            mayBeHeard(id, atUs)
+                && (truth.hadLatelyStarted(id, atUs) || truth.hadLatelyLackedAPage(id, atUs));
+    return alert.countsSilence()
+        && requireNonNull(group.result().alertDecision()).basis() == Basis.REPORTED
+        && isDown.test(instantUs)
+        && TrueAlerts.hasHeldAroundGaps(
+            truth,
+            alert,
+            claim.revision().standing().sinceUs(),
+            instantUs,
+            isDown,
+            wasUnsampled.negate(),
+            wasUnsampled);
   }
 
   /** A tolerance may overlook any missing server but a silent one. */

@@ -54,10 +54,8 @@ final class TrueSeriesAlerts {
 
   /** Returns whether the input of a server that the answer lacks had lately failed to be read. */
   private boolean lackedASample(Answer answer) {
-    long untilUs = answer.timestampUs();
-    long fromUs = untilUs - StrictAlerts.RECOVERY_US;
     return answer.result().coverage().missing().sources().stream()
-        .anyMatch(server -> !truth.pages().wereAllRead(server, fromUs, untilUs));
+        .anyMatch(server -> truth.hadLatelyLackedAPage(server, answer.timestampUs()));
   }
 
   /** For each way that things may have stood, the groups of which the condition held. */

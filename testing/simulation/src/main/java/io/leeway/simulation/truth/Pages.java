@@ -85,12 +85,14 @@ public final class Pages {
   }
 
   /** Returns whether a server's input gave a page within the limits at every turn of some span. */
-  public boolean wereAllRead(String source, long fromUs, long untilUs) {
+  boolean wereAllRead(String source, long fromUs, long untilUs) {
     for (NavigableMap<Long, Page> pages : of(source)) {
       long readUs = fromUs;
       for (Map.Entry<Long, Page> next : pages.subMap(fromUs, true, untilUs, true).entrySet()) {
         Page page = next.getValue();
-        if (!page.readable() || page.lines().size() > MOST_LINES || next.getKey() - readUs > TURN_US) {
+        if (!page.readable()
+            || page.lines().size() > MOST_LINES
+            || next.getKey() - readUs > TURN_US) {
           return false;
         }
         readUs = next.getKey();

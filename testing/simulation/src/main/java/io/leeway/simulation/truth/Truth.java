@@ -33,6 +33,9 @@ public record Truth(
     FleetModel fleet,
     ReceptionLog hearing,
     Attendance attendance) {
+  /** An agent is given so long to get its orders, and to fill the windows of a trial's queries. */
+  private static final long RECOVERY_US = 10_000_000;
+
   /** Starts recording. Call it before anything happens in the world. */
   public static Truth of(World world) {
     ReceptionLog hearing = new ReceptionLog(world.timeline());
@@ -96,6 +99,18 @@ public record Truth(
       }
     }
     return moments;
+  }
+
+  /** Returns whether a server's agent had started shortly before an instant. */
+  public boolean hadLatelyStarted(String source, long instantUs) {
+    return fleet.runsOf(source).stream()
+        .map(run -> instantUs - run.startedUs())
+        .anyMatch(ageUs -> 0 <= ageUs && ageUs <= RECOVERY_US);
+  }
+
+  /** Returns whether a server's input had failed to give a page shortly before an instant. */
+  public boolean hadLatelyLackedAPage(String source, long instantUs) {
+    return !pages.wereAllRead(source, instantUs - RECOVERY_US, instantUs);
   }
 
   /** Whether a source always had a value, and each passes the test. */
