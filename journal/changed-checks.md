@@ -324,6 +324,7 @@ These follow from [the rule](one-rule-for-tolerances.md), and await a second rea
 
 - **`HardshipTest`, with `TIES`.** Seed 2 passes again, so it is back among the seeds that must. Its marked case and `lopsidedPathsCostOnlyWidth`, which allowed it one kind of failure, have gone. That is stricter. Bug 2502 keeps its marked case in `ClockSyncTest`.
 - **`UnreadableWriteTest`.** A query may now have 100,000 characters, so its selector was lengthened to lie at that limit as it lay at the old one. Its assertions are unchanged.
+- **`LauncherIT`.** `query add` now reads the query first, to keep its labels, so the mock server answers that read with a 404. Its assertions are unchanged.
 
 A second reader has accepted both.
 

@@ -3,6 +3,7 @@ package io.leeway.commands;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -22,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The launcher, laid out as in a release, against a server that repeats what it is sent. */
 @Timeout(60)
 class LauncherIT {
+  private static final String NO_SUCH_QUERY =
+      "{\"error\":{\"code\":\"not_found\",\"message\":\"no such query\"}}";
   private static final Path ROOT = Path.of("../..").toAbsolutePath();
 
   private final List<String> received = new CopyOnWriteArrayList<>();
@@ -42,11 +45,10 @@ class LauncherIT {
     server.createContext(
         "/",
         exchange -> {
-          String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-          received.add(body);
-          byte[] reply = ("{\"id\":\"q\",\"revision\":1," + body.substring(1)).getBytes(UTF_8);
+          boolean isRead = exchange.getRequestMethod().equals("GET");
+          byte[] reply = (isRead ? NO_SUCH_QUERY : echo(exchange)).getBytes(UTF_8);
           exchange.getResponseHeaders().add("Leeway-Now-Us", "1");
-          exchange.sendResponseHeaders(200, reply.length);
+          exchange.sendResponseHeaders(isRead ? 404 : 200, reply.length);
           exchange.getResponseBody().write(reply);
           exchange.close();
         });
@@ -69,6 +71,12 @@ class LauncherIT {
   void anArgumentInAnotherEncodingIsRefused() throws Exception {
     assertThat(addQueryOf("M\\374ller", "")).contains("not UTF-8");
     assertThat(received).isEmpty();
+  }
+
+  private String echo(HttpExchange put) throws IOException {
+    String body = new String(put.getRequestBody().readAllBytes(), UTF_8);
+    received.add(body);
+    return "{\"id\":\"q\",\"revision\":1," + body.substring(1);
   }
 
   /** The shell makes the customer's bytes, since this JVM's own locale may be unable to. */
