@@ -58,6 +58,36 @@ Measured once each, for 6 s, in headless Chromium on an overloaded machine. The 
 
 The last three rows had their files served by the test driver, so the times to the first answer do not compare exactly.
 
+## Calm must be on record
+
+A trial of the console as if during an incident found six kinds of fault. `fleet.test.js` tests them on `leeway up` with 1,100 servers.
+
+| fault | cause | now |
+| --- | --- | --- |
+| "None in this window" with no history, a false start, an outage pushed out by spikes | Stretches began at the first answer in the window, and shared 30 places with spikes. | Stretches cover all time: the one before the first answer is a gap with no start. They are cut from the whole record, and only spikes are limited. |
+| No badge in the top bar when the alerts could not be read | A failed request looked like a count of zero. | It says "not known". |
+| "And 10 more" led nowhere | The catalog keeps ten names for a page. | `/v1/alerts` gives a question that lists them, narrowed to the group. |
+| Search missed groups | The page watches only the queries in view. | `/v1/groups` searches the coordinator's answers. |
+| Completion was empty for 7 s | Names come from a question to the fleet, which began at the first key. | They are asked for on focus, declared metrics are offered at once, and Tab waits. |
+| A looser bound cost more | See below. | No estimate is shown for such queries. |
+
+Three questions could list the servers at fault. Each was asked once of 300 servers, of which 299 were alive and at fault:
+
+| question | gave | verdict |
+| --- | --- | --- |
+| `topk(100, x > 5)` | 100 servers | used where no test tells the guilty from the rest, as in a mean |
+| `max by (instance) (x > 5)` | 300 groups, one for each selected server | a fleet of over 1,000 has too many groups, however few are at fault |
+| `max by (server) (label_replace(x > 5, "server", "$1", "instance", "(.*)"))` | 299 groups | chosen, since only those at fault make groups |
+
+Longer lists in the catalog were not tried: every change of a list is a write, and a question costs nothing until someone looks.
+
+The estimate for `max(error_rate)` gave 0.10 to 0.60 reports a second for one bound within 12 s. Another run gave 0.890, 0.811, 0.814 and 0.371 for bounds of 0.5, 1, 2.5 and 5.
+The model prices a server by its distance from the leader at one instant, and doubles its price when a looser bound takes it in.
+Taking the least of the tighter bounds' costs would hide the rise and leave the figure as unsteady. [It is also too low](explain.md) for a max, so the console leaves it out.
+
+The first guess about `offset 10m` was a fault of questions. A daemon's gauge is answered from its record. The simulated fleet uses the library, which keeps none
+until it is given an expression, so the page's promise was what was false. [What is left](bugs/bug-3280-limits-of-the-console.md) has its own entry.
+
 ## What it does not do
 
 - **Fail over.** That needs cross-origin requests, and a policy that names every coordinator. It links to the others.

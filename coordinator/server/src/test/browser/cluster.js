@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { createSocket } from "node:dgram";
+import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
@@ -63,6 +64,23 @@ export class Cluster {
     const addresses = [`--listen=${this.#address("links")}`, `--http=${this.#address("http")}`];
     this.#run("c1", "coordinator", "--id=c1", `--catalog=${members}`, ...addresses);
     await until(async () => (await fetch(`${this.url}/readyz`)).ok);
+  }
+
+  /** Runs `leeway up`, whose simulated fleet has one dead server, s0. Stop it with `stopFleet`. */
+  async startFleet(sources) {
+    this.#firstPort = await freePorts(PORT.count);
+    this.#run("up", "up", `--sources=${sources}`, `--port=${this.#firstPort + PORT.http}`);
+    await until(async () => {
+      const answer = await (await fetch(`${this.url}/v1/queries/total-egress/answer`)).json();
+      return answer.members === sources && answer.missing === 1;
+    });
+  }
+
+  /** `leeway up` must stop its own processes, so it is not killed. */
+  async stopFleet() {
+    const up = this.#processes.get("up");
+    await (up?.kill("SIGTERM") && once(up, "exit"));
+    this.stop();
   }
 
   /** Starts an agent for each entry of `loads`, and resolves when its value has been counted. */

@@ -1,63 +1,44 @@
 // The console in headless Chromium, against real processes. The agents hold 10, 20 and 30.
 
 import assert from "node:assert/strict";
-import { after, afterEach, before, beforeEach, test } from "node:test";
-import { fileURLToPath } from "node:url";
-import { chromium } from "playwright-core";
+import { after, beforeEach, test } from "node:test";
+import {
+  ask,
+  hold,
+  page,
+  PATIENCE_MS,
+  press,
+  SCREENSHOTS,
+  see,
+  useBrowser,
+  useOrigin,
+  visit,
+} from "./browser.js";
 import { Cluster } from "./cluster.js";
 import { findInk, INK } from "./ink.js";
 import { HOSTILE } from "./neighbours.js";
 import { Proxy } from "./proxy.js";
 
-const SCREENSHOTS = fileURLToPath(new URL("../../../target/console/", import.meta.url));
-const PATIENCE_MS = 40_000;
 const HOUR_MS = 3_600_000;
 const MANY = 5000;
 
 const cluster = new Cluster();
 const proxy = new Proxy();
-let browser;
-let page;
-let complaints;
 
-/** The one place to which the page may send requests. */
-let origin;
-
-before(async () => {
-  await cluster.start({ s1: 10, s2: 20, s3: 30 });
-  await proxy.start(cluster.url);
-  browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
-});
-
-after(async () => {
+after(() => {
   cluster.stop();
   proxy.stop();
-  await browser?.close();
 });
 
-beforeEach(async () => {
+useBrowser(async () => {
+  await cluster.start({ s1: 10, s2: 20, s3: 30 });
+  await proxy.start(cluster.url);
+  return proxy.url;
+});
+
+beforeEach(() => {
   proxy.dropsAnswers = false;
-  origin = proxy.url;
-  complaints = [];
-  page = await browser.newPage({ viewport: { width: 1440, height: 900 }, ignoreHTTPSErrors: true });
-  page.setDefaultTimeout(PATIENCE_MS);
-  page.on("pageerror", (error) => complaints.push(error.stack));
-  page.on(
-    "console",
-    (line) => /Policy|Trusted|attribute/.test(line.text()) && complaints.push(line.text()),
-  );
-  page.on("request", (sent) => sent.url().startsWith(origin) || complaints.push(sent.url()));
 });
-
-afterEach(async ({ name }) => {
-  await page.screenshot({ path: `${SCREENSHOTS}${name.replace(/\W+/g, "-")}.png` });
-  await page.close();
-  assert.deepEqual(complaints, []);
-});
-
-const visit = (route) => page.goto(`${origin}/#/${route}`);
-const press = (name) => page.getByRole("button", { name, exact: true }).last().click();
-const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
 /** Waits until some ink shows in a picture of a chart, and resolves to where it is. */
 async function seeInk(chart, name) {
@@ -88,15 +69,7 @@ async function beginQuery(id, text) {
 }
 
 /** Holds back the saves of a query. Resolves to a function that lets them go. */
-async function holdSaves(id) {
-  let release;
-  const released = new Promise((resolve) => (release = resolve));
-  await page.route(`**/v1/queries/${id}`, async (route) => {
-    await (route.request().method() === "PUT" && released);
-    await route.continue();
-  });
-  return release;
-}
+const holdSaves = (id) => hold(`**/v1/queries/${id}`, "PUT");
 
 /** Changes an agent's value until the test ends, and then gives it that of the first tick. */
 function keepSetting(t, agent, valueAt) {
@@ -341,7 +314,7 @@ test("a secured coordinator is signed in to with a token, and a wrong one is ref
   const secured = new Cluster();
   t.after(() => secured.stop());
   const { url, token } = await secured.startSecured();
-  origin = url;
+  useOrigin(url);
   await visit("queries");
   await page.getByLabel("API token").fill("wrong");
   await press("Sign in");
@@ -720,8 +693,6 @@ test("choosing an example can be undone", async () => {
   assert.equal(await draft().inputValue(), "sum(load");
 });
 
-const ask = (question) => visit(`ask/${encodeURIComponent(question)}`);
-
 function pauseForNow(t, agent) {
   cluster.signal(agent, "SIGSTOP");
   t.after(() => cluster.signal(agent, "SIGCONT"));
@@ -808,6 +779,12 @@ test("servers at fault that were not counted are said to be perhaps more", async
   await see(".alert", "s3, and perhaps more");
 });
 
+test("a question reads the past of a gauge that an agent's daemon has recorded", async () => {
+  await ask('sum(load{id="s3"} offset 10s)');
+
+  await see("#asked .headline", /^(30|29)\b.*bounded/);
+});
+
 test("a question's ranking in each group has its values", async () => {
   await ask("topk by (site) (2, load)");
 
@@ -889,7 +866,7 @@ test("servers that are warming up are not called silent", async (t) => {
   await visit("queries/young");
   await see(".incidents", told);
   await visit("alerts");
-  await see(".alert", told);
+  await see("#alerts .alert", told);
   await ask(text);
   await see("#asked", told);
   await see("#asked", "For s2: Check its agent");
@@ -911,7 +888,7 @@ test("one of three catalog members is safe to restart only while the others are 
   const replicated = new Cluster();
   t.after(() => replicated.stop());
   await replicated.startReplicated();
-  origin = replicated.url;
+  useOrigin(replicated.url);
   await visit("cluster");
   const members = (state) =>
     page.locator(".processes tr", { hasText: new RegExp(`^127[\\d.:]+${state}`) });

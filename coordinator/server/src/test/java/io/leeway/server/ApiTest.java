@@ -332,6 +332,18 @@ class ApiTest implements ClusterMode {
   }
 
   @Test
+  void queriesAreFoundByTheirGroups() throws Exception {
+    client.putQuery("by-server", "max(load) by (id) within 1");
+    JsonNode found =
+        await(
+            () -> http.get("/v1/groups?search=ID%3D+nowhere").json().get("words"),
+            seen -> seen.has("by-server"));
+
+    assertThat(found.get("by-server")).map(JsonNode::asText).containsExactly("id=");
+    assertThat(found.has("total")).isFalse();
+  }
+
+  @Test
   void queriesThatAreNotBoundedAreListed() throws Exception {
     client.putQuery("nobody", "max(load{site='nowhere'}) within 1");
     JsonNode unbounded =

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.model.metric.Threshold;
+import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.expression.Texts;
 import io.leeway.protocol.number.Range;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -95,24 +97,89 @@ public final class ServerRanking {
    * a sum.
    */
   public static Optional<Query> countOf(Query alert) {
+    return atFault(alert)
+        .map(
+            culprits ->
+                isOfEachSeries(alert)
+                    ? "count(%s) within 0".formatted(culprits)
+                    : "count(%s)%s within 0"
+                        .formatted(
+                            ofEachServer(Aggregate.COUNT, culprits, alert), groupingOf(alert)))
+        .flatMap(ServerRanking::parse);
+  }
+
+  /**
+   * Returns a question whose groups are the servers at fault in one group of the alert. If they are
+   * too many for an answer, or no test tells them from the others, it ranks as many of the worst as
+   * a ranking may.
+   */
+  public static Optional<String> questionOf(
+      Query alert, Map<String, String> group, boolean areTooMany) {
+    Optional<String> atFault = areTooMany ? Optional.empty() : atFault(alert);
+    if (isOfEachSeries(alert)) {
+      return atFault.map(culprits -> listing(Aggregate.MAX, culprits));
+    }
+    List<Matcher> inGroup =
+        alert.expression().by().stream()
+            .map(name -> new Matcher(name, Matcher.Operator.EQUALS, group.getOrDefault(name, "")))
+            .toList();
+    return of(alert)
+        .flatMap(ranked -> causeOf(alert))
+        .flatMap(
+            cause ->
+                atFault
+                    .map(culprits -> listing(cause.withinAServer(), narrowed(culprits, inGroup)))
+                    .or(() -> cause.culprits().map(all -> ranking(cause, narrowed(all, inGroup)))));
+  }
+
+  /** Returns the text of the series at fault, if a test tells them from the others. */
+  private static Optional<String> atFault(Query alert) {
     Threshold threshold = requireNonNull(alert.alert()).threshold();
     String test = threshold == null ? "" : " " + threshold;
     if (isOfEachSeries(alert)) {
-      return parse("count((%s)%s) within 0".formatted(alert.expression().syntax(), test));
+      return Optional.of("(" + alert.expression().syntax() + ")" + test);
     }
-
     return causeOf(alert)
         .flatMap(
             cause ->
                 cause.isMovedByOne() && isCompared(cause, alert)
                     ? Optional.of("(" + cause.reduce().operand() + ")" + test)
-                    : cause.culprits().filter(any -> cause.reduce().aggregate() == Aggregate.COUNT))
-        .flatMap(
-            culprits ->
-                parse(
-                    "count(%s)%s within 0"
-                        .formatted(
-                            ofEachServer(Aggregate.COUNT, culprits, alert), groupingOf(alert))));
+                    : cause
+                        .culprits()
+                        .filter(any -> cause.reduce().aggregate() == Aggregate.COUNT));
+  }
+
+  /**
+   * The servers' ids are copied to a label of series. Grouping by their own label would make a
+   * group of every selected server, at fault or not, and a large fleet has too many.
+   */
+  private static String listing(Aggregate aggregate, String series) {
+    return "%s by (server) (label_replace(%s, \"server\", \"$1\", \"%s\", \"(.*)\")) %s"
+        .formatted(aggregate, series, Schema.INSTANCE, BOUND);
+  }
+
+  private static String ranking(Cause cause, String series) {
+    return "%s(%d, %s by (%s) (%s)) %s"
+        .formatted(
+            cause.direction(), TopK.MAX_K, cause.withinAServer(), Schema.INSTANCE, series, BOUND);
+  }
+
+  /** Adds the matchers to every selector of an expression. */
+  private static String narrowed(String expression, List<Matcher> matchers) {
+    return Syntax.parse(expression)
+        .rewritten(
+            part ->
+                part instanceof Syntax.Series series
+                    ? new Syntax.Series(
+                        series.column(),
+                        series.metric(),
+                        new Selector(
+                            Stream.concat(series.selector().matchers().stream(), matchers.stream())
+                                .toList()),
+                        series.window(),
+                        series.offset())
+                    : part)
+        .toString();
   }
 
   /**

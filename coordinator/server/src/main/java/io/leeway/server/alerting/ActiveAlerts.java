@@ -7,6 +7,8 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.query.ServerRanking;
+import io.leeway.model.roster.Grouping;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,7 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
    * @param firingSinceUs kept while it is unknown, if it was firing before
    * @param serversTotal how many servers are at fault, unless they are still being counted
    * @param groupsTotal for how many series the condition holds, if the query lists only some
+   * @param serversQuestion the question that lists the servers at fault, if some may not be named
    */
   public record Item(
       String query,
@@ -51,7 +55,8 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
       Map<String, String> annotations,
       List<String> servers,
       @Nullable Integer serversTotal,
-      @Nullable Integer groupsTotal) {}
+      @Nullable Integer groupsTotal,
+      @Nullable String serversQuestion) {}
 
   private record OfQuery(PageFacts facts, Map<Labels, Page> pages) {
     static OfQuery of(AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
@@ -77,20 +82,40 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
 
     boolean mentions(List<String> words, OfQuery known) {
       StandingQuery query = entry.query();
-      String text = query.id() + group.labels() + labelsOf(query, known.pageOf(group));
+      Page page = known.pageOf(group);
+      String text =
+          query.id()
+              + group.labels()
+              + labelsOf(query, page)
+              + PageFacts.serversOf(page)
+              + group.result().missingSources();
       return words.stream().allMatch(text.toLowerCase(Locale.ROOT)::contains);
     }
   }
 
   /**
-   * Counts those that have each word of the search in their id or their labels.
+   * Counts those that have each word of the search in their id, their labels or the servers that
+   * they name.
    *
    * @param limit the most that are listed of each state
    */
   public static ActiveAlerts of(
       AlertSnapshot snapshot, AlertOnsets onsets, String search, long limit) {
+    return of(snapshot, onsets, id -> true, search, limit);
+  }
+
+  /** Does the same among the alerts whose ids pass a test. */
+  public static ActiveAlerts of(
+      AlertSnapshot snapshot,
+      AlertOnsets onsets,
+      Predicate<String> isWanted,
+      String search,
+      long limit) {
     List<Found> all = new ArrayList<>();
     for (AlertSnapshot.Entry entry : snapshot.alerts().values()) {
+      if (!isWanted.test(entry.query().id())) {
+        continue;
+      }
       for (Answer.Group group : AlertOnsets.groupsNotClear(entry.answer())) {
         all.add(new Found(entry, group, onsets.of(entry.query().id(), group.labels())));
       }
@@ -148,7 +173,21 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
         annotations,
         hasFired ? PageFacts.serversOf(page) : List.of(),
         hasFired ? known.facts().serversInAll(page) : Integer.valueOf(0),
-        known.facts().groupsInAll());
+        known.facts().groupsInAll(),
+        fires ? serversQuestionOf(query, page, known.facts()) : null);
+  }
+
+  private static @Nullable String serversQuestionOf(
+      StandingQuery query, Page page, PageFacts facts) {
+    Integer inAll = facts.serversInAll(page);
+    boolean namesAll =
+        inAll != null && inAll == PageFacts.serversOf(page).size() && facts.groupsInAll() == null;
+    boolean areTooMany =
+        Stream.of(inAll, facts.groupsInAll())
+            .anyMatch(count -> count != null && count > Grouping.MAX_GROUPS);
+    return namesAll || facts.blamesTheMissing(page)
+        ? null
+        : ServerRanking.questionOf(query.query(), page.group(), areTooMany).orElse(null);
   }
 
   /** A rule's labels are filled in, and its server's are among them. */

@@ -147,13 +147,20 @@ final class PageFacts {
     Result result = resultOf(page);
     if (named < ServerRanking.SERVERS) {
       return named;
-    } else if (ServerRankings.blamesTheMissing(alert.query().query(), result)) {
+    } else if (blamesTheMissing(page)) {
       return Math.max(named, result.missing());
     }
     Integer counted = valueOf(counts.get(page.labels()));
     long silent =
         page.servers().stream().filter(result.coverage().missing().sources()::contains).count();
     return counted == null ? null : Integer.valueOf(Math.max(named, counted + (int) silent));
+  }
+
+  /** Returns whether a page's servers at fault are its missing members. */
+  boolean blamesTheMissing(Page page) {
+    Result result = resultOf(page);
+    return result.alertDecision() != null
+        && ServerRankings.blamesTheMissing(alert.query().query(), result);
   }
 
   /** Returns for how many series the condition holds, if the answer lists only some of them. */

@@ -27,7 +27,7 @@ const signIn = new SignIn();
 /** Each has `draw(...subjects)`, which returns the ids of the queries that it showed. */
 const pages = {
   queries: new QueriesPage(data),
-  ask: new AskPage(),
+  ask: new AskPage(data),
   alerts: new AlertsPage(data),
   board: new BoardPage(data),
   traffic: new TrafficPage(data),

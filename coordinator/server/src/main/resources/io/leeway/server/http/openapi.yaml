@@ -246,8 +246,12 @@ paths:
       parameters:
         - name: search
           in: query
-          description: Words that must each be in an alert's id, its group or its labels.
+          description: Words that must each be in an alert's id, its group, its labels or the servers that it names.
           schema: {type: string, maxLength: 200}
+        - name: query
+          in: query
+          description: The id of the only alert to list and to count as firing or unknown.
+          schema: {type: string}
         - name: limit
           in: query
           description: For each state. The counts are not limited.
@@ -281,6 +285,29 @@ paths:
                 required: [open]
                 properties:
                   open: {type: object, additionalProperties: {type: integer}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/groups:
+    get:
+      operationId: searchGroups
+      summary: Find the queries whose current answer has a group with some word of a search.
+      parameters:
+        - name: search
+          in: query
+          description: Words to look for in each `label=value`, in any case.
+          schema: {type: string, maxLength: 200}
+      responses:
+        "200":
+          description: By query id, the words that were found, in lower case.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [words]
+                properties:
+                  words:
+                    type: object
+                    additionalProperties: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/unbounded:
@@ -1271,6 +1298,9 @@ components:
         groups_total:
           type: integer
           description: For how many series the condition holds, if the query lists only some of them.
+        servers_question:
+          type: string
+          description: A question for `/v1/ask` that lists the servers at fault, if some may not be named.
 
     Explanation:
       type: object

@@ -21,6 +21,8 @@ import io.vertx.core.Future;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** What the console needs beyond answers and status. All of it is one coordinator's view. */
 public final class ConsoleEndpoints {
@@ -50,6 +52,7 @@ public final class ConsoleEndpoints {
 
   public void addTo(Routes routes) {
     routes.add(GET, "/v1/alerts", request -> alerts(request, routes));
+    routes.add(GET, "/v1/groups", request -> groups(request, routes));
     routes.add(GET, "/v1/unbounded", request -> unbounded(request, routes));
     routes.add(
         GET, "/v1/traffic", request -> gateway.askCostly(request, this::traffic).map(Reply::json));
@@ -58,11 +61,12 @@ public final class ConsoleEndpoints {
 
   private Future<Reply> alerts(ApiRequest request, Routes routes) {
     long limit =
-        Math.min(request.allowing("limit", "search").whole("limit", DEFAULT_ALERTS), MAX_ALERTS);
-    String search = Objects.requireNonNullElse(request.parameter("search"), "");
-    if (search.length() > MAX_SEARCH_LENGTH) {
-      throw ApiException.badRequest("a search may have " + MAX_SEARCH_LENGTH + " characters");
-    }
+        Math.min(
+            request.allowing("limit", "query", "search").whole("limit", DEFAULT_ALERTS),
+            MAX_ALERTS);
+    String search = searchOf(request);
+    String only = request.parameter("query");
+    Predicate<String> isWanted = id -> only == null || only.equals(id);
     return gateway
         .confirmUnlessAny(query -> query.query().alert() != null)
         .compose(ready -> gateway.snapshotOfAlerts(request))
@@ -70,14 +74,33 @@ public final class ConsoleEndpoints {
         .compose(
             snapshot ->
                 routes.offLoop(
-                    request, () -> Reply.json(ActiveAlerts.of(snapshot, onsets, search, limit))));
+                    request,
+                    () -> Reply.json(ActiveAlerts.of(snapshot, onsets, isWanted, search, limit))));
+  }
+
+  private Future<Reply> groups(ApiRequest request, Routes routes) {
+    String search = searchOf(request.allowing("search"));
+    return fromAllAnswers(request, routes, answers -> GroupSearch.among(answers, search));
   }
 
   private Future<Reply> unbounded(ApiRequest request, Routes routes) {
+    return fromAllAnswers(request, routes, Unbounded::among);
+  }
+
+  private Future<Reply> fromAllAnswers(
+      ApiRequest request, Routes routes, Function<List<Answer>, Object> summary) {
     return gateway
         .confirmUnlessAny(query -> true)
         .compose(ready -> gateway.snapshot(Set.of()))
-        .compose(all -> routes.offLoop(request, () -> Reply.json(Unbounded.among(all.answers()))));
+        .compose(all -> routes.offLoop(request, () -> Reply.json(summary.apply(all.answers()))));
+  }
+
+  private static String searchOf(ApiRequest request) {
+    String search = Objects.requireNonNullElse(request.parameter("search"), "");
+    if (search.length() > MAX_SEARCH_LENGTH) {
+      throw ApiException.badRequest("a search may have " + MAX_SEARCH_LENGTH + " characters");
+    }
+    return search;
   }
 
   private static List<String> idsOf(List<Answer> answers, Status status) {

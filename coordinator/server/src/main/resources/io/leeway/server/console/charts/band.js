@@ -54,7 +54,10 @@ export function groupsChart(whole, groups, threshold) {
   ];
   return chart("The answers of several groups over time", {
     ...model,
-    shades: shadesOf(whole.stretches.filter(({ status }) => status !== "widened")),
+    shades: shadesOf(
+      whole.stretches.filter(({ status }) => status !== "widened"),
+      whole.fromUs,
+    ),
     bands: groups.flatMap(bandsOf),
   });
 }
@@ -72,7 +75,7 @@ function statusModel(shown, dots, threshold) {
     { colour: "amber-fill", opacity: 0.1, faint: true, points: pointsOf(usable, model.y) },
     { colour: "blue", opacity: 0.3, points: pointsOf(widened, model.y, (one) => one.reported) },
   ];
-  return { ...model, bands, dots, shades: shadesOf(stretches) };
+  return { ...model, bands, dots, shades: shadesOf(stretches, shown.fromUs) };
 }
 
 function frame({ fromUs, untilUs }, values, threshold) {
@@ -129,12 +132,12 @@ function pointsOf(stretches, { range: [least, greatest] }, intervalOf = (answer)
   ]);
 }
 
-function shadesOf(stretches) {
+function shadesOf(stretches, leftUs) {
   return stretches
     .filter(({ status, usable }) => status !== "bounded" && !usable)
     .map(({ status, fromUs, untilUs }) => ({
       colour: SHADES[status],
-      from: fromUs,
+      from: Math.max(fromUs, leftUs),
       until: untilUs,
     }));
 }

@@ -4,6 +4,9 @@ import { call } from "./api.js";
 
 const PAUSE_MS = 500;
 
+/** The wait before asking again, while no server has been measured. */
+const RETRY_MS = 3000;
+
 export class Estimate {
   /** At most one of these is set, and it is about the text as it stands. */
   explanation = null;
@@ -29,7 +32,11 @@ export class Estimate {
       (failure) => ({ failure }),
     );
     if (query === this.#text) {
-      Object.assign(this, outcome);
+      Object.assign(this, { explanation: null, failure: null }, outcome);
+      if (this.explanation?.members > 0 && this.explanation.measured === 0) {
+        clearTimeout(this.#pause);
+        this.#pause = setTimeout(() => this.#ask(query), RETRY_MS);
+      }
     }
   }
 }

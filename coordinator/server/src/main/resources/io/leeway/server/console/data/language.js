@@ -14,6 +14,11 @@ export function measuredMetric(text) {
   return ONE_AGGREGATE.exec(withoutSelectors(text))?.[1];
 }
 
+/** Whether a query picks servers by their order, as a max, a quantile or a ranking does. */
+export function picksByOrder(text) {
+  return /\b(?:max|min|quantile|topk|bottomk)\(/.test(withoutSelectors(text));
+}
+
 /** The level at which an alert fires. Undefined unless it compares one value with a number. */
 export function thresholdOf(text) {
   const [condition] = outsideBrackets(withoutSelectors(text)).split(/ (?:for|within|width) /);

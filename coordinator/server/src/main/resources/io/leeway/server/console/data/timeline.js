@@ -45,23 +45,25 @@ export class Timeline {
   }
 
   /**
-   * Cuts the time since `fromUs` into runs of answers with one status and reason, of which all
-   * or none are widened but usable. Where an answer
-   * expired before the next one came there is a run with no answers, whose status is "gap".
+   * Cuts the time since `fromUs` into runs of answers with one status and reason, of which all or
+   * none are widened but usable. A time with no current answer is a run whose status is "gap", so
+   * the runs cover all of the time. A run keeps its true start, but only its answers since `fromUs`.
+   * The gap before the first answer has no start, and so begins at minus infinity.
    */
   stretches(fromUs, nowUs) {
-    const stretches = [];
+    const stretches = [gap(-Infinity, this.answers[0]?.timestamp_us ?? nowUs)];
     this.answers.forEach((answer, index) => {
       const nextUs = this.answers[index + 1]?.timestamp_us ?? nowUs;
       const untilUs = Math.min(nextUs, answer.expires_us);
+      const stretch = extend(stretches, answer, untilUs);
       if (untilUs > fromUs) {
-        extend(stretches, answer, untilUs);
+        stretch.answers.push(answer);
       }
-      if (untilUs < nextUs && nextUs > fromUs) {
-        stretches.push({ status: "gap", fromUs: untilUs, untilUs: nextUs, answers: [] });
+      if (untilUs < nextUs) {
+        stretches.push(gap(untilUs, nextUs));
       }
     });
-    return stretches;
+    return stretches.filter(({ untilUs }) => untilUs > fromUs);
   }
 
   /** An earlier version of the query may have asked something else, so its past is dropped. */
@@ -77,13 +79,25 @@ export class Timeline {
   }
 }
 
+function gap(fromUs, untilUs) {
+  return { status: "gap", fromUs, untilUs, answers: [] };
+}
+
+/** Returns the run that an answer belongs to. One that follows a gap may have begun within it. */
 function extend(stretches, answer, untilUs) {
   const { status, reason } = answer;
   const usable = status === "widened" && Boolean(answer.act_on);
   const last = stretches.at(-1);
-  if (last?.status !== status || last.reason !== reason || last.usable !== usable) {
-    stretches.push({ status, reason, usable, fromUs: answer.timestamp_us, answers: [] });
+  if (last.status !== status || last.reason !== reason || last.usable !== usable) {
+    const followsGap = last.status === "gap";
+    stretches.push({
+      status,
+      reason,
+      usable,
+      followsGap,
+      fromUs: answer.timestamp_us,
+      answers: [],
+    });
   }
-  stretches.at(-1).untilUs = untilUs;
-  stretches.at(-1).answers.push(answer);
+  return Object.assign(stretches.at(-1), { untilUs });
 }

@@ -78,7 +78,10 @@ export class Watch {
       this.#wantedKey = key;
       clearTimeout(this.#settling);
       this.#settling = setTimeout(() => this.#change(ids), SETTLE_MS);
-    } else if ((this.state === "lost" || !this.#isHealthy) && elapsedMs(this.#openedAt) > RETRY_MS) {
+    } else if (
+      (this.state === "lost" || !this.#isHealthy) &&
+      elapsedMs(this.#openedAt) > RETRY_MS
+    ) {
       this.#withHistory.clear();
       this.#reopen();
     }

@@ -1,4 +1,5 @@
 // What is shown is in the address, as #/page/subject/..., so that it can be bookmarked and passed on.
+// It ends with the charts' window, as in ?window=15m, unless that is the shortest.
 
 export const PAGES = {
   queries: "Queries",
@@ -9,8 +10,22 @@ export const PAGES = {
   cluster: "Cluster",
 };
 
+export const WINDOW_MINUTES = [2, 5, 15];
+
+const WINDOW = /\?window=(\d+)m$/;
+
+export function windowMinutes() {
+  const minutes = Number(WINDOW.exec(location.hash)?.[1]);
+  return WINDOW_MINUTES.includes(minutes) ? minutes : WINDOW_MINUTES[0];
+}
+
+export function chooseWindow(minutes) {
+  const { page, subjects } = currentRoute();
+  location.replace(address(page, subjects, minutes));
+}
+
 export function currentRoute() {
-  const [, page, ...subjects] = location.hash.split("/");
+  const [, page, ...subjects] = location.hash.replace(WINDOW, "").split("/");
   try {
     return {
       page: Object.hasOwn(PAGES, page) ? page : "queries",
@@ -22,5 +37,10 @@ export function currentRoute() {
 }
 
 export function linkTo(page, ...subjects) {
-  return ["#", page, ...subjects.filter(Boolean).map(encodeURIComponent)].join("/");
+  return address(page, subjects, windowMinutes());
+}
+
+function address(page, subjects, minutes) {
+  const path = ["#", page, ...subjects.filter(Boolean).map(encodeURIComponent)].join("/");
+  return minutes === WINDOW_MINUTES[0] ? path : `${path}?window=${minutes}m`;
 }

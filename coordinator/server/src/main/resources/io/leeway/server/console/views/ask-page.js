@@ -8,19 +8,24 @@ import { byId, html, show } from "../ui/dom.js";
 import { empty, expression, labelWarnings } from "../ui/parts.js";
 import { linkTo } from "../ui/route.js";
 import { DRAW_EVERY_MS } from "./answer.js";
-import { groupsTable, rankingTable } from "./breakdown.js";
+import { GroupsTable, rankingTable } from "./breakdown.js";
 import { Completions } from "./completions.js";
 import { explanation, headline } from "./query-detail.js";
 import { problem } from "./query-editor.js";
 
+const UNRECORDED =
+  "An agent remembers 15 minutes, but not from before it started, and the library may have no record of a declared gauge unless a query with a window or an offset names it.";
+
 export class AskPage {
   #field = byId("question");
-  #completions = new Completions(this.#field, byId("completions"));
+  #groups = new GroupsTable(byId("asked-groups"));
+  #completions;
 
   /** The `text` that was last sent, and its `reply` or its `failure` once that has come. */
   #asked = {};
 
-  constructor() {
+  constructor({ catalog }) {
+    this.#completions = new Completions(this.#field, byId("completions"), catalog);
     this.#field.form.addEventListener("submit", (event) => {
       event.preventDefault();
       location.assign(linkTo("ask", this.#field.value));
@@ -35,15 +40,18 @@ export class AskPage {
     }
     this.#completions.draw();
     show(
-      byId("asked"),
+      byId("asked-cards"),
       this.#cards().map((card) => html("section.card", card)),
     );
+    const { reply } = this.#asked;
+    this.#groups.draw(undefined, reply?.answer.groups && groupsOf(answerOf(reply)), "", []);
     return [];
   }
 
   #ask(text) {
     const asked = { text };
     this.#asked = asked;
+    this.#groups.reset();
     callFleet("POST", "v1/ask", { query: text }).then(
       (reply) => (asked.reply = reply),
       (failure) => (asked.failure = failure),
@@ -62,15 +70,30 @@ export class AskPage {
         ? empty("Asking the fleet", "The servers answer at the next beat or the one after.")
         : empty(
             "Ask the fleet anything",
-            "A question needs no id and no bound, and may look 15 minutes back. Nothing is registered.",
+            `A question needs no id and no bound, and nothing is registered. ${UNRECORDED}`,
           ),
     ];
   }
 }
 
+function answerOf({ answer, question }) {
+  return withoutVoidValue(answer, question);
+}
+
+/** Waiting does not help a question, since nothing is recorded for one that is no longer asked. */
+function unrecordedNote({ reason, missing_reasons: parts = [] }) {
+  return (
+    [{ reason }, ...parts].some((part) => part.reason === "warming_up") &&
+    html(
+      "p.warning.widened",
+      `Some servers have no record from so long ago. ${UNRECORDED} To have them begin, register it as a query, and wait for that long.`,
+    )
+  );
+}
+
 function cardsOf(reply) {
   const { question } = reply;
-  const answer = withoutVoidValue(reply.answer, question);
+  const answer = answerOf(reply);
   const hasExpired = nowUs() + DRAW_EVERY_MS * 1000 >= answer.expires_us;
   return [
     [
@@ -82,8 +105,8 @@ function cardsOf(reply) {
       headline(answer, null, ""),
       labelWarnings(reply),
       answer.reason && explanation(answer, ""),
+      unrecordedNote(answer),
     ],
     answer.ranking && rankingTable(answer.ranking, "", []),
-    answer.groups && groupsTable(undefined, groupsOf(answer), "", []),
   ];
 }

@@ -1,20 +1,68 @@
 // The groups of a query with "by", and the leaders of a topk or a bottomk.
 
-import { html } from "../ui/dom.js";
+import { html, show } from "../ui/dom.js";
 import { compareNames, fixed, labelsText, span, withUnit } from "../ui/format.js";
 import { swatch, table } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 import { linkTo } from "../ui/route.js";
+import { matchesAll, wordsOf } from "../ui/search.js";
 import { coverageOf, statusOf, valueOf } from "./answer.js";
 
 const GROUPS_SHOWN = 100;
 const ANY_RANK = 2147483647;
 
-/**
- * Those that fire come first, then those that are `drawn`, then those that are not bounded.
- * Only a query with an `id` has pages for its groups.
- */
-export function groupsTable(id, groups, unit, drawn) {
+/** A searchable table of groups, which fills a card of its own. */
+export class GroupsTable {
+  #card;
+  #notes = html("span.note");
+  #search = html("input", {
+    type: "search",
+    placeholder: "Search groups",
+    "aria-label": "Search groups",
+    spellcheck: "false",
+  });
+  #rows = html("div.scrolling");
+  #listsAll = false;
+
+  constructor(card) {
+    this.#card = card;
+    card.classList.add("groups");
+    card.append(html("div.toolbar", html("h2", "Groups"), this.#notes, this.#search), this.#rows);
+  }
+
+  reset() {
+    this.#search.value = "";
+    this.#listsAll = false;
+  }
+
+  /** Only a query with an `id` has pages for its groups. A late answer must not end a search. */
+  draw(id, groups, unit, drawn) {
+    this.#card.hidden = !groups && document.activeElement !== this.#search;
+    const words = wordsOf(this.#search.value);
+    const found = (groups ?? []).filter(({ name }) => matchesAll(name, words));
+    const most = this.#listsAll ? Infinity : GROUPS_SHOWN;
+    const listAll = { type: "button", onclick: () => (this.#listsAll = true) };
+    show(
+      this.#notes,
+      groups &&
+        [
+          words.length > 0 && `${fixed(found.length)} of ${fixed(groups.length)} match. `,
+          drawn.length > 0 && drawn.length < groups.length && `${drawn.length} are drawn. `,
+          id && "Choose one to see it alone. ",
+        ]
+          .filter(Boolean)
+          .join(" "),
+      found.length > most && [
+        `The first ${most} are listed. `,
+        html("button.link", listAll, `List all ${fixed(found.length)}`),
+      ],
+    );
+    show(this.#rows, groups && groupsTable(id, found, most, unit, drawn));
+  }
+}
+
+/** Those that fire come first, then those that are `drawn`, then those that are not bounded. */
+function groupsTable(id, groups, most, unit, drawn) {
   const urgency = ({ alert, status, name }) =>
     4 * (alert === "firing") + 2 * Boolean(colourOf(name, drawn)) + (status !== "bounded");
   const ordered = groups.toSorted(
@@ -32,18 +80,7 @@ export function groupsTable(id, groups, unit, drawn) {
       valueOf(group, unit),
     coverageOf(group),
   ];
-  const notes = [
-    drawn.length > 0 && drawn.length < groups.length && `${drawn.length} are drawn. `,
-    id && "Choose one to see it alone.",
-    groups.length > GROUPS_SHOWN && ` The first ${GROUPS_SHOWN} are listed.`,
-  ];
-  return [
-    html("div.toolbar", html("h2", "Groups"), html("span.note", notes)),
-    html(
-      "div.scrolling",
-      table(["Group", "Status", "#Value", "#Coverage"], ordered.slice(0, GROUPS_SHOWN).map(row)),
-    ),
-  ];
+  return table(["Group", "Status", "#Value", "#Coverage"], ordered.slice(0, most).map(row));
 }
 
 /** A leader is a server or, if it has labels, a group or a series. */

@@ -1,20 +1,27 @@
 // Offers names under a field. The arrow keys choose one, and Tab, Enter or a click takes it.
 
-import { completionsOf } from "../data/names.js";
+import { completionsOf, prefetchNames } from "../data/names.js";
 import { html, show } from "../ui/dom.js";
 
 export class Completions {
   #field;
   #list;
+  #catalog;
   #isOpen = false;
   #chosen = -1;
 
-  constructor(field, list) {
+  /** Where the cursor was when Tab was pressed before the names had come, or null. */
+  #tabbedAt = null;
+
+  constructor(field, list, catalog) {
+    this.#catalog = catalog;
+    field.addEventListener("focus", prefetchNames);
     this.#field = field;
     this.#list = list;
     field.addEventListener("input", () => {
       this.#isOpen = true;
       this.#chosen = -1;
+      this.#tabbedAt = null;
     });
     field.addEventListener("keydown", (event) => this.#onKey(event));
     field.addEventListener("blur", () => (this.#isOpen = false));
@@ -22,7 +29,8 @@ export class Completions {
   }
 
   draw() {
-    const { names } = this.#offer();
+    this.#maybeFinishTab();
+    const { names, isWaiting } = this.#offer();
     const option = (name, index) =>
       html(
         "div",
@@ -34,16 +42,32 @@ export class Completions {
         name,
       );
     this.#field.setAttribute("aria-expanded", names.length > 0);
-    show(this.#list, names.map(option));
+    show(this.#list, names.map(option), isWaiting && html("p.note", "Asking the fleet for names"));
   }
 
   #offer() {
     const { value, selectionStart } = this.#field;
-    return this.#isOpen ? completionsOf(value.slice(0, selectionStart)) : { typed: "", names: [] };
+    const declared = this.#catalog.metrics.map(({ name }) => name);
+    return this.#isOpen
+      ? completionsOf(value.slice(0, selectionStart), value.slice(selectionStart), declared)
+      : { names: [] };
+  }
+
+  #maybeFinishTab() {
+    const { names, isWaiting } = this.#offer();
+    if (!isWaiting) {
+      if (this.#tabbedAt === this.#field.selectionStart && names.length > 0) {
+        this.#take(names[0]);
+      }
+      this.#tabbedAt = null;
+    }
   }
 
   #onKey(event) {
-    const { names } = this.#offer();
+    if (event.shiftKey && event.key === "Tab") {
+      return;
+    }
+    const { names, isWaiting } = this.#offer();
     const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
     const name = names[{ Tab: Math.max(0, this.#chosen), Enter: this.#chosen }[event.key]];
     if (step && names.length > 0) {
@@ -52,6 +76,9 @@ export class Completions {
     } else if (name) {
       event.preventDefault();
       this.#take(name);
+    } else if (event.key === "Tab" && isWaiting && this.#tabbedAt === null) {
+      event.preventDefault();
+      this.#tabbedAt = this.#field.selectionStart;
     } else if (event.key === "Escape" || event.key === "Enter") {
       this.#isOpen = false;
     }
@@ -59,9 +86,10 @@ export class Completions {
   }
 
   #take(name) {
-    const end = this.#field.selectionStart;
+    const { typed, rest } = this.#offer();
+    const cursor = this.#field.selectionStart;
     const escaped = name.replace(/["\\]/g, "\\$&");
-    this.#field.setRangeText(escaped, end - this.#offer().typed.length, end, "end");
+    this.#field.setRangeText(escaped, cursor - typed.length, cursor + rest.length, "end");
     this.#isOpen = false;
   }
 }

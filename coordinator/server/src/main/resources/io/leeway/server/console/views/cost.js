@@ -1,5 +1,6 @@
 // What a query would cost, at its own bound and at looser ones.
 
+import { picksByOrder } from "../data/language.js";
 import { html } from "../ui/dom.js";
 import { brief, counted, percent } from "../ui/format.js";
 import { labelWarnings, table } from "../ui/parts.js";
@@ -23,7 +24,27 @@ export function cost(explanation, onChoose) {
   } else if (measured === 0) {
     return [heading, html("p.note", "It is not known until the servers have been seen to move.")];
   }
-  return [heading, costTable(explanation, onChoose), warnings(explanation), notes(explanation)];
+  const estimate = isTrusted(explanation)
+    ? [costTable(explanation, onChoose), estimateNote(explanation)]
+    : html(
+        "p.note",
+        "The cost of this bound cannot be estimated, since it depends on which servers lead at each moment. The Traffic page shows what is really sent.",
+      );
+  return [
+    heading,
+    estimate,
+    warnings(explanation),
+    html("p.note", `Clock error takes ${percent(explanation.clock_share)} of the width.`),
+  ];
+}
+
+/**
+ * The estimate for a max and its kin is from one instant's values. It changes sixfold within
+ * seconds, and can rise with the bound. journal/console.md has the figures.
+ */
+function isTrusted({ query, costs }) {
+  const rates = costs.map((cost) => cost.reports_per_s);
+  return !picksByOrder(query) && rates.slice(1).every((rate, index) => rate <= rates[index]);
 }
 
 function costTable({ costs, unfiltered_reports_per_s: unfiltered }, onChoose) {
@@ -46,12 +67,11 @@ function warnings({ clock_share: clockShare, extra_source_messages_per_s: extra 
   ];
 }
 
-function notes({ costliest, clock_share: clockShare }) {
+function estimateNote({ costliest }) {
   const names = costliest.slice(0, COSTLIEST_NAMED).map(({ source }) => source);
   return html(
     "p.note",
-    "As if it were the only query: those with servers in common share their reports. ",
-    `Clock error takes ${percent(clockShare)} of the width.`,
+    "As if it were the only query: those with servers in common share their reports.",
     names.length > 0 && ` The costliest servers are ${names.join(", ")}.`,
   );
 }

@@ -13,7 +13,7 @@ const COUNTS_EVERY_MS = 1800;
 const alerts = new Poll(COUNTS_EVERY_MS);
 
 export function drawHeader({ cluster, watch }, page) {
-  const counts = watch.state === "live" ? countsOfTabs(cluster.status) : {};
+  const counts = watch.state === "live" ? countsOfTabs(cluster) : {};
   const tab = ([name, label]) => {
     const href = name === "board" ? board.link() : linkTo(name);
     return html("a", { href, "aria-current": name === page && "page" }, label, counts[name]);
@@ -40,11 +40,14 @@ export function drawBug(bug) {
   );
 }
 
-function countsOfTabs(status) {
+/** A tab with no badge says that all is well, so one that cannot tell has a badge too. */
+function countsOfTabs({ status, isOverdue }) {
   const reply = alerts.read("v1/alerts?limit=0");
+  const notKnown = () => badge("quiet", "not known");
+  const isAtRisk = status?.problems.length > 0;
   return {
-    alerts: reply && alertCounts(reply),
-    cluster: status?.problems.length > 0 && badge("unavailable", "at risk"),
+    alerts: reply ? alertCounts(reply) : notKnown(),
+    cluster: isAtRisk ? badge("unavailable", "at risk") : (!status || isOverdue) && notKnown(),
   };
 }
 

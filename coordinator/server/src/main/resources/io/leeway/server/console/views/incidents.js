@@ -1,24 +1,27 @@
-// The stretches that were not bounded, and the spikes, newest first.
+// The stretches that were not bounded or have no record, and then the spikes, each newest first.
 
 import { html } from "../ui/dom.js";
-import { claimOf, duration, fixed, timeOfDay, withUnit } from "../ui/format.js";
+import { claimOf, counted, duration, fixed, timeOfDay, withUnit } from "../ui/format.js";
 import { empty, swatch } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 
-const MOST_SHOWN = 30;
+const SPIKES_SHOWN = 30;
 const NAMES_SHOWN = 20;
 
 export function incidents({ stretches, spikes }, unit) {
-  const all = [
-    ...stretches.filter(({ status }) => status !== "bounded").map(ofStretch),
-    ...spikes.map((notice) => ofSpike(notice, unit)),
-  ];
-  const newest = all.sort((a, b) => b.fromUs - a.fromUs).slice(0, MOST_SHOWN);
+  const troubled = stretches.filter(({ status }) => status !== "bounded").toReversed();
+  const newest = spikes.toSorted((a, b) => b.from_us - a.from_us).slice(0, SPIKES_SHOWN);
+  const items = [...troubled.map(ofStretch), ...newest.map((notice) => ofSpike(notice, unit))];
+  const unlisted = spikes.length - newest.length;
+  const ofSpikes = "Spikes are known only from when the query came into view.";
+  const cut =
+    unlisted > 0 &&
+    ` At least ${counted(unlisted, "earlier spike is", "earlier spikes are")} not listed.`;
   return [
     html("h2", "Widened stretches and spikes"),
-    newest.length > 0
-      ? html("ol.incidents", newest.map(item))
-      : empty("None in this window", "Spikes are shown from when the query came into view."),
+    items.length > 0
+      ? [html("ol.incidents", items.map(item)), html("p.note", ofSpikes, cut)]
+      : empty("None in this window", ofSpikes),
   ];
 }
 
@@ -53,28 +56,34 @@ export function adviceOn({ reason, missing_reasons: parts }) {
   return (concerned ? `For ${whoIsMissing(concerned)}: ` : "") + explain(reason).advice;
 }
 
-function item({ kind, fromUs, title, note, advice }) {
+function item({ kind, time, title, note, advice }) {
   return html(
     "li",
     { title: advice },
     swatch(kind),
     html("strong", title),
-    html("time", timeOfDay(fromUs)),
+    html("time", time),
     html("p.note", note),
   );
 }
 
-function ofStretch({ status, reason, usable, fromUs, untilUs, answers }) {
-  const length = duration(untilUs - fromUs);
+function ofStretch({ status, reason, usable, followsGap, fromUs, untilUs, answers }) {
+  if (fromUs === -Infinity) {
+    const note =
+      "Anything may have happened. The record begins again when the query is changed or the coordinator restarts.";
+    return { kind: status, title: `No record before ${timeOfDay(untilUs)}`, note };
+  }
+  const length = (followsGap ? "at least " : "") + duration(untilUs - fromUs);
+  const time = (followsGap ? "by " : "") + timeOfDay(fromUs);
   if (status === "gap") {
     const note = "The last answer expired before another reached this page.";
-    return { kind: status, fromUs, title: `No answer for ${length}`, note };
+    return { kind: status, time, title: `No answer for ${length}`, note };
   }
   const { title, meaning } = explain(reason);
   const advice = adviceOn(answers.at(-1));
   const note = missingDuring(answers) ?? meaning;
   const ending = usable ? ", and tolerated" : "";
-  return { kind: status, fromUs, title: `${title} for ${length}${ending}`, note, advice };
+  return { kind: status, time, title: `${title} for ${length}${ending}`, note, advice };
 }
 
 function missingDuring(answers) {
@@ -92,5 +101,10 @@ function missingDuring(answers) {
 function ofSpike(notice, unit) {
   const { source, from_us: fromUs, alert } = notice;
   const note = `Announced by ${source} without waiting for the beat.${alert ? " It fired the alert." : ""}`;
-  return { kind: "spike", fromUs, title: `Spike to ${withUnit(claimOf(notice), unit)}`, note };
+  return {
+    kind: "spike",
+    time: timeOfDay(fromUs),
+    title: `Spike to ${withUnit(claimOf(notice), unit)}`,
+    note,
+  };
 }

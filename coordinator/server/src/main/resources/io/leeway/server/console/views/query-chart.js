@@ -5,18 +5,12 @@ import { nowUs } from "../data/clock.js";
 import { GroupTimelines } from "../data/group-timelines.js";
 import { thresholdOf, withoutVoidValue } from "../data/language.js";
 import { choice } from "../ui/parts.js";
-
-const WINDOWS = [
-  [120e6, "2 min"],
-  [300e6, "5 min"],
-  [900e6, "15 min"],
-];
+import { chooseWindow, WINDOW_MINUTES, windowMinutes } from "../ui/route.js";
 
 /** All charts cover the same time, so that they can be compared. */
-let windowUs = WINDOWS[0][0];
-
 export function windowChoice() {
-  return choice(WINDOWS, windowUs, (chosen) => (windowUs = chosen));
+  const options = WINDOW_MINUTES.map((minutes) => [minutes, `${minutes} min`]);
+  return choice(options, windowMinutes(), chooseWindow);
 }
 
 export class QueryChart {
@@ -40,7 +34,7 @@ export class QueryChart {
       ...stretch,
       answers: stretch.answers.map((answer) => withoutVoidValue(answer, query.query)),
     });
-    const shown = recent(timeline, windowUs, untilUs);
+    const shown = recent(timeline, windowMinutes() * 60e6, untilUs);
     shown.stretches = shown.stretches.map(withTrueValues);
     const withStretches = (group) => ({
       ...group,

@@ -4,13 +4,23 @@ import { queryPath } from "../data/api.js";
 import { board } from "../data/board.js";
 import { Poll } from "../data/poll.js";
 import { byId, html, show } from "../ui/dom.js";
-import { brief, counted, labelsText, span, timeOfDay, withUnit } from "../ui/format.js";
+import {
+  brief,
+  compareNames,
+  counted,
+  fixed,
+  labelsText,
+  span,
+  timeOfDay,
+  withUnit,
+} from "../ui/format.js";
 import { expression, labelWarnings } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 import { linkTo } from "../ui/route.js";
+import { AlertPanel } from "./alert-panel.js";
 import { coverageOf, currentAnswer, currentGroups, statusOf, valueOf } from "./answer.js";
 import { drawBandPanel } from "./band-panel.js";
-import { groupsTable, rankingTable } from "./breakdown.js";
+import { GroupsTable, rankingTable } from "./breakdown.js";
 import { confirm } from "./confirmation.js";
 import { Filters } from "./filters.js";
 import { adviceOn, incidents, whoIsMissing } from "./incidents.js";
@@ -18,7 +28,7 @@ import { QueryChart } from "./query-chart.js";
 
 const MISSING_EVERY_MS = 1800;
 
-/** A longer list of the missing is not fetched, since only the first few are named. */
+/** A longer list of the missing is fetched only if the user asks to see it. */
 const MOST_MISSING_FETCHED = 2000;
 
 const ACT_ON = {
@@ -28,16 +38,28 @@ const ACT_ON = {
     "Nothing. Either more are missing than the query tolerates, or neither interval meets the bound.",
 };
 
+/** With more missing servers than this, some list of them may be cut. */
+const NAMES_SHOWN = 10;
+
+const ACT_ON_ALERT = {
+  all: (state) => `It ${state} whatever the missing servers' values are.`,
+  reported: (state) => `It ${state} over those that reported.`,
+};
+
 export class QueryDetail {
   #data;
   #editor;
   #filters = new Filters();
   #missing = new Poll(MISSING_EVERY_MS);
+  #groups = new GroupsTable(byId("groups"));
+  #alert;
   #chart = null;
+  #listsMissing = false;
 
   constructor(data, editor) {
     this.#data = data;
     this.#editor = editor;
+    this.#alert = new AlertPanel(data);
   }
 
   /** If a group is named, all but the table of groups and the filters is about that one. */
@@ -45,6 +67,8 @@ export class QueryDetail {
     const { catalog, watch } = this.#data;
     if (this.#chart?.id !== query.id) {
       this.#chart = new QueryChart(query.id);
+      this.#listsMissing = false;
+      this.#groups.reset();
     }
     const unit = catalog.unitOf(query);
     const whole = watch.withHistory(query.id);
@@ -57,17 +81,44 @@ export class QueryDetail {
     const choice = groupName && groupChoice(query.id, groupName, answer);
     show(byId("detail-head"), this.#title(query), choice, headline(answer, estimate, unit));
     drawBandPanel(drawn, unit);
-    const why = answer?.reason && explanation(answer, unit, this.#missingOf(query, wholeAnswer));
+    const missing = answer?.reason && this.#missingOf(query, wholeAnswer);
+    const why = answer?.reason && [
+      explanation(answer, unit, missing),
+      this.#allMissing(wholeAnswer, missing),
+    ];
     show(byId("detail-more"), labelWarnings(query), why);
+    show(byId("alert"), this.#alert.contents(query, wholeAnswer, groupName));
     show(byId("ranking"), answer?.ranking && rankingTable(answer.ranking, unit, drawn.groups));
-    show(byId("groups"), groups && groupsTable(query.id, groups, unit, drawn.groups));
-    show(byId("events"), incidents(drawn.shown, unit));
+    this.#groups.draw(query.id, groups, unit, drawn.groups);
+    show(byId("events"), Number.isFinite(drawn.shown.untilUs) && incidents(drawn.shown, unit));
     this.#filters.draw(query);
   }
 
   #missingOf({ id }, { missing }) {
-    const isWanted = missing > 1 && missing <= MOST_MISSING_FETCHED;
+    const isWanted = missing > 1 && (missing <= MOST_MISSING_FETCHED || this.#listsMissing);
     return isWanted ? this.#missing.read(queryPath(id, "/missing"))?.sources : undefined;
+  }
+
+  /** Offers the whole query's missing servers, if there are more than an explanation names. */
+  #allMissing({ missing }, sources) {
+    const toggle = { type: "button", onclick: () => (this.#listsMissing = !this.#listsMissing) };
+    const names = () =>
+      sources
+        ?.map(({ id }) => id)
+        .sort(compareNames)
+        .join(", ") ??
+      this.#missing.problem ??
+      "Loading";
+    return (
+      missing > NAMES_SHOWN && [
+        html(
+          "button.link",
+          toggle,
+          this.#listsMissing ? "Hide the missing" : `List all ${fixed(missing)} missing`,
+        ),
+        this.#listsMissing && html("p.missing-list.scrolling.note", names()),
+      ]
+    );
   }
 
   #title(query) {
@@ -141,10 +192,16 @@ export function explanation(answer, unit, missingDetails) {
         "The rest",
         answer.reported && `${withUnit(span(answer.reported), unit)}, over ${reporting}`,
       ),
-      line("Act on", answer.reported && answer.missing > 0 && ACT_ON[answer.act_on ?? "nothing"]),
+      line("Act on", answer.reported && answer.missing > 0 && actOn(answer)),
       line("What to do", adviceOn(answer)),
     ),
   );
+}
+
+/** An alert that is decided is to be acted on, however wide its interval. */
+function actOn({ alert, alert_on: basis = "all", act_on: interval = "nothing" }) {
+  const state = { firing: "fires", clear: "is clear" }[alert];
+  return state ? `The alert. ${ACT_ON_ALERT[basis](state)}` : ACT_ON[interval];
 }
 
 function wholeInterval(answer, unit) {

@@ -4,14 +4,17 @@ import { recent, sparkline } from "../charts/band.js";
 import { nowUs } from "../data/clock.js";
 import { Poll } from "../data/poll.js";
 import { byId, html, show } from "../ui/dom.js";
-import { counted } from "../ui/format.js";
+import { counted, labelsText } from "../ui/format.js";
 import { choice, empty } from "../ui/parts.js";
 import { linkTo } from "../ui/route.js";
+import { matchesAll, wordsOf } from "../ui/search.js";
 import { VirtualList } from "../ui/virtual-list.js";
 import { currentAnswer, statusOf, valueOf } from "./answer.js";
 
 const SPARKLINE_US = 60e6;
 const STATUSES_EVERY_MS = 1800;
+const GROUPS_EVERY_MS = 10_000;
+const NO_WORDS = {};
 const FILTERS = [
   ["all", "All"],
   ["bounded", "Bounded"],
@@ -23,6 +26,7 @@ export class QueryList {
   #data;
   #list = new VirtualList(byId("query-list"));
   #unbounded = new Poll(STATUSES_EVERY_MS);
+  #groups = new Poll(GROUPS_EVERY_MS);
   #status = "all";
   #lastSearch = { inputs: [], found: null };
 
@@ -33,7 +37,11 @@ export class QueryList {
 
   /** Returns the queries that are in view. */
   draw(chosen) {
-    const found = this.#find();
+    const text = wordsOf(byId("search").value).join(" ");
+    const inGroups = text
+      ? this.#groups.read(`v1/groups?${new URLSearchParams({ search: text })}`)
+      : { words: NO_WORDS };
+    const found = this.#find(text, inGroups?.words ?? NO_WORDS);
     const choose = (status) => {
       this.#status = status;
       this.#list.scrollToTop();
@@ -43,19 +51,30 @@ export class QueryList {
       choice(FILTERS, this.#status, choose),
       html("span.note", found && counted(found.length, "query", "queries")),
     );
-    show(byId("no-queries"), !found?.length && this.#whyEmpty(found));
+    const isSearching = found && !inGroups;
+    show(
+      byId("no-queries"),
+      isSearching ? this.#groupsNote(found) : !found?.length && this.#whyEmpty(found),
+    );
     return this.#list.draw(found ?? [], (query) => this.#row(query, query === chosen));
   }
 
   /** Null while that is not known. The search is not repeated for each drawing. */
-  #find() {
+  #find(text, inGroups) {
     const { queries } = this.#data.catalog;
     const unbounded = this.#status === "all" ? undefined : this.#unbounded.read("v1/unbounded");
-    const inputs = [queries, unbounded, this.#status, byId("search").value];
+    const inputs = [queries, unbounded, this.#status, text, inGroups];
     if (inputs.some((input, index) => input !== this.#lastSearch.inputs[index])) {
       this.#lastSearch = { inputs, found: inputs.includes(null) ? null : search(...inputs) };
     }
     return this.#lastSearch.found;
+  }
+
+  #groupsNote(found) {
+    const { problem } = this.#groups;
+    return problem
+      ? empty("Groups were not searched", problem)
+      : found.length === 0 && empty("Searching the groups", "");
   }
 
   #whyEmpty(found) {
@@ -85,14 +104,16 @@ export class QueryList {
   }
 }
 
-function search(queries, unbounded, status, text) {
-  const words = text.toLowerCase().split(/\s+/);
+/** `inGroups` has, by id, the words that the coordinator found in a query's groups. */
+function search(queries, unbounded, status, text, inGroups) {
+  const words = wordsOf(text);
+  const groupWords = new Map(Object.entries(inGroups));
   const statuses = new Map(
     Object.entries(unbounded ?? {}).flatMap(([kind, ids]) => ids.map((id) => [id, kind])),
   );
-  return queries.filter(({ id, query }) => {
-    const searched = `${id} ${query}`.toLowerCase();
+  return queries.filter(({ id, query, labels }) => {
+    const searched = [id, query, labelsText({ labels }), ...(groupWords.get(id) ?? [])].join(" ");
     const hasStatus = status === "all" || status === (statuses.get(id) ?? "bounded");
-    return hasStatus && words.every((word) => searched.includes(word));
+    return hasStatus && matchesAll(searched, words);
   });
 }
