@@ -753,3 +753,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3240](bug-3240-spikes-add-up-beside-bystanders.md) | One server's spikes added up to a page while others had no sample. |
 | [3241](bug-3241-moved-sender-holds-its-pages.md) | A sender that is replaced on another server holds its pages for a day. |
 | [3242](bug-3242-first-layout-lacks-grouped-queries.md) | A restarted coordinator's first layout lacked grouped queries. |
+| [3280](bug-3280-limits-of-the-console.md) | The console cannot list over 1,000 servers at fault, or find an alert by one that it does not name. The entry has 3281 to 3283 too. |
