@@ -72,7 +72,8 @@ export class Cluster {
     this.#run("up", "up", `--sources=${sources}`, `--port=${this.#firstPort + PORT.http}`);
     await until(async () => {
       const answer = await (await fetch(`${this.url}/v1/queries/total-egress/answer`)).json();
-      return answer.members === sources && answer.missing === 1;
+      const { total } = await (await fetch(`${this.url}/v1/sources?limit=1`)).json();
+      return total === sources && answer.members === sources && answer.missing === 1;
     });
   }
 

@@ -181,6 +181,66 @@ test("every group of a large table can be found and listed", async () => {
   await see("#groups tbody", new RegExp(`^id=${pooled.at(-1)}\\D`));
 });
 
+test("an alert's page has its runbook, its words and its servers at fault", async () => {
+  await visit("queries/busy/region%3Dus-east");
+
+  await see("#alert", /team=edge.*Busy in us-east.*Servers at faults\d+, /);
+  assert.equal(await page.locator("#alert a", { hasText: RUNBOOK }).count(), 1);
+  assert.doesNotMatch(await page.textContent("#alert"), /latam/);
+});
+
+test("an alert that is not firing has its runbook on its page", async () => {
+  await visit("queries/few");
+
+  await see("#alert a", RUNBOOK);
+});
+
+test("an alert is found by a server that it names, at fault or missing", async () => {
+  await cluster.put("queries/one", { query: 'max(connections{id=~"s0|s777"}) >= 0' });
+  await visit("alerts");
+  await see(".alert", /^one.*Servers at faults777/);
+  for (const server of ["s777", "s0"]) {
+    await page.getByLabel("Search alerts").fill("no such thing");
+    await see("#alerts", "None matches");
+    await page.getByLabel("Search alerts").fill(server);
+    await see(".alert", /^one/);
+  }
+});
+
+test("an alert that certainly holds is to be acted on, though a server is missing", async () => {
+  await visit("queries/everywhere");
+  const shown = page.locator(".explanation", { hasText: "Act on" });
+
+  assert.match(await shown.textContent(), /Act onThe alert\. It fires whatever/);
+});
+
+test("no cost is estimated for the bounds of a max, and a sum's never rise", async () => {
+  await visit("queries/worst-errors");
+  await press("Change bound");
+  await see("#editor-help", "Clock error takes");
+  await page.screenshot({ path: `${SCREENSHOTS}cost-of-a-max.png` });
+  assert.equal(await page.locator("#editor-help table").count(), 0);
+
+  await page.locator("#editor [name=query]").fill("sum(egress_mbps) within 0.1%");
+  await see("#editor-help table", "within 0.1%");
+  const costs = await page
+    .locator("#editor-help progress")
+    .evaluateAll((bars) => bars.map((bar) => Number(bar.getAttribute("value"))));
+  assert.deepEqual(
+    costs,
+    costs.toSorted((a, b) => b - a),
+  );
+});
+
+test("a cost that is not yet known is asked for again", async () => {
+  const json = { members: 1, measured: 0 };
+  await page.route("**/v1/explain", (route) => route.fulfill({ json }), { times: 1 });
+  await visit("queries/total-egress");
+  await press("Change bound");
+
+  await see("#editor-help table", "within 1%");
+});
+
 // This test comes before any other question, since that would start the library's record.
 expectedToFail(3282, "a question reads the past of a gauge of the library", async () => {
   await sleep(Math.max(0, startedAtMs + 20_000 - Date.now()));
@@ -225,20 +285,6 @@ test("completing in the middle of a name or a value replaces all of it", async (
   }
 });
 
-test("an alert's page has its runbook, its words and its servers at fault", async () => {
-  await visit("queries/busy/region%3Dus-east");
-
-  await see("#alert", /team=edge.*Busy in us-east.*Servers at faults\d+, /);
-  assert.equal(await page.locator("#alert a", { hasText: RUNBOOK }).count(), 1);
-  assert.doesNotMatch(await page.textContent("#alert"), /latam/);
-});
-
-test("an alert that is not firing has its runbook on its page", async () => {
-  await visit("queries/few");
-
-  await see("#alert a", RUNBOOK);
-});
-
 test("an alert leads to all its servers at fault, in its own group", async () => {
   await visit("alerts");
   const row = page.locator(".alert", { hasText: /^busyregion=us-east/ });
@@ -259,58 +305,12 @@ test("an alert on a mean leads to its greatest contributors", async () => {
   await page.locator("#asked tbody tr").nth(99).waitFor();
 });
 
-test("an alert is found by a server that it names, at fault or missing", async () => {
-  await cluster.put("queries/one", { query: 'max(connections{id=~"s0|s777"}) >= 0' });
-  await visit("alerts");
-  await see(".alert", /^one.*Servers at faults777/);
-  for (const server of ["s777", "s0"]) {
-    await page.getByLabel("Search alerts").fill("no such thing");
-    await see("#alerts", "None matches");
-    await page.getByLabel("Search alerts").fill(server);
-    await see(".alert", /^one/);
-  }
-});
-
-test("an alert that certainly holds is to be acted on, though a server is missing", async () => {
-  await visit("queries/everywhere");
-  const shown = page.locator(".explanation", { hasText: "Act on" });
-
-  assert.match(await shown.textContent(), /Act onThe alert\. It fires whatever/);
-});
-
 test("a question about a past that was not recorded says why, and what to do", async () => {
   await visit("ask");
   await see("#asked", /library/);
   await ask("sum(connections offset 10m)");
 
   await see("#asked", /library may have no record of a declared gauge.*register it as a query/);
-});
-
-test("no cost is estimated for the bounds of a max, and a sum's never rise", async () => {
-  await visit("queries/worst-errors");
-  await press("Change bound");
-  await see("#editor-help", "Clock error takes");
-  await page.screenshot({ path: `${SCREENSHOTS}cost-of-a-max.png` });
-  assert.equal(await page.locator("#editor-help table").count(), 0);
-
-  await page.locator("#editor [name=query]").fill("sum(egress_mbps) within 0.1%");
-  await see("#editor-help table", "within 0.1%");
-  const costs = await page
-    .locator("#editor-help progress")
-    .evaluateAll((bars) => bars.map((bar) => Number(bar.getAttribute("value"))));
-  assert.deepEqual(
-    costs,
-    costs.toSorted((a, b) => b - a),
-  );
-});
-
-test("a cost that is not yet known is asked for again", async () => {
-  const json = { members: 1, measured: 0 };
-  await page.route("**/v1/explain", (route) => route.fulfill({ json }), { times: 1 });
-  await visit("queries/total-egress");
-  await press("Change bound");
-
-  await see("#editor-help table", "within 1%");
 });
 
 test("all the missing servers of a query can be listed", async () => {
