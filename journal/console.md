@@ -86,7 +86,12 @@ The model prices a server by its distance from the leader at one instant, and do
 Taking the least of the tighter bounds' costs would hide the rise and leave the figure as unsteady. [It is also too low](explain.md) for a max, so the console leaves it out.
 
 The first guess about `offset 10m` was a fault of questions. A daemon's gauge is answered from its record. The simulated fleet uses the library, which keeps none
-until it is given an expression, so the page's promise was what was false. [What is left](bugs/bug-3280-limits-of-the-console.md) has its own entry.
+until it is given an expression, so the page's promise was what was false.
+
+Once, just after the fleet had enrolled, `/v1/sources` listed about a twentieth of the servers that an answer had already counted. That was not seen again or traced.
+The list may share a survey that began earlier. The tests now wait for both counts.
+
+[What is left](bugs/bug-3280-limits-of-the-console.md) has its own entry.
 
 ## What it does not do
 

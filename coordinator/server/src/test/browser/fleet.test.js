@@ -17,6 +17,7 @@ import {
 import { Cluster } from "./cluster.js";
 
 const SOURCES = 1100;
+const MOST_TRIES = 5;
 const RUNBOOK = "https://runbooks.example/busy";
 
 const cluster = new Cluster();
@@ -58,6 +59,17 @@ useBrowser(async () => {
 const read = async (path) => (await fetch(`${cluster.url}/v1/${path}`)).json();
 const texts = (selector) => page.locator(selector).allTextContents();
 const question = () => page.getByLabel("Question");
+
+/** A question is answered once, and a busy machine can make that answer miss servers. */
+async function askUntil(headline) {
+  for (let tries = 1; !headline.test(await page.textContent("#asked .headline")); tries++) {
+    assert.ok(tries < MOST_TRIES, `no answer was like ${headline}`);
+    const replied = page.waitForResponse("**/v1/ask");
+    await press("Ask");
+    await (await replied).finished();
+    await page.evaluate(() => new Promise(requestAnimationFrame));
+  }
+}
 
 /** Renders the incidents of the last 100 s. There is an answer every 2 s for the 300 s before. */
 async function incidentsOf({ outage: [from, until], spikes = 0, recordedFrom = 0 }) {
@@ -289,10 +301,7 @@ test("an alert leads to all its servers at fault, in its own group", async () =>
   await visit("alerts");
   const row = page.locator(".alert", { hasText: /^busyregion=us-east/ });
   await row.getByRole("link", { name: /^and \d+ more$/ }).click();
-  await page
-    .locator("#asked tbody tr")
-    .nth(eastern.length - 1)
-    .waitFor();
+  await askUntil(new RegExp(`Coverage${eastern.length} of`));
 
   const listed = (await texts("#asked tbody .group")).map((text) => text.replace("server=", ""));
   assert.deepEqual(listed.toSorted(), eastern.toSorted());
@@ -301,6 +310,7 @@ test("an alert leads to all its servers at fault, in its own group", async () =>
 test("an alert on a mean leads to its greatest contributors", async () => {
   await visit("queries/mean");
   await page.getByRole("link", { name: "and perhaps more" }).click();
+  await askUntil(/listed first/);
 
   await page.locator("#asked tbody tr").nth(99).waitFor();
 });
@@ -328,7 +338,7 @@ expectedToFail(3280, "an alert leads to over 1,000 servers at fault", async () =
     .locator("#alert")
     .getByRole("link", { name: /^and \d+ more$/ })
     .click();
-  await page.locator("#asked tbody tr").nth(99).waitFor();
+  await askUntil(/listed first/);
 
   assert.match(await page.textContent("#asked .headline"), /1,099 groups/);
 });

@@ -3,6 +3,7 @@ package io.leeway.model.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.number.Range;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +40,26 @@ class ServerRankingTest {
       })
   void nothingIsRankedIfTheFirstAggregatesWorstMayBeHealthy(String alert) {
     assertThat(ServerRanking.of(Query.parse(alert))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          min by (site) (a / b) < 5 | false | min by (server) (label_replace(a{site="ams"} / b{site="ams"} < 5, %s))
+          count(rate(m[1m]) > 1) > 3 | false | count by (server) (label_replace(rate(m[1m]) > 1, %s))
+          rate(m[1m]) > 1 | false | max by (server) (label_replace(rate(m[1m]) > 1, %s))
+          max by (site) (m) > 5 | true | topk(100, max by (instance) (m{site="ams"}))
+          sum by (pool) (m) < 5 | false | bottomk(100, sum by (instance) (m{pool=""}))
+          """)
+  void aQuestionListsTheServersOfOneGroup(String alert, boolean areTooMany, String question) {
+    String expected = question.formatted("'server', '$1', 'instance', '(.*)'") + " within 5%";
+
+    assertThat(
+            ServerRanking.questionOf(Query.parse(alert), Map.of("site", "ams"), areTooMany)
+                .map(text -> Query.parseQuestion(text).toString()))
+        .contains(Query.parseQuestion(expected).toString());
   }
 
   @Test

@@ -86,7 +86,7 @@ function unrecordedNote({ reason, missing_reasons: parts = [] }) {
     [{ reason }, ...parts].some((part) => part.reason === "warming_up") &&
     html(
       "p.warning.widened",
-      `Some servers have no record from so long ago. ${UNRECORDED} To have them begin, register it as a query, and wait for that long.`,
+      `Some servers are warming up, and may have no record from so long ago. ${UNRECORDED} To have them begin, register it as a query, and wait for that long.`,
     )
   );
 }
