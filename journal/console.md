@@ -85,7 +85,8 @@ The estimate for `max(error_rate)` gave 0.10 to 0.60 reports a second for one bo
 The model prices a server by its distance from the leader at one instant, and doubles its price when a looser bound takes it in.
 Taking the least of the tighter bounds' costs would hide the rise and leave the figure as unsteady. [It is also too low](explain.md) for a max, so the console leaves it out.
 
-The first guess about `offset 10m` was a fault of questions. A daemon's gauge is answered from its record. The simulated fleet uses the library, which keeps none
+The first guess about `offset 10m` was a fault of questions. But a daemon answered new offsets of 10 to 25 s from its record, in 2.3 s.
+It does not in `console.test.js`, whose agents wait out a `max_silence` of 15 minutes, and that first looked like a second fault. The simulated fleet uses the library, which keeps none
 until it is given an expression, so the page's promise was what was false.
 
 Once, just after the fleet had enrolled, `/v1/sources` listed about a twentieth of the servers that an answer had already counted. That was not seen again or traced.

@@ -779,12 +779,6 @@ test("servers at fault that were not counted are said to be perhaps more", async
   await see(".alert", "s3, and perhaps more");
 });
 
-test("a question reads the past of a gauge that an agent's daemon has recorded", async () => {
-  await ask('sum(load{id="s3"} offset 10s)');
-
-  await see("#asked .headline", /^(30|29)\b.*bounded/);
-});
-
 test("a question's ranking in each group has its values", async () => {
   await ask("topk by (site) (2, load)");
 
