@@ -38,6 +38,8 @@ useBrowser(async () => {
   const idsWith = (label, value) =>
     sources.filter(({ labels }) => labels[label] === value).map(({ id }) => id);
   [eastern, pooled] = [idsWith("region", "us-east"), idsWith("pool", "p1")];
+  // The searches use the last id, which must not be the beginning of another.
+  pooled.sort((a, b) => a.length - b.length);
   startedAtMs = Date.now();
   await cluster.put("queries/busy", {
     query: "max by (region) (connections) >= 0",
