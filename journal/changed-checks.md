@@ -320,6 +320,15 @@ These follow from [the rule](one-rule-for-tolerances.md), and await a second rea
 | `tolerance-of-named-metrics.test` | A server that died before the put is one of two holders of `errors`, whatever codes it had, so 40% no longer covers it. |
 | `tolerance-of-a-failed-exporter.test` | The failed server is the only holder of `days_left`, so that alert is unknown at once. The old expectations, clear and then unknown, are kept for a second metric that has another holder. |
 
+### A second reading of these, of recorded names and of open ranges
+
+| check | verdict |
+| --- | --- |
+| the six scripts above | Sound. Each new expectation follows from the manual's rule, and none makes more usable or clear. |
+| the five cases of `ApplyRulesTest`, and those of watches and digests | Sound. They tested questions that are no longer asked. Their outcomes stand in `recorded-name-fallback.test` and `ManyNamesTest`. One text was no longer required to have its `else`, and now is. |
+| `OwnRanges` | **It was looser than the rule.** It excused any coordinator that had restarted, though its peers knew the server, so it could not have seen a rolling restart lose ranges. A run now knows what the first peer that it hears knew (`Handovers`). The manual now names a coordinator that hears no peer. The relay's half is sound: it goes by frames, and its beat of grace is the time from a digest to a partial. |
+| the audit's `the_missing_cost_their_own_range` | **It was looser than the rule.** It did not ask whether the relay had been replaced. A heard zone now needs a fault of its relays since the server was last counted. That was tried on seven made-up records, and on no run of the audit. |
+
 ## A seed that passes again, and a longer limit
 
 - **`HardshipTest`, with `TIES`.** Seed 2 passes again, so it is back among the seeds that must. Its marked case and `lopsidedPathsCostOnlyWidth`, which allowed it one kind of failure, have gone. That is stricter. Bug 2502 keeps its marked case in `ClockSyncTest`.

@@ -62,3 +62,19 @@ The cost of a draft while members are missing was not timed by itself.
 ## What is left
 
 A server with no last report counts only among holders, which remains as bug 2030.
+
+## Tried by someone else
+
+These ran on real processes, with two coordinators, two zones of two relays, and one daemon of version 11.
+
+| case | outcome |
+| --- | --- |
+| A relay is killed, and its partner takes over | Held. No answer missed a server. |
+| A lone service dies with its relays | **Broke,** and is mostly mended ([3220](bugs/bug-3220-server-dies-with-its-relay.md)). |
+| A histogram by app, with a site cut off | **Broke** at the coordinator that did not own the site, and is mended ([3224](bugs/bug-3224-silent-zones-histograms.md)). |
+| `topk`, `bottomk`, `without` and a histogram by pod, with a site cut off or two servers dead | Held, also where the dead agent was of version 11. |
+| A deploy in a zone that had used up its writes of profiles, read at both coordinators | Held. The rate was not usable until the windows had filled. |
+| `absent` after a restart of everything, and maintenance that begins in a failover | Held. |
+| A restore while agents are connected | Held, but for an `absent` of a label ([3221](bugs/bug-3221-absent-of-a-label-pages-in-maintenance.md)). |
+
+Two more risks that the authors had named were shown in the simulation, and stay open: [3222](bugs/bug-3222-partner-of-a-few-agents.md) and [3223](bugs/bug-3223-fallbacks-are-not-admitted.md).

@@ -451,7 +451,7 @@ class ApplyRulesTest {
     registered.computeIfPresent(
         "Hot", (id, query) -> ((ObjectNode) query).put("query", earlier + clauses));
     apply(rules);
-    assertThat(textOf("Hot")).startsWith(earlier + clauses + " recorded (busy)");
+    assertThat(textOf("Hot")).startsWith(earlier + clauses + " recorded (busy) else (");
 
     assertThat(apply(rules).out()).isEqualTo("Nothing to change.\n");
 

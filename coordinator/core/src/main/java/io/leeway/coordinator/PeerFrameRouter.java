@@ -8,6 +8,7 @@ import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.evidence.LastTallies;
 import io.leeway.coordinator.evidence.OutlierRegistry;
+import io.leeway.coordinator.evidence.LostReports;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.ReportChanges;
 import io.leeway.coordinator.explain.StatisticsRequests;
@@ -71,6 +72,10 @@ record PeerFrameRouter(
     } else if (frame instanceof LastTallies tallies) {
       if (replica.sharesHistory(peers.historyOf(peer))) {
         lastReports.onTallies(peer, tallies);
+      }
+    } else if (frame instanceof LostReports lost) {
+      if (replica.sharesHistory(peers.historyOf(peer))) {
+        lastReports.onLost(peer, lost);
       }
     } else if (frame instanceof UnservedZones unserved) {
       rounds.onUnservedZones(unserved, now);

@@ -17,12 +17,12 @@ public record LastValue(long instantUs, int count, List<KeyedValue> values) {
   /** Stands for a server that has been asked ever since it joined, and has given nothing yet. */
   public static final LastValue NOTHING = new LastValue(0, 0, List.of());
 
-  public static void write(KeyedValue value, WireWriter out) {
+  private static void write(KeyedValue value, WireWriter out) {
     value.key().write(out);
     out.range(value.range()).unsigned(value.surely()).unsigned(value.possibly());
   }
 
-  public static KeyedValue readValue(WireReader in) {
+  private static KeyedValue readValue(WireReader in) {
     Key key = Key.read(in);
     Range range = in.range();
     return new KeyedValue(key, range.lo(), range.hi(), in.index(), in.index());

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.LastReported;
@@ -7,6 +8,7 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Silence;
+import io.leeway.coordinator.evidence.LastReportStore.Lost;
 import io.leeway.coordinator.evidence.LastReportStore.SilentZone;
 import io.leeway.link.evidence.LastReport;
 import io.leeway.link.evidence.LastReports;
@@ -22,6 +24,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The last reports that go with one instant's partials, as each term reads them. */
@@ -48,12 +51,14 @@ final class KnownReports {
   private final long instantUs;
   private final List<Told> told;
   private final Map<Integer, SilentZone> silentZones;
+  private final Map<Integer, Lost> lostReports;
   private final LastReportStore store;
 
   KnownReports(long instantUs, List<Told> told, LastReportStore store) {
     this.instantUs = instantUs;
     this.told = told;
     this.silentZones = store.silentZones();
+    this.lostReports = store.lostReports();
     this.store = store;
   }
 
@@ -66,17 +71,44 @@ final class KnownReports {
   private LastReported.Total addUp(ResolvedTerm term, List<Part> parts) {
     Added before = term.lastAdded;
     Map<Origin, Sum> byPart = new LinkedHashMap<>();
-    boolean isSame = before != null && before.byPart().size() == parts.size();
+    Map<Origin, Sum> earlier = before == null ? Map.of() : before.byPart();
     for (Part part : parts) {
       Origin origin = originOf(part);
-      Sum sum = before == null ? null : before.byPart().get(origin);
-      isSame &= sum != null;
+      Sum sum = earlier.get(origin);
       byPart.put(origin, sum == null ? new Reader(term).read(part) : sum);
     }
-    if (before == null || !isSame) {
+    missingWhereReportsAreLost(parts)
+        .forEach(
+            (zone, missing) -> {
+              Lost lost = requireNonNull(lostReports.get(zone.number()));
+              Positions sources = Positions.of(missing);
+              Origin origin = new Origin(zone.number(), zone.version(), sources, false, lost.version());
+              Sum sum = earlier.get(origin);
+              byPart.put(origin, sum == null ? sumOf(term, zone, missing, lost.reports()) : sum);
+            });
+    if (before == null || !earlier.keySet().equals(byPart.keySet())) {
       term.lastAdded = new Added(byPart, totalOf(term, byPart.values()));
     }
     return requireNonNull(term.lastAdded).total();
+  }
+
+  private Map<Zone, BitSet> missingWhereReportsAreLost(List<Part> parts) {
+    Map<Zone, BitSet> byZone = new TreeMap<>(comparingInt(Zone::number));
+    for (Part part : parts) {
+      if (!part.zone().isOfUnenrolled() && lostReports.containsKey(part.zone().number())) {
+        part.sources().addTo(byZone.computeIfAbsent(part.zone(), first -> new BitSet()));
+      }
+    }
+    return byZone;
+  }
+
+  private static Sum sumOf(ResolvedTerm term, Zone zone, BitSet missing, LostReports lost) {
+    Combiner all = new Combiner(term.combination());
+    long question = LastTallies.Asked.of(term.questions().apply(zone), Positions.NONE).question();
+    lost.among(question, missing).stream()
+        .filter(share -> term.accepts(share.getValue(), zone, share.getKey().sources()))
+        .forEach(share -> all.add(share.getValue()));
+    return new Sum(KeyedSummary.EMPTY, 0, all.uncut(), 0, 0);
   }
 
   private Origin originOf(Part part) {

@@ -2,11 +2,14 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.CompactPositions;
-import io.leeway.link.evidence.LastValue;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Positions;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.LinkedHashMap;
@@ -24,10 +27,13 @@ public record LastTallies(int zone, long silentAtUs, Map<Asked, KeyedSummary> va
   /** Names a subject, by the hash of its question and the positions of its sources. */
   record Asked(long question, Positions sources) {
     static Asked of(Subject subject) {
+      return of(subject.question(), subject.sources());
+    }
+
+    static Asked of(Question question, Positions sources) {
       // The cells of a histogram depend on its quantile, which the question's key leaves out.
-      Double quantile = subject.question().histogramQuantile();
-      long key = subject.question().key() + (quantile == null ? 0 : quantile.hashCode());
-      return new Asked(key, subject.sources());
+      Double quantile = question.histogramQuantile();
+      return new Asked(question.key() + (quantile == null ? 0 : quantile.hashCode()), sources);
     }
   }
 
@@ -57,8 +63,8 @@ public record LastTallies(int zone, long silentAtUs, Map<Asked, KeyedSummary> va
         (asked, tally) ->
             out.fixed64(asked.question)
                 .shared(asked.sources, CompactPositions::write)
-                .list(tally.listed(), LastValue::write)
-                .optional(tally.unlisted(), LastValue::write));
+                .list(tally.listed(), LastTallies::writeCell)
+                .optional(tally.unlisted(), LastTallies::writeCell));
   }
 
   public static LastTallies read(WireReader in) {
@@ -66,8 +72,20 @@ public record LastTallies(int zone, long silentAtUs, Map<Asked, KeyedSummary> va
     for (int left = in.length(); left > 0; left--) {
       read.values.put(
           new Asked(in.fixed64(), in.shared(Positions.class, CompactPositions::read)),
-          new KeyedSummary(in.list(LastValue::readValue), in.optional(LastValue::readValue)));
+          new KeyedSummary(in.list(LastTallies::readCell), in.optional(LastTallies::readCell)));
     }
     return read;
+  }
+
+  /** A histogram's cells have edges in their keys, which no server's own values have. */
+  private static void writeCell(KeyedValue cell, WireWriter out) {
+    cell.key().writeFrontCoded(out);
+    out.range(cell.range()).unsigned(cell.surely()).unsigned(cell.possibly());
+  }
+
+  private static KeyedValue readCell(WireReader in) {
+    Key key = Key.readFrontCoded(in);
+    Range range = in.range();
+    return new KeyedValue(key, range.lo(), range.hi(), in.index(), in.index());
   }
 }

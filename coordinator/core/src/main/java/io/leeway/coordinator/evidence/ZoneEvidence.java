@@ -276,6 +276,23 @@ public final class ZoneEvidence {
         : awaited(subject.sources());
   }
 
+  /** Returns the sources whose values a tally lacks. */
+  Positions lackedBy(int number) {
+    if (!lacking.get(number)) {
+      return Positions.NONE;
+    }
+    BitSet lacked = new BitSet();
+    absencesOf(number).stream()
+        .filter(absence -> !absence.haveNone())
+        .forEach(absence -> absence.sources().addTo(lacked));
+    return Positions.of(lacked);
+  }
+
+  /** Returns whether the relay awaits no more reports. */
+  boolean isComplete() {
+    return latest.presence().complete();
+  }
+
   Subject subject(int number) {
     return requireNonNull(tallies.subject(number));
   }

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dead server counts as it last reported, for as long as its relay or its owner is left. */
 class LastReportsTest {
@@ -89,6 +90,38 @@ class LastReportsTest {
     fleet.world.coordinators().forEach(Host::kill);
     fleet.world.relays().forEach(Host::kill);
     fleet.world.relays().forEach(Host::start);
+    fleet.world.coordinators().forEach(Host::start);
+
+    assertThat(pagesAfterRecovery()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3222: a relay cannot tell that its partner was active for a few agents")
+  void aRelaysOldValueEndsNoPageIfItsPartnerHeardOnlyThatServer() {
+    List<SourceHost> near = List.of(culprit, server("a", 50), server("b", 50));
+    first.start();
+    fleet.put("q", "max(temp) > 80 tolerate 3 missing");
+    second.start();
+    fleet.runBeats(6);
+    Runnable mend =
+        fleet
+            .world
+            .network()
+            .impair(
+                (from, to) ->
+                    (from == first && !near.contains(to))
+                        || (to == first && !near.contains(from))
+                        || (from == second && near.contains(to))
+                        || (to == second && near.contains(from)),
+                Conditions.CUT);
+    show(other, 99);
+    fleet.runBeats(8);
+    assertThat(fleet.latest("q").missingSources()).containsOnly("culprit", "a", "b");
+
+    other.kill();
+    second.kill();
+    mend.run();
+    fleet.world.coordinators().forEach(Host::kill);
     fleet.world.coordinators().forEach(Host::start);
 
     assertThat(pagesAfterRecovery()).isOne();

@@ -9,8 +9,10 @@ import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -62,6 +64,26 @@ class ManyNamesTest {
     fleet.runBeats(4);
 
     assertThat(fleet.latest("reader").status()).isEqualTo(Status.UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3223: admission does not count what a fallback costs")
+  void readersThatWereAdmittedAreAnsweredByTheirFallbacksToo() {
+    fleet.show(fleet.addServer("plain", "ams"), "temp", "core", Map.of("0", 1.0));
+    fleet.runBeats(4);
+    String reader = "sum(temp) within 1%% recorded (r%d) else (sum(temp or r%<d))";
+    List<String> admitted =
+        IntStream.rangeClosed(0, EncodedReadings.MAX_EXPRESSIONS)
+            .filter(n -> fleet.submit(new Command.PutQuery("q" + n, Query.parse(reader.formatted(n)))))
+            .mapToObj(n -> "q" + n)
+            .toList();
+    fleet.runBeats(4);
+    assertThat(admitted).allMatch(id -> fleet.latest(id).status() == Status.BOUNDED);
+
+    addAServerWithTooManyNames();
+    fleet.runBeats(20);
+
+    assertThat(admitted).allMatch(id -> fleet.latest(id).status() == Status.BOUNDED);
   }
 
   private void addAServerWithTooManyNames() {

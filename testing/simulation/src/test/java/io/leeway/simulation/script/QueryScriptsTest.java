@@ -48,6 +48,26 @@ class QueryScriptsTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 3221: nothing remembers who had a series that only a label tells apart")
+  void anAbsentOfALabelWaitsForAServerThatLostItJustBeforeItsMaintenance() {
+    run(
+        "stopped before its maintenance",
+        """
+        page a running{role=db}=1
+        page b running{role=web}=1
+        source a site=ams
+        source b site=ams
+        query gone absent(running{role="db"}) for 20s
+        beat 8
+        page a other=1
+        beat 2
+        rest a
+        beat 20
+        pages none
+        """);
+  }
+
+  @Test
   void aToleranceCoversASilentServerWithoutTheLabel() {
     run(
         "silent and unlabelled",

@@ -1,0 +1,12 @@
+# Bug 3223: admission does not count what the fallbacks of recorded names cost
+
+Foreseen by the author of profiles, and shown in the simulation. It is open.
+
+**How it showed.** 4,097 readers of different recorded names shared one expression, and all were bounded. A server with 9,000 names then joined. Each reader got an expression of its own, and some were no longer bounded.
+The test writes to the catalog directly. That admission would accept them is from reading it: it prices only the form that a query has when it is put.
+
+**Cause.** The catalog changes a reader's form, and knows nothing of costs.
+
+**Options.** Admission could charge each reader the dearer of its two forms, which would refuse rules in every fleet for the sake of a rare one. Or only the servers that cannot list their names could be asked the fallback.
+
+**Test.** `ManyNamesTest.readersThatWereAdmittedAreAnsweredByTheirFallbacksToo`, which is expected to fail.
