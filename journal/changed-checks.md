@@ -326,8 +326,7 @@ These follow from [the rule](one-rule-for-tolerances.md), and await a second rea
 | --- | --- |
 | the six scripts above | Sound. Each new expectation follows from the manual's rule, and none makes more usable or clear. |
 | the five cases of `ApplyRulesTest`, and those of watches and digests | Sound. They tested questions that are no longer asked. Their outcomes stand in `recorded-name-fallback.test` and `ManyNamesTest`. One text was no longer required to have its `else`, and now is. |
-| `OwnRanges` | **It was looser than the rule.** It excused any coordinator that had restarted, though its peers knew the server, so it could not have seen a rolling restart lose ranges. A run now knows what the first peer that it hears knew (`Handovers`). The manual now names a coordinator that hears no peer. The relay's half is sound: it goes by frames, and its beat of grace is the time from a digest to a partial. |
-| the audit's `the_missing_cost_their_own_range` | **It was looser than the rule.** It did not ask whether the relay had been replaced. A heard zone now needs a fault of its relays since the server was last counted. That was tried on seven made-up records, and on no run of the audit. |
+| `OwnRanges`, `OutlierTest` and the audit's `the_missing_cost_their_own_range` (1617) | **Restored** to what they were at `295e4b20d`, since [the fix was undone](bugs/bug-1617-mark-is-lost-with-the-coordinators.md). Both checks had been looser than the manual's rule. `OwnRanges` excused any coordinator that had restarted, though its peers knew the server. The audit did not ask whether the relay had been replaced. |
 
 ## A seed that passes again, and a longer limit
 

@@ -1,11 +1,6 @@
 # Bug 1617: an outlier is forgotten if every coordinator dies before its mark is committed
 
-**Fixed,** at the price that the last section refused. A coordinator that may have lost a zone's outliers assumes no range of any server that the zone's relay has not compared either,
-until that server is heard (`ForgottenServers`). So a dead server is open after a restart of everything. Its queries stay usable, since a tolerance goes by `reported`.
-The owner tells its peers who they are in each partial, and nothing is written. Catalog marks would have cost a write for every server that the first digest after a restart lacks.
-The rest of this entry is of the time before.
-
-A dead server that was last heard outside its declared range is assumed inside it, if its relay is replaced and every coordinator dies before the catalog has recorded that. Declare ranges that values cannot leave.
+**Partly open.** A dead server that was last heard outside its declared range is assumed inside it, if its relay is replaced and every coordinator dies before the catalog has recorded that. Declare ranges that values cannot leave.
 
 It is what [bug 207](bug-207-forgotten-outliers.md) left.
 
@@ -19,10 +14,19 @@ A relay hands the outliers of series on to its next session, and tells of them w
 Another had a new coordinator take every server for an outlier that the first digest of its zone neither heard nor remembered. `OutlierTest` then failed, since a dead server lost both ends of its range in a restart of everything, and `anOutlierOutlastsItsRelaysToo` still did.
 
 **Tests.** `UncheckedRangeTest.anOutlierOutlastsAllThatKnewOfItWhileTheCatalogStalled`, `soDoesOneOfSeriesThatOnlyItsRelayRemembers` and `aSilentZoneKeepsItsRangesThroughARollingRestart`.
-`anOutlierOutlastsItsRelaysToo` now passes.
+`anOutlierOutlastsItsRelaysToo` is expected to fail.
 
 **Cost.** A zone that is silent through a restart of all coordinators at once, or through their upgrade, has open ranges until it is heard. Version 11 has one more frame.
 `OwnRanges` allows those open ends, in a silent zone that the answering coordinator has never counted. The audit's `the_missing_cost_their_own_range` allows them for a member of a zone that no answer has counted since all coordinators were killed.
 
 **Why the rest stays.** Once every process that heard the value has lost it, the cluster has just what it would have if the server had died inside its range.
 To allow for that, every dead server would be open after any restart of everything, which `OutlierTest` forbids. To withhold a value until its mark is committed would delay the very pages that matter.
+
+**A fix that was undone.** Commit faa599507 paid that price. A coordinator that might have lost a zone's outliers assumed no range of any server that the relay had not compared either, until it was heard.
+`OwnRanges` was widened three times for it, and still failed in 3 of 30 seeds of `--no-churn --hardship WRONG_CLOCKS`. In seed 2, a coordinator opened the range of a living server, though the check saw no restart that could have lost anything.
+Two likely causes were read from the code and that trace, and neither was proved:
+
+- A coordinator that first reads the catalog after a zone has enrolled cannot tell that from a restart. That had cost only the time until the zone was heard, and now lasted.
+- A server stayed forgotten in every metric until one digest compared all of its gauges. So one gauge that is never set would keep its other ranges open for good.
+
+Another attempt should forget by server and metric. Its check should excuse a coordinator only if no peer that it has heard knew the server. With that rule, 200 ordinary seeds passed on the undone code.

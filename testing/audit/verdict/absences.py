@@ -55,11 +55,11 @@ def the_missing_cost_their_own_range(record):
                 rounding = len(r.named) * r.truth.metrics[metric]["resolution"]
                 extra = _width(r.said) - _width(r.said["reported"])
                 is_narrow = extra <= _width_of_the_missing(r) + rounding
-                yield is_narrow or _misses_a_forgotten_server(record, r), r.evidence
+                yield is_narrow or _misses_a_forgotten_zone(record, r), r.evidence
 
 
-def _misses_a_forgotten_server(record: Record, r: Result) -> bool:
-    """No range is assumed of a server that nothing has counted since all coordinators died."""
+def _misses_a_forgotten_zone(record: Record, r: Result) -> bool:
+    """No range is assumed in a zone that nothing has counted since all coordinators were dead."""
     deaths_us = [
         fault["from_us"]
         for fault in record.faults
@@ -69,13 +69,15 @@ def _misses_a_forgotten_server(record: Record, r: Result) -> bool:
     if not deaths_us:
         return False
     counted = {
-        id
+        record.truth.labels[id]["site"]
         for other in results(record, "bounded")
         if max(deaths_us) < other.at_us < r.at_us - BEAT_US
         for members in other.rosters
         for id in members
     }
-    return math.isinf(_width(r.said)) and not r.named <= counted
+    forgotten = set(r.answer["data"].get("unheard_zones", ())) - counted
+    sites = {record.truth.labels[id]["site"] for id in r.named & record.truth.labels.keys()}
+    return math.isinf(_width(r.said)) and not forgotten.isdisjoint(sites)
 
 
 def _width(interval):

@@ -254,7 +254,6 @@ public final class DigestChecker {
 
   private List<RangeCheck> checkRanges(InstantReports reports, boolean knowsWhoIsSilent) {
     List<RangeCheck> checks = new ArrayList<>();
-    BitSet heardBefore = knowsWhoIsSilent ? moved.reportedBesides(reports.present()) : new BitSet();
     for (int metric = 0; metric < assignment.metrics().size(); metric++) {
       RangeCheck ofGauges = reports.rangeCheck(metric);
       Outliers inSeries = outliers.found(metric);
@@ -273,10 +272,8 @@ public final class DigestChecker {
           || !uncompared.isEmpty()
           || !all.isEmpty()
           || !remembered.isEmpty()
-          || !heardBefore.isEmpty()
           || !inMoves.isEmpty()) {
-        checks.add(
-            new RangeCheck(measured, all, inSeries, inMoves, remembered, uncompared, heardBefore));
+        checks.add(new RangeCheck(measured, all, inSeries, inMoves, remembered, uncompared));
       }
     }
     return checks;

@@ -28,11 +28,9 @@ public final class LastHeard {
 
   private List<String> names = List.of();
   private long[] entries = {};
-  private boolean hasReported;
 
   /** A known reading replaces whatever was held before its instant. */
   public void onReport(SourceReport said) {
-    hasReported = true;
     turnTo(said.gauges());
     long instantUs = said.report().instantUs();
     for (int gauge = 0; gauge < names.size(); gauge++) {
@@ -54,11 +52,6 @@ public final class LastHeard {
   /** Another relay has been hearing the source, and may know better. */
   public void forget() {
     Arrays.fill(entries, NEVER);
-    hasReported = false;
-  }
-
-  boolean hasReported() {
-    return hasReported;
   }
 
   /**

@@ -20,8 +20,6 @@ final class MovedOutliers {
 
   private final Map<Integer, BitSet> compared = new HashMap<>();
 
-  private final BitSet reported = new BitSet();
-
   /** By position, the latest time at which such a value may have been held. */
   private final long[] heldAtUs;
 
@@ -31,7 +29,6 @@ final class MovedOutliers {
   }
 
   void compare(int source, LastHeard heard) {
-    reported.set(source, heard.hasReported());
     List<Metric> metrics = assignment.metrics();
     for (int metric = 0; metric < metrics.size(); metric++) {
       LastHeard.Held held = heard.of(metrics.get(metric).name());
@@ -54,13 +51,6 @@ final class MovedOutliers {
   BitSet comparedBesides(int metric, BitSet measured) {
     BitSet rest = (BitSet) compared.getOrDefault(metric, new BitSet()).clone();
     rest.andNot(measured);
-    return rest;
-  }
-
-  /** Returns the sources that had reported when they were compared, but for some. */
-  BitSet reportedBesides(BitSet present) {
-    BitSet rest = (BitSet) reported.clone();
-    rest.andNot(present);
     return rest;
   }
 

@@ -18,8 +18,6 @@ import java.util.BitSet;
  *     been compared. Any that was outside is in {@code inMoves}
  * @param uncompared the sources that answered a query which relies on an end of the range, but
  *     could not give their highest or lowest series
- * @param heardBefore the absent sources that this relay has heard since it last took over, so that
- *     it knows of any breach by their series
  */
 public record RangeCheck(
     BitSet measured,
@@ -27,8 +25,7 @@ public record RangeCheck(
     Outliers inSeries,
     Outliers inMoves,
     BitSet remembered,
-    Outliers uncompared,
-    BitSet heardBefore) {
+    Outliers uncompared) {
   public RangeCheck(BitSet measured, Outliers outliers) {
     this(
         measured,
@@ -36,8 +33,7 @@ public record RangeCheck(
         Outliers.none(outliers.metric()),
         Outliers.none(outliers.metric()),
         new BitSet(),
-        Outliers.none(outliers.metric()),
-        new BitSet());
+        Outliers.none(outliers.metric()));
   }
 
   void write(WireWriter out) {
@@ -47,7 +43,6 @@ public record RangeCheck(
     writeIfAny(inMoves, out);
     Runs.write(remembered, out);
     writeIfAny(uncompared, out);
-    Runs.write(heardBefore, out);
   }
 
   static RangeCheck read(WireReader in) {
@@ -59,8 +54,7 @@ public record RangeCheck(
         readIfAny(outliers.metric(), in),
         readIfAny(outliers.metric(), in),
         Runs.read(in, Zone.MAX_SLOTS),
-        readIfAny(outliers.metric(), in),
-        Runs.read(in, Zone.MAX_SLOTS));
+        readIfAny(outliers.metric(), in));
   }
 
   private static void writeIfAny(Outliers outliers, WireWriter out) {

@@ -82,7 +82,8 @@ final class KnownReports {
             (zone, missing) -> {
               Lost lost = requireNonNull(lostReports.get(zone.number()));
               Positions sources = Positions.of(missing);
-              Origin origin = new Origin(zone.number(), zone.version(), sources, false, lost.version());
+              Origin origin =
+                  new Origin(zone.number(), zone.version(), sources, false, lost.version());
               Sum sum = earlier.get(origin);
               byPart.put(origin, sum == null ? sumOf(term, zone, missing, lost.reports()) : sum);
             });

@@ -272,7 +272,6 @@ public final class LocalEvidence {
     List<Covered> changed = new ArrayList<>();
     for (int zone : renewedZones.stream().toArray()) {
       List<Outliers> found = outliers.describe(heard(zone), roster.zones().get(zone));
-      BitSet forgotten = outliers.forgottenIn(heard(zone), roster.zones().get(zone));
       BitSet late = heard(zone).late();
       if (covered.containsKey(zone)) {
         // A summary that was made of an earlier relay's digest may still stand.
@@ -280,13 +279,7 @@ public final class LocalEvidence {
       }
       Covered described =
           new Covered(
-              zone,
-              heard(zone).silent(),
-              heard(zone).overheard(),
-              late,
-              found,
-              forgotten,
-              listOf(zone));
+              zone, heard(zone).silent(), heard(zone).overheard(), late, found, listOf(zone));
       if (!described.equals(covered.put(zone, described))) {
         changed.add(described);
       }

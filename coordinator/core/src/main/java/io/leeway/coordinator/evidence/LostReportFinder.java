@@ -109,11 +109,18 @@ final class LostReportFinder {
       // No tally of other members can be compared, so the share lasts only while it is untouched.
       return share.values == null
           ? beatsOfSession < BEATS_TO_PLAN
-          : share.servers.stream().allMatch(server -> isSameServer(share, server, evidence) && !evidence.present().get(server));
+          : share.servers.stream()
+              .allMatch(
+                  server ->
+                      isSameServer(share, server, evidence) && !evidence.present().get(server));
     }
     Positions lacked = evidence.lackedBy(number);
     share.servers =
-        share.servers.where(server -> lacked.contains(server) && isSameServer(share, server, evidence) && !isTold(share, server, evidence));
+        share.servers.where(
+            server ->
+                lacked.contains(server)
+                    && isSameServer(share, server, evidence)
+                    && !isTold(share, server, evidence));
     if (share.servers.size() == 0) {
       return false;
     }

@@ -61,7 +61,6 @@ public final class OutlierRegistry {
   /** The zones of which a peer has said that the catalog has every outlier. */
   private final BitSet vouchedFor = new BitSet();
 
-  private final ForgottenServers forgotten = new ForgottenServers();
   private final Set<Metric> logged = new HashSet<>();
 
   private final @Nullable RecordedOutliers recorded;
@@ -128,17 +127,6 @@ public final class OutlierRegistry {
     return described;
   }
 
-  /**
-   * Returns the forgotten servers of which the evidence says nothing, by their positions in a zone.
-   */
-  BitSet forgottenIn(ZoneEvidence evidence, Zone zone) {
-    Zone inSession = evidence.zone();
-    BitSet before = mayHaveLostOutliers(zone) ? inSession.occupied() : forgotten.in(inSession);
-    return before.isEmpty()
-        ? before
-        : moved(ForgottenServers.uncomparedAmong(before, evidence), inSession, zone);
-  }
-
   private static void noteChecks(
       RecordedOutliers recorded, ZoneEvidence evidence, RangeCheck check) {
     int index = check.outliers().metric();
@@ -176,7 +164,6 @@ public final class OutlierRegistry {
       }
       Zone zone = roster.zone(covered.zone());
       if (zone != null) {
-        changes += forgotten.learn(zone, covered.forgotten(), mayHaveLostOutliers(zone)) ? 1 : 0;
         learn(zone, instantUs, byMetric(zone, covered.outliers(), roster.metrics()));
       }
     }
@@ -189,7 +176,6 @@ public final class OutlierRegistry {
       zones.set(
           zone.number(),
           !mayHaveLostOutliers(zone)
-              && !forgotten.hasAnyIn(zone)
               && roster.declaredMetrics().stream()
                   .allMatch(metric -> isRecorded(zone, metric, roster)));
     }
@@ -281,10 +267,6 @@ public final class OutlierRegistry {
     }
     Outliers known = known(zone, metric, scope);
     Outliers unchecked = recorded == null ? null : recorded.unchecked(zone, scope, metric.name());
-    if (unchecked != null && forgotten.hasAnyIn(zone)) {
-      BitSet positions = forgotten.in(zone);
-      unchecked = unchecked.and(new Outliers(unchecked.metric(), positions, positions));
-    }
     if (unchecked == null || unchecked.isEmpty()) {
       return known;
     }

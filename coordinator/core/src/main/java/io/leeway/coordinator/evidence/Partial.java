@@ -38,7 +38,6 @@ public record Partial(
    * any, and its undescribed runs.
    *
    * @param overheard those of the silent that a standby relay may hear
-   * @param forgotten the sources whose last values {@linkplain ForgottenServers nobody has}
    */
   public record Covered(
       int zone,
@@ -46,7 +45,6 @@ public record Partial(
       BitSet overheard,
       BitSet late,
       List<Outliers> outliers,
-      BitSet forgotten,
       UndescribedRuns undescribed) {
 
     public Covered(
@@ -55,7 +53,7 @@ public record Partial(
         BitSet late,
         List<Outliers> outliers,
         UndescribedRuns undescribed) {
-      this(zone, silent, new BitSet(), late, outliers, new BitSet(), undescribed);
+      this(zone, silent, new BitSet(), late, outliers, undescribed);
     }
 
     public Covered(int zone, BitSet silent, List<Outliers> outliers) {
@@ -64,7 +62,7 @@ public record Partial(
 
     void write(WireWriter out) {
       out.unsigned(zone).bits(silent).bits(overheard).bits(late).list(outliers, Outliers::write);
-      undescribed.write(out.bits(forgotten));
+      undescribed.write(out);
     }
 
     static Covered read(WireReader in) {
@@ -74,7 +72,6 @@ public record Partial(
           in.bits(),
           in.bits(),
           in.list(Outliers::read),
-          in.bits(),
           UndescribedRuns.read(in));
     }
   }

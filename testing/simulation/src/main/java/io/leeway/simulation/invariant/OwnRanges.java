@@ -28,9 +28,6 @@ final class OwnRanges implements Invariant {
   private final Truth truth;
   private final NarrowedRanges narrowed;
 
-  /** The servers whose values this run of a coordinator has counted. */
-  private final Set<String> countedServers = new HashSet<>();
-
   /** The zones whose values this run of a coordinator has counted. */
   private final Set<String> counted = new HashSet<>();
 
@@ -76,7 +73,6 @@ final class OwnRanges implements Invariant {
             .map(ClaimedMembers::idOf)
             .forEach(ids::remove);
       }
-      countedServers.addAll(ids);
       claim.rosters().get(0).zones().stream()
           .filter(zone -> !counted.contains(zone.name()))
           .filter(zone -> zone.members().stream().map(Member::id).anyMatch(ids::contains))
@@ -131,17 +127,6 @@ final class OwnRanges implements Invariant {
         && startedAfterServers
         && !counted.contains(part.zone().name())) {
       // Those that last heard the zone may have died with what they knew.
-      return true;
-    }
-    // The digests of the last beat may not be in a partial yet.
-    long beatBeforeUs = instantUs - truth.hearing().longestBeatSinceUs(id, instantUs);
-    if (assumed.equals(Range.ALL)
-        && startedAfterServers
-        && !countedServers.contains(id)
-        && !truth
-            .hearing()
-            .hasActiveRelayRead(part.zone().name(), id, metric.name(), beatBeforeUs)) {
-      // So may those that last heard the server.
       return true;
     }
     TimeInterval soFar = new TimeInterval(0, truth.nowUs());

@@ -65,11 +65,6 @@ public final class ReceptionLog implements Wiretap {
   /** By id, when a list last named one of its runs. */
   private final Map<String, Long> lastListedUs = new HashMap<>();
 
-  /** By id, the gauges of the run that was last heard. */
-  private final Map<String, List<String>> lastGauges = new HashMap<>();
-
-  private final ActiveRelays activeRelays = new ActiveRelays();
-
   ReceptionLog(Timeline timeline) {
     this.timeline = timeline;
   }
@@ -80,7 +75,6 @@ public final class ReceptionLog implements Wiretap {
     if (from instanceof SourceHost source && !(message instanceof StandbyReply)) {
       timesOf(source.config().id()).add(timeline.nowUs());
       if (message instanceof Report report) {
-        lastGauges.put(source.config().id(), source.config().gauges());
         noteReadings(report, source.config().gauges());
       }
     } else if (message instanceof Order order) {
@@ -90,9 +84,6 @@ public final class ReceptionLog implements Wiretap {
           .merge(timeline.nowUs(), order.timetable().beatUs(), Math::max);
     } else if (from instanceof RelayHost relay && message instanceof Digest digest) {
       noteList(relay.zone(), digest);
-      activeRelays.onDigest(relay, digest);
-    } else if (to instanceof RelayHost relay) {
-      activeRelays.onSentTo(relay, message);
     } else if (message instanceof Refresh refresh) {
       refreshes.computeIfAbsent(from, host -> new HashSet<>()).add(refresh);
       if (timeline.nowUs() < refresh.instantUs() + AnswerTimes.EXTRA_INSTANT_US) {
@@ -145,17 +136,6 @@ public final class ReceptionLog implements Wiretap {
     Map.Entry<Long, Reading> last =
         readings.getOrDefault(new Gauge(source, metric), new TreeMap<>()).lowerEntry(instantUs);
     return last != null && last.getValue().hi() > limit;
-  }
-
-  /**
-   * Returns whether a zone's relay has counted a known reading of a gauge between its takeover and
-   * an instant, and no run without that gauge has been heard since.
-   */
-  public boolean hasActiveRelayRead(String zone, String source, String metric, long instantUs) {
-    return lastGauges.getOrDefault(source, List.of()).contains(metric)
-        && readings
-            .getOrDefault(new Gauge(source, metric), new TreeMap<>())
-            .containsKey(activeRelays.lastCountedUs(zone, source, instantUs));
   }
 
   /** Returns the last known reading that any relay had of a gauge, up to an instant. */

@@ -74,7 +74,8 @@ class ManyNamesTest {
     String reader = "sum(temp) within 1%% recorded (r%d) else (sum(temp or r%<d))";
     List<String> admitted =
         IntStream.rangeClosed(0, EncodedReadings.MAX_EXPRESSIONS)
-            .filter(n -> fleet.submit(new Command.PutQuery("q" + n, Query.parse(reader.formatted(n)))))
+            .filter(
+                n -> fleet.submit(new Command.PutQuery("q" + n, Query.parse(reader.formatted(n)))))
             .mapToObj(n -> "q" + n)
             .toList();
     fleet.runBeats(4);

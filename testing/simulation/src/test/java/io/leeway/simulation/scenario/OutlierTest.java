@@ -238,10 +238,7 @@ class OutlierTest {
     } else {
       scene.submit(new Command.DeclareMetric(new Metric("load", "requests", 0, 1_000, 0.1)));
     }
-    assertThat(answersTo("all", scene.run(8 * BEAT_US)))
-        .filteredOn(answer -> answer.range() != null && answer.missing() == 1)
-        .isNotEmpty()
-        .allMatch(answer -> requireNonNull(answer.range()).hi() == Double.POSITIVE_INFINITY);
+    assertThat(upperEnds("all", 8)).containsOnly(Double.POSITIVE_INFINITY);
     assertThat(scene.ownerOf("a").coordinatorApi().overview().outOfRange())
         .containsExactly(new Breach("load", List.of("a3")));
 
@@ -249,8 +246,7 @@ class OutlierTest {
     source.start();
     scene.run(2 * BEAT_US);
     source.kill();
-    scene.world.coordinators().forEach(Host::kill);
-    scene.world.coordinators().forEach(Host::start);
+    restartEverything();
     assertThat(upperEnds("all", 8)).allMatch(Double::isFinite);
   }
 
