@@ -57,3 +57,10 @@ The daemon, the library's instruments and the Micrometer registry hold a reading
 With those phases moved, the whole small replay was **99.98%** usable, both with the surge and away from it. No coordinator can soundly narrow such an interval.
 
 The rest are differences of two rates of 10 s over a few servers, where the 20 ms that a reading takes use up a bound of 1%.
+
+## Other checks
+
+Two replays of 2,400 living servers with `--faults` had no offence. The simulation's trials never reload an agent, so they do not reach the fix.
+
+Two runs on real processes, on four cores of a busy machine, **failed and give no figure:** the bench fell 2.5 s behind with 3,000 servers and 1,250 queries, and 1.3 s with 1,500 and 400.
+In the second, once the coordinators had stopped shedding, 11 servers were relabelled, and none of 3,591 answers with two terms lacked `reported` while only some members were missing. The old code was not run beside it.
