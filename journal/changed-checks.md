@@ -261,8 +261,9 @@ A second reader found that each change follows a break that the design names, bu
 
 - **`StrictAlerts` was too loose, and is mended.** It took the answer's word for who had no sample. The simulated world must now show it too: a gauge without a value, an input that failed or was not read, or an agent under 10 s old.
   In 30 seeds it bore out all but 11 of 5,742 such answers. Those 11 beats count as unseen. No planted bug tests this part.
-- **`TrueDeadHosts` is now looser, which awaits a second reader.** It had not been taught the pause of bug 1771, and seed 6104029 failed. A rule with `or silent` that fires over the reported may now pass over beats at which its server was heard, but
+- **`TrueDeadHosts` is now looser.** It had not been taught the pause of bug 1771, and seed 6104029 failed. A rule with `or silent` that fires over the reported may now pass over beats at which its server was heard, but
   its simulated agent was under 10 s old or its input had failed within 10 s. It must still be down at a whole window's beats, and no pause may be longer than the window. A rule on `leeway_source_up` may pass over none.
+  A second reader traced that seed apart, and upheld the change: it is the documented pause, and its truth is the simulated world's. Its 10 s are longer than a page takes to be read, so it would miss a few wrongly skipped beats.
 - `TrueAlerts` excuses a beat at which any member had no value, so it did not catch bug 3240. `alerts-for-spikes.test` does.
 - A slope in `ReportedSeriesTest` is 0.2% wide, five times as much as a rate. On real processes a rate met `within 0.05%`, and a slope no longer met `within 0.1%`. The changelog says so.
 - Four parts were taken out in a copy: the drift, the restart after a lost beat, an aggregate's pause without samples, and the hold of a forgotten sender. The new tests failed for each.
@@ -333,6 +334,7 @@ These follow from [the rule](one-rule-for-tolerances.md), and await a second rea
 - **`HardshipTest`, with `TIES`.** Seed 2 passes again, so it is back among the seeds that must. Its marked case and `lopsidedPathsCostOnlyWidth`, which allowed it one kind of failure, have gone. That is stricter. Bug 2502 keeps its marked case in `ClockSyncTest`.
 - **`UnreadableWriteTest`.** A query may now have 100,000 characters, so its selector was lengthened to lie at that limit as it lay at the old one. Its assertions are unchanged.
 - **`LauncherIT`.** `query add` now reads the query first, to keep its labels, so the mock server answers that read with a 404. Its assertions are unchanged.
+- **The console's test of an alert's advice** now looks only inside the list of alerts, which is stricter.
 
 A second reader has accepted both.
 
