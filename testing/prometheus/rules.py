@@ -178,7 +178,8 @@ def make_trouble(servers: list[Server], alertmanager: Alertmanager) -> None:
 def differences(pages: list[Page]) -> list[str]:
     """Pairs each of Prometheus's pages with Leeway's next one that has the same labels."""
     ours = [page for page in pages if page.monitor == "leeway"]
-    found = [f"{page} has no link" for page in ours if not re.search(r"/(\?cluster=\w+)?#/", page.link)]
+    console = re.compile(r"/(\?cluster=\w+)?#/")
+    found = [f"{page} has no link" for page in ours if not console.search(page.link)]
     for theirs in (page for page in pages if page.monitor == "prometheus"):
         twin = next((page for page in ours if page.labels == theirs.labels), None)
         if twin is None:
