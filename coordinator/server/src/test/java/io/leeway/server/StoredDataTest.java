@@ -41,7 +41,8 @@ class StoredDataTest {
         "149041e4",
         "524638c4",
         "0414671e9",
-        "295e4b20d");
+        "295e4b20d",
+        "0c237e072");
   }
 
   @ParameterizedTest
