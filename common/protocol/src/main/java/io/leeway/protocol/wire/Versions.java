@@ -3,7 +3,7 @@ package io.leeway.protocol.wire;
 /** The versions of the protocol. docs/internals/protocol.md says how to raise them. */
 public final class Versions {
   /** The only version that coordinators and relays speak. */
-  public static final int CURRENT = 12;
+  public static final int CURRENT = 13;
 
   /** The version of the catalog's log and snapshots. */
   public static final int STORED = 12;
