@@ -6,7 +6,7 @@ public final class Versions {
   public static final int CURRENT = 13;
 
   /** The version of the catalog's log and snapshots. */
-  public static final int STORED = 12;
+  public static final int STORED = 13;
 
   /** What was stored from this version on is read as it is, and anything older is converted. */
   public static final int OLDEST_UNCONVERTED = 7;
