@@ -1,0 +1,70 @@
+# Where the time goes
+
+The main job is a beat: every 1.8 s, 60,000 living servers of series report, and 6,000 queries are answered. Each table is one run of this, on the measured minute:
+
+    testing/tools/where-time-goes.py run FOLDER --series --living --sources 60000 --queries 5000 --seconds 100 --warmup 130 --seed 7703
+
+A "machine" is a thread of agents, of relays or of a coordinator, in one beat. It has finished a phase when the flight recorder last saw it there, which is up to a few
+samples of 10 ms early. Work that spills into the next beat is counted there, so no time passes 1,800 ms. A thread's time is the kernel's count, spread over the beat as its samples are.
+
+## The limit
+
+| work in a beat | how it was counted | core-ms |
+| --- | --- | --- |
+| agents send 75,000 datagrams | 5 µs each. Evaluating is done before the beat | 375 |
+| relays receive and open 76 MB, and fold 40 million values | 3.7 µs and 1.7 µs for each datagram, and 5 ns for a fold | 605 |
+| coordinators take 336,000 subjects and 4.6 million cells, and draft 42,000 groups | 0.2 µs a subject, 10 GB/s for cells, and 2 µs a group | 200 |
+
+These are estimates from counts. On 32 cores they come to **about 40 ms** for a typical answer. A query with a server that has just died must wait 250 ms for it,
+by the protocol, so the limit for **the slowest 1% is about 0.3 s.** The relays and coordinators together need 0.45 cores.
+
+## At `0c237e072`, on one machine
+
+The machine has 32 virtual cores of an AMD EPYC, and runs every role. Three builds of about 15 s each ran beside the measured minute by mistake, on three cores each.
+
+| | measured | limit | times the limit |
+| --- | --- | --- | --- |
+| a typical bounded answer's age | 931 ms | 40 | 23 |
+| the slowest 1% | 1,481 ms | 300 | 5 |
+| cores of relays and coordinators | 8.3 | 0.45 | 18 |
+| usable | 63%, since the rest were shed | | |
+
+| ms after the beat | half | 90% | last | tail |
+| --- | --- | --- | --- | --- |
+| agents send their reports | 195 | 416 | 1,764 | 1,348 |
+| relays send their digests | 638 | 1,449 | 1,799 | 350 |
+| coordinators apply the digests | 657 | 1,361 | 1,758 | 397 |
+| coordinators make their partials | 936 | 1,495 | 1,790 | 295 |
+| coordinators answer | 1,287 | 1,724 | 1,798 | 74 |
+| coordinators plan the next beat | 1,429 | 1,626 | 1,798 | 172 |
+| clients have usable answers | 929 | 1,227 | 1,846 | 619 |
+
+| threads | count | busy ms a beat | the busiest | until 90% are done, ms | computing | in the kernel | waiting for a core | idle or collecting |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| agents | 64 | 67 | 69 | 416 | 11% | 2% | 27% | 60% |
+| relays | 32 | 228 | 324 | 1,449 | 14% | 1% | 10% | 75% |
+| coordinators | 4 | 1,088 | 1,101 | 1,724 | 58% | 5% | 10% | 27% |
+
+The kernel's time is sending and receiving. Of about 3,000 samples of a coordinator's and some relays' threads in native code, 96% were waiting for a socket, and none was on a disk.
+The collector paused a coordinator for 1.8% of the time, a process of relays for 1.0%, and one of agents for 3.1%. The longest pauses were 114, 86 and 150 ms.
+
+**Coordinators are busy.** One thread computes for 1.1 s of each beat, even with a third of the queries shed. A quarter of that applies digests, a fifth folds and summarises them,
+a third answers, and an eighth follows the roster and the queries. All four are within 1.2% of their mean, so none is last for being slower or having more work.
+
+**Agents and relays wait.** The bench spreads the reports over 350 ms, since its one machine cannot send them sooner, and even so an agent waits for a core twice as long as it runs.
+The busiest thread of relays has 42% more work than the mean. Why some agents and relays go on until the end of the beat was not traced.
+
+So each coordinator's thread must be given less to do, both by doing less and by using more threads. The next cost is the bench's own crowding, which only separate machines can remove.
+
+## The bench's first steps
+
+The fleet was 5.7 s behind at its first step, 1.2 s at the 7th and 0.7 s at the 18th, where windows fill, and under 0.35 s otherwise. The limit is 0.5 s, so [the run fails](bugs/bug-611-false-offences.md).
+In the first 13 s its players took 97 core-seconds, against 29 when steady, and its collector took 34. To keep the schedule, about 70 core-seconds would have to fit into 2.3 s, which is 30 cores
+beside the relays and coordinators. The profile of a first scrape is flat: its largest part, playing the recording into new windows, is a fifth.
+
+| option | why not |
+| --- | --- |
+| Start the exporters one by one in the warm-up. | It changes the workload, and spares the cluster a cold start that it must survive. |
+| Give each agent a false scrape beforehand, to build its windows. | The agents would then hold samples that the judge does not know of. |
+| Leave the warm-up out of the limit. | That was done once, and undone as an easing. |
+| Give the fleet its own machines. | Chosen for runs that must pass. On one machine of 32 cores the run still fails for its lag. |
