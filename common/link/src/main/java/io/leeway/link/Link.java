@@ -24,6 +24,16 @@ public interface Link {
     return Long.MAX_VALUE;
   }
 
+  /**
+   * Goes on with a frame that the listener has put aside, as if it were being delivered now. So the
+   * link skips it if it has ended, ends if the frame is refused, and charges its sender the time.
+   *
+   * @param spentUs the processor time that the frame has taken meanwhile
+   */
+  default void resume(long spentUs, Runnable handling) {
+    handling.run();
+  }
+
   /** Opens links. */
   interface Dialer {
     /** Returns at once. Frames wait for the connection; if it fails the listener is told later. */

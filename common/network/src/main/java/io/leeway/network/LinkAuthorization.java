@@ -71,7 +71,7 @@ final class LinkAuthorization {
    * Handles what the sender sent, and charges a relay's zone for the time. Only the thread's own
    * processor time counts, so no zone is charged for a pause of the process or a busy machine.
    */
-  void runCharged(Runnable handling) {
+  void runCharged(long earlierUs, Runnable handling) {
     if (sender == null || sender.role() != Role.RELAY) {
       handling.run();
       return;
@@ -81,7 +81,7 @@ final class LinkAuthorization {
       handling.run();
     } finally {
       long spentUs = NANOSECONDS.toMicros(THREADS.getCurrentThreadCpuTime() - beganNs);
-      links.quotaOf(sender.zone()).chargeTime(spentUs, Clock.SYSTEM.monotonicUs());
+      links.quotaOf(sender.zone()).chargeTime(earlierUs + spentUs, Clock.SYSTEM.monotonicUs());
     }
   }
 

@@ -117,6 +117,11 @@ final class TcpLink implements Link, TcpConnection.Listener {
   }
 
   @Override
+  public void resume(long spentUs, Runnable handling) {
+    handle(() -> requireNonNull(authorization).runCharged(spentUs, handling));
+  }
+
+  @Override
   public @Nullable Pins pins() {
     return authorization == null ? null : authorization.pins();
   }
@@ -243,7 +248,7 @@ final class TcpLink implements Link, TcpConnection.Listener {
     handle(
         () -> {
           LinkAuthorization sender = requireNonNull(authorization);
-          sender.runCharged(arrival);
+          sender.runCharged(0, arrival);
           sender.chargeHeld(endpoint.heldBytes());
         });
   }

@@ -49,6 +49,8 @@ import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.share.Subscribers;
 import io.leeway.coordinator.survey.Surveyor;
 import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.coordinator.thread.Workers;
+import io.leeway.coordinator.zone.DigestBatch;
 import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.coordinator.zone.RosterUpdater;
 import io.leeway.coordinator.zone.SilenceRetirer;
@@ -102,6 +104,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final Failover failover;
   private final SilenceRetirer silenceRetirer;
   private final RelayManager relayManager;
+  private final DigestBatch digests;
   private final ProfileKeeper profiles;
   private final BusyHeartbeats busyHeartbeats;
   private final Sharing sharing;
@@ -140,10 +143,19 @@ public final class Coordinator implements StateMachine, Link.Listener {
       CatalogLog log,
       AnswerListener answerListener,
       FailureListener failures) {
-    this(config, clock, random, dialer, log, answerListener, failures, Progress.IGNORED);
+    this(
+        config,
+        clock,
+        random,
+        dialer,
+        log,
+        answerListener,
+        failures,
+        Progress.IGNORED,
+        Workers.NONE);
   }
 
-  /** Creates one that tells {@code steps} of each step of its work, so that they can be counted. */
+  /** Creates one that has more threads, and tells {@code steps} of each step of its own work. */
   public Coordinator(
       CoordinatorConfig config,
       Clock clock,
@@ -152,7 +164,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
       CatalogLog log,
       AnswerListener answerListener,
       FailureListener failures,
-      Progress steps) {
+      Progress steps,
+      Workers workers) {
     Wiring wiring = new Wiring();
     Announce announcement = new Announce(config.id(), config.address(), config.httpAddress());
     this.config = config;
@@ -180,6 +193,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             decisions,
             new RosterUpdater(replica, clock.monotonicUs()),
             wiring);
+    this.digests = new DigestBatch(relayManager, workers, wallClock);
     this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager, steps);
     QueryBudget budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
     this.timeBudget = budget.time();
@@ -293,7 +307,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     if (peer == null) {
       if (frame instanceof PeerHello hello) {
         peers.onHello(link, hello);
-      } else {
+      } else if (!digests.hold(link, frame)) {
         relayManager.onFrame(link, frame, now);
       }
     } else {
@@ -328,6 +342,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   }
 
   private long doWhatIsDue() {
+    digests.release();
     if (loader.isLoading()) {
       loader.takeTurn();
       busyHeartbeats.onStep();

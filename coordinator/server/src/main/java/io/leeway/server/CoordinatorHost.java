@@ -7,6 +7,7 @@ import io.leeway.coordinator.Coordinator;
 import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.failure.FailureLog;
 import io.leeway.coordinator.frame.CoordinatorFrames;
+import io.leeway.model.roster.Progress;
 import io.leeway.network.Addresses;
 import io.leeway.network.EventLoops;
 import io.leeway.network.MachineRunner;
@@ -33,6 +34,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** A running coordinator: its thread, its links, its view of the catalog, and its HTTP API. */
 public final class CoordinatorHost implements AutoCloseable {
+  /** With more, the part of a beat that they share is too short to gain from them. */
+  private static final int MOST_WORKERS = 7;
+
   /** What undoes each step of starting, the latest first. */
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
@@ -108,6 +112,9 @@ public final class CoordinatorHost implements AutoCloseable {
     Credentials forCatalog = options.externalZooKeeper() ? null : options.credentials();
     ZooKeeperLog log = new ZooKeeperLog(options.catalog(), forCatalog, options.stateDir(), runner);
     closers.push(log::close);
+    WorkerPool workers =
+        new WorkerPool(Math.min(MOST_WORKERS, Runtime.getRuntime().availableProcessors() - 1));
+    closers.push(workers::close);
     TcpLinks links =
         new TcpLinks(
             CoordinatorFrames.WIRE, loops, runner, meter.atCoordinator(), options.credentials());
@@ -130,7 +137,9 @@ public final class CoordinatorHost implements AutoCloseable {
                       links,
                       log,
                       api.answerListener(),
-                      new FailureLog());
+                      new FailureLog(),
+                      Progress.IGNORED,
+                      workers);
               log.start(made.logListener());
               Witnesses witnesses = new Witnesses(made, runner, log, options.credentials());
               closers.push(witnesses::close);

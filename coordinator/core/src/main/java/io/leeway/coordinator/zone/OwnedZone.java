@@ -96,6 +96,8 @@ public final class OwnedZone {
   private TimeProofs proofs = new TimeProofs();
   private Timetable timetable = Timetable.DEFAULT;
 
+  private @Nullable EarlyRead earlyRead;
+  private long stepsOfFirstDigest;
   private long assignedAtUs;
   private long soughtAtBeatUs;
   private long agentsFoundAtUs = Long.MIN_VALUE / 2;
@@ -305,15 +307,34 @@ public final class OwnedZone {
         : null;
   }
 
-  /** Applies a digest to its session. If this throws, the session must end. */
-  Claims read(RelaySession session, Digest digest, long nowUs) {
+  /** Returns the task that does the costly part of the next {@link #read}, of the same digest. */
+  EarlyRead readEarly(RelaySession session, Digest digest, long nowUs) {
+    earlyRead = new EarlyRead(session, stepsOfFirstDigest, () -> apply(session, digest, nowUs));
+    return earlyRead;
+  }
+
+  /** Other zones may do this at the same time, so it must change only what is this zone's own. */
+  private Claims apply(RelaySession session, Digest digest, long nowUs) {
     require(digestBudget.tryTake(nowUs), "the zone's digests take too much work");
     long stepsBefore = session.steps();
     Claims claims = session.apply(digest);
+    long steps = session.steps() - stepsBefore;
+    digestBudget.take(steps, nowUs);
+    stepsOfFirstDigest = digest.first() ? steps : stepsOfFirstDigest;
+    return claims;
+  }
+
+  /** Applies a digest to its session. If this throws, the session must end. */
+  Claims read(RelaySession session, Digest digest, long nowUs) {
+    EarlyRead early = earlyRead;
+    earlyRead = null;
+    Claims claims =
+        early != null && early.session() == session
+            ? early.outcome()
+            : apply(session, digest, nowUs);
     reports.onDigest(session);
     seekSilent(claims, nowUs);
     session.noteOverheard(source -> mayStandbyHear(source, nowUs));
-    digestBudget.take(session.steps() - stepsBefore, nowUs);
     lastPresent = digest.presence().present();
     for (StandbyReach reach : reaches.values()) {
       reach.onPresent(lastPresent, timetable.beatUs(), nowUs);

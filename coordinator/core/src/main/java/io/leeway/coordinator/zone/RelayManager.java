@@ -60,6 +60,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Every relay that is connected: those of this coordinator's zones, and those held in reserve. */
 public final class RelayManager {
@@ -235,6 +236,22 @@ public final class RelayManager {
         containFailure(connection, () -> onOwnedZoneFrame(ownedZone, connection, frame, now));
       }
     }
+  }
+
+  /**
+   * Returns the task that applies a digest, which must be the link's next frame to be handled. It
+   * returns null if the digest is of no session.
+   */
+  @Nullable EarlyRead readEarly(Link link, Digest digest, long nowUs) {
+    RelayConnection connection = connections.on(link);
+    OwnedZone ownedZone = connection == null ? null : ownedZones.get(connection.hello().zone());
+    if (connection == null || ownedZone == null) {
+      return null;
+    }
+    RelaySession relaySession = ownedZone.sessionOf(connection, digest.session());
+    return relaySession == null
+        ? null
+        : ownedZone.readEarly(relaySession, confined(digest, connection, ownedZone), nowUs);
   }
 
   public void onClosed(Link link) {

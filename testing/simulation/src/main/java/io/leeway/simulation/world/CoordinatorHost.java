@@ -86,7 +86,8 @@ public final class CoordinatorHost extends Host {
             world.log().connect(life, () -> coordinator().logListener()),
             answerListenerOfEachLife.apply(this),
             FailureListener.RETHROW,
-            processor());
+            processor(),
+            world.workers());
     return coordinator;
   }
 

@@ -103,6 +103,11 @@ final class Socket implements Link, LinkSockets {
     }
   }
 
+  @Override
+  public void resume(long spentUs, Runnable handling) {
+    receive(handling);
+  }
+
   /** Closes as the kernel does for a killed process: frames that await a resend are lost. */
   void abort() {
     if (!closed) {

@@ -5,6 +5,7 @@ import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.share.Answering;
+import io.leeway.coordinator.thread.Workers;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.relay.RelayConfig;
@@ -32,9 +33,20 @@ public final class World {
   private final List<CoordinatorHost> coordinators = new ArrayList<>();
   private final List<RelayHost> relays = new ArrayList<>();
 
+  private Workers workers = Workers.NONE;
+
   public World(long seed) {
     this.random = new SplittableRandom(seed);
     this.network = new Network(timeline, random);
+  }
+
+  /** Lends these workers to every coordinator that starts from now on. */
+  public void setWorkers(Workers workers) {
+    this.workers = workers;
+  }
+
+  Workers workers() {
+    return workers;
   }
 
   public Timeline timeline() {

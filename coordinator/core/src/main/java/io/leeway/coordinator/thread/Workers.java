@@ -1,0 +1,36 @@
+package io.leeway.coordinator.thread;
+
+import java.util.List;
+
+/**
+ * Runs a coordinator's tasks side by side, while its own thread takes part and does nothing else.
+ * So a task may read any of the coordinator's state, but may write only what no other task uses.
+ */
+public interface Workers {
+  /** A coordinator that has one core does every task itself. */
+  Workers NONE =
+      new Workers() {
+        @Override
+        public int count() {
+          return 0;
+        }
+
+        @Override
+        public long[] runAll(List<Runnable> tasks, int helpers) {
+          tasks.forEach(Runnable::run);
+          return new long[tasks.size()];
+        }
+      };
+
+  /** Returns how many threads can help the caller's. */
+  int count();
+
+  /**
+   * Runs each task once, in any order, and returns when all have ended. If any has thrown, so does
+   * this.
+   *
+   * @param helpers the most threads that are worth waking
+   * @return the processor time that each task took, in microseconds
+   */
+  long[] runAll(List<Runnable> tasks, int helpers);
+}

@@ -1,0 +1,80 @@
+package io.leeway.coordinator.zone;
+
+import io.leeway.coordinator.thread.Workers;
+import io.leeway.link.Frame;
+import io.leeway.link.Link;
+import io.leeway.link.Stamp;
+import io.leeway.link.evidence.Digest;
+import io.leeway.protocol.time.WallClock;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Holds the digests that come between two polls, so that {@link Workers} can apply them to their
+ * sessions side by side. The frames are then handled one at a time, in the order of each link.
+ */
+public final class DigestBatch {
+  /** Waking a thread is worth it for about a millisecond of work. */
+  private static final long STEPS_PER_HELPER = 10_000;
+
+  private final RelayManager relays;
+  private final Workers workers;
+  private final WallClock clock;
+
+  /** Each list has a digest, and then whatever its link has brought since. */
+  private Map<Link, List<Frame>> held = new LinkedHashMap<>();
+
+  public DigestBatch(RelayManager relays, Workers workers, WallClock clock) {
+    this.relays = relays;
+    this.workers = workers;
+    this.clock = clock;
+  }
+
+  /** Returns whether it has kept a relay's frame for later. A stamp may overtake any other. */
+  public boolean hold(Link link, Frame frame) {
+    List<Frame> frames = held.get(link);
+    if (frames != null && !(frame instanceof Stamp)) {
+      frames.add(frame);
+      return true;
+    } else if (workers.count() > 0 && frame instanceof Digest) {
+      held.put(link, new ArrayList<>(List.of(frame)));
+      return true;
+    }
+    return false;
+  }
+
+  /** Handles all the frames that it holds. */
+  public void release() {
+    if (held.isEmpty()) {
+      return;
+    }
+    Map<Link, List<Frame>> batch = held;
+    held = new LinkedHashMap<>();
+
+    long[] spentUs = applyFirstDigests(batch);
+    int index = 0;
+    for (Map.Entry<Link, List<Frame>> ofLink : batch.entrySet()) {
+      Link link = ofLink.getKey();
+      long unchargedUs = spentUs[index++];
+      for (Frame frame : ofLink.getValue()) {
+        link.resume(unchargedUs, () -> relays.onFrame(link, frame, clock.read()));
+        unchargedUs = 0;
+      }
+    }
+  }
+
+  /** A zone has one session and a session has one link, so no two tasks share a zone. */
+  private long[] applyFirstDigests(Map<Link, List<Frame>> batch) {
+    long nowUs = clock.read().monotonicUs();
+    List<Runnable> tasks = new ArrayList<>();
+    long steps = 0;
+    for (Map.Entry<Link, List<Frame>> ofLink : batch.entrySet()) {
+      EarlyRead read = relays.readEarly(ofLink.getKey(), (Digest) ofLink.getValue().get(0), nowUs);
+      tasks.add(read == null ? () -> {} : read);
+      steps += read == null ? 0 : read.expectedSteps();
+    }
+    return workers.runAll(tasks, (int) Math.min(workers.count(), steps / STEPS_PER_HELPER));
+  }
+}
