@@ -48,8 +48,13 @@ final class HolderIndex {
     return zone == version;
   }
 
-  Holding holdersOf(SoughtSeries sought) {
-    String key = sought.keyAmong(labels);
+  Set<String> labels() {
+    return labels;
+  }
+
+  /** Takes a set that has all of its {@link #labels}. */
+  Holding holdersOf(SoughtSeries sought, Set<String> among) {
+    String key = sought.keyAmong(among);
     Holding holding = bySought.get(key);
     if (holding == null) {
       if (bySought.size() == MOST_KEPT) {

@@ -35,7 +35,7 @@ public final class SoughtSeries {
 
   private @Nullable String text;
   private @Nullable Set<String> narrowedLabels;
-  private SoughtSeries narrowed = this;
+  private String narrowed = "";
 
   private SoughtSeries(
       @Nullable SeriesSelector selector, List<SoughtSeries> parts, boolean needsAllParts) {
@@ -102,10 +102,11 @@ public final class SoughtSeries {
    */
   String keyAmong(Set<String> labels) {
     if (labels != narrowedLabels && !labels.equals(narrowedLabels)) {
-      narrowed = testingOnly(labels);
+      // Equal keys are compared for every zone, which is quick only if they are the same object.
+      narrowed = testingOnly(labels).toString().intern();
     }
     narrowedLabels = labels;
-    return narrowed.toString();
+    return narrowed;
   }
 
   @Override

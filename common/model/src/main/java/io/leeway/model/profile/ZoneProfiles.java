@@ -47,15 +47,20 @@ public final class ZoneProfiles {
 
   /** Sorts the servers of one version of the zone. It returns the same object while it can. */
   public Holding holdersOf(SoughtSeries sought, Zone zone) {
+    HolderIndex index = indexOf(zone);
+    return index.holdersOf(sought, index.labels());
+  }
+
+  HolderIndex indexOf(Zone zone) {
     for (HolderIndex index : indexes) {
       if (index.isOf(zone)) {
-        return index.holdersOf(sought);
+        return index;
       }
     }
     if (indexes.size() == VERSIONS_INDEXED) {
       indexes.removeLast();
     }
     indexes.addFirst(new HolderIndex(zone, this));
-    return indexes.getFirst().holdersOf(sought);
+    return indexes.getFirst();
   }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -108,6 +109,17 @@ public final class MissingMembers {
     List<Part> list(int mostLater);
   }
 
+  /** The last result of {@link #ofOverlapping} of which these were the first. */
+  private record Overlap(
+      List<MissingMembers> all, int members, boolean areAlike, MissingMembers result) {}
+
+  /** The last result of {@link #notCounting}. */
+  private record Recount(Zone zone, BitSet positions, MissingMembers result) {}
+
+  private static final int REASONS = Reason.values().length;
+  private static final long LIVING = bitsOf(Reason::isOfLivingMember);
+  private static final long LASTING = bitsOf(Reason::isLasting);
+
   private final int count;
   private final @Nullable Reason gravest;
   private final Lister parts;
@@ -118,7 +130,24 @@ public final class MissingMembers {
   private final @Nullable MissingMembers counted;
   private final int countedElsewhere;
 
+  /** Whether {@link #parts()} has more than {@link #listedAtOnce()}. */
+  private final boolean hasLater;
+
+  /*
+   * A thousand queries may read one term, so what follows from its missing members is worked out
+   * once. Threads that race only repeat the work.
+   */
+  private volatile @Nullable List<Part> listedAtOnce;
+  private volatile @Nullable List<Part> living;
   private volatile @Nullable List<String> names;
+  private volatile @Nullable List<MissingMembers> byDifferingReason;
+  private volatile @Nullable Set<String> sources;
+  private @Nullable Servers @Nullable [] servers;
+  private @Nullable Overlap lastOverlap;
+  private @Nullable Recount lastRecount;
+
+  /** A bit for the reason of each part that is listed at once, or -1 until they are looked at. */
+  private volatile long reasons = -1;
 
   /** By the id of each member that is listed, the metrics and expressions that it lacks. */
   private volatile @Nullable Map<String, Set<String>> lacking;
@@ -130,11 +159,12 @@ public final class MissingMembers {
    *     all
    */
   public MissingMembers(int count, List<Part> parts) {
-    this(count, gravest(parts, Part::reason), mostLater -> parts, 0);
+    this(count, gravest(parts, Part::reason), mostLater -> parts, 0, false);
   }
 
-  private MissingMembers(int count, @Nullable Reason gravest, Lister parts, int later) {
-    this(count, gravest, parts, later, null, 0);
+  private MissingMembers(
+      int count, @Nullable Reason gravest, Lister parts, int later, boolean hasLater) {
+    this(count, gravest, parts, later, hasLater, null, 0);
   }
 
   private MissingMembers(
@@ -142,6 +172,7 @@ public final class MissingMembers {
       @Nullable Reason gravest,
       Lister parts,
       int later,
+      boolean hasLater,
       @Nullable MissingMembers counted,
       int countedElsewhere) {
     this.countedElsewhere = countedElsewhere;
@@ -150,17 +181,22 @@ public final class MissingMembers {
     this.gravest = gravest;
     this.parts = parts;
     this.later = later;
+    this.hasLater = hasLater;
   }
 
   /** Returns so many members of silent zones. Any thread may ask for their parts. */
   public static MissingMembers listedLater(int count, Supplier<Stream<Part>> parts) {
     return new MissingMembers(
-        count, Reason.ZONE_SILENT, most -> parts.get().limit(most).toList(), count);
+        count,
+        Reason.ZONE_SILENT,
+        most -> most == 0 ? List.of() : parts.get().limit(most).toList(),
+        count,
+        true);
   }
 
   /** Returns the same members, of which some may be in several parts. */
   public MissingMembers withRepeats() {
-    return later <= 0 ? this : new MissingMembers(count, gravest, parts, -1);
+    return later <= 0 ? this : new MissingMembers(count, gravest, parts, -1, hasLater);
   }
 
   /** Of values that have no member in common. */
@@ -168,11 +204,13 @@ public final class MissingMembers {
     List<MissingMembers> some = new ArrayList<>();
     int count = 0;
     int later = 0;
+    boolean hasLater = false;
     for (MissingMembers missing : all) {
       if (missing.count > 0) {
         some.add(missing);
         count += missing.count;
         later = Math.min(later, missing.later) < 0 ? -1 : later + missing.later;
+        hasLater |= missing.hasLater;
       }
     }
     if (some.size() <= 1) {
@@ -183,10 +221,11 @@ public final class MissingMembers {
         gravest(some, missing -> missing.gravest),
         mostLater -> {
           List<Part> parts = new ArrayList<>();
-          some.forEach(missing -> parts.addAll(missing.parts.list(mostLater)));
+          some.forEach(missing -> parts.addAll(missing.list(mostLater)));
           return parts;
         },
-        later);
+        later,
+        hasLater);
   }
 
   public int count() {
@@ -195,7 +234,71 @@ public final class MissingMembers {
 
   /** Returns a list that must not be changed. */
   public List<Part> parts() {
-    return parts.list(Integer.MAX_VALUE);
+    return list(Integer.MAX_VALUE);
+  }
+
+  /** Returns the servers that are listed. Only the coordinator's thread may ask. */
+  public Servers servers() {
+    return count == 0 ? Servers.NONE : serversAt(REASONS, null);
+  }
+
+  /** Returns those of the {@link #servers()} that are missing for one reason. */
+  public Servers servers(Reason reason) {
+    return isAnyFor(reason) || (hasLater && reason == Reason.ZONE_SILENT)
+        ? serversAt(reason.ordinal(), reason)
+        : Servers.NONE;
+  }
+
+  /** Returns whether any is missing for a reason, but for those that are listed later. */
+  public boolean isAnyFor(Reason reason) {
+    return (reasons() & 1L << reason.ordinal()) != 0;
+  }
+
+  /** Returns whether any server is heard, but does not know its value. */
+  public boolean isAnyLiving() {
+    return (reasons() & LIVING) != 0;
+  }
+
+  private Servers serversAt(int index, @Nullable Reason reason) {
+    if (servers == null) {
+      servers = new Servers[REASONS + 1];
+    }
+    Servers known = servers[index];
+    if (known == null) {
+      boolean needsAll = reason == null || reason == Reason.ZONE_SILENT;
+      known = Servers.of(needsAll ? parts() : listedAtOnce(), reason);
+      servers[index] = known;
+    }
+    return known;
+  }
+
+  private long reasons() {
+    long known = count == 0 ? 0 : reasons;
+    if (known < 0) {
+      known = 0;
+      for (Part part : listedAtOnce()) {
+        known |= 1L << part.reason().ordinal();
+      }
+      reasons = known;
+    }
+    return known;
+  }
+
+  private static long bitsOf(Predicate<Reason> test) {
+    return Stream.of(Reason.values()).filter(test).mapToLong(one -> 1L << one.ordinal()).sum();
+  }
+
+  private List<Part> list(int mostLater) {
+    return hasLater && mostLater > 0 ? parts.list(mostLater) : listedAtOnce();
+  }
+
+  private List<Part> listedAtOnce() {
+    List<Part> known = listedAtOnce;
+    if (known == null) {
+      known = parts.list(0);
+      listedAtOnce = known;
+    }
+    return known;
   }
 
   /** The first {@link #MAX_NAMES} ids. */
@@ -203,7 +306,7 @@ public final class MissingMembers {
     List<String> known = count == 0 ? List.of() : names;
     if (known == null) {
       Set<String> first = new ObjectLinkedOpenHashSet<>(Math.min(count, MAX_NAMES));
-      for (Iterator<Part> rest = parts.list(MAX_NAMES).iterator();
+      for (Iterator<Part> rest = list(MAX_NAMES).iterator();
           rest.hasNext() && first.size() < MAX_NAMES; ) {
         Part part = rest.next();
         String[] ids = new String[part.sources().size()];
@@ -224,10 +327,19 @@ public final class MissingMembers {
    * silent zones may be left out, since they are costly to list.
    */
   public List<MissingMembers> byDifferingReason() {
-    List<Part> listed = count == 0 ? List.of() : counted().parts.list(0);
-    if (listed.isEmpty() || listed.stream().allMatch(part -> part.reason() == gravest)) {
+    long ofCounted = counted().reasons();
+    if (ofCounted == 0 || (gravest != null && ofCounted == 1L << gravest.ordinal())) {
       return List.of();
     }
+    List<MissingMembers> known = byDifferingReason;
+    if (known == null) {
+      known = divide(counted().listedAtOnce());
+      byDifferingReason = known;
+    }
+    return known;
+  }
+
+  private static List<MissingMembers> divide(List<Part> listed) {
     Map<Reason, List<Part>> alike = new EnumMap<>(Reason.class);
     for (Part part : listed) {
       alike.computeIfAbsent(part.reason(), unused -> new ArrayList<>()).add(part);
@@ -239,6 +351,10 @@ public final class MissingMembers {
 
   /** Returns true if both list all their members, and the same ones in the same order. */
   public boolean areListedAs(MissingMembers others) {
+    Overlap known = lastOverlap;
+    if (known != null && known.areAlike() && known.all().contains(others)) {
+      return true;
+    }
     List<Part> own = parts();
     List<Part> theirs = others.parts();
     if (count != others.count || own.size() != theirs.size()) {
@@ -258,7 +374,10 @@ public final class MissingMembers {
 
   /** Takes some undescribed runs, which are never listed later. */
   boolean includeAnyOf(Zone zone, BitSet positions) {
-    for (Part part : parts.list(0)) {
+    if (!isAnyFor(Reason.NOT_ENROLLED) && !isAnyFor(Reason.DUPLICATE_SOURCE)) {
+      return false;
+    }
+    for (Part part : listedAtOnce()) {
       if (part.zone() == zone && part.sources().anyIn(positions)) {
         return true;
       }
@@ -273,7 +392,7 @@ public final class MissingMembers {
 
   /** Returns whether any of them is alive, and {@linkplain Reason#isLasting lastingly} missing. */
   boolean isAnyLasting() {
-    return count > 0 && parts.list(0).stream().anyMatch(part -> part.reason().isLasting());
+    return (reasons() & LASTING) != 0;
   }
 
   /**
@@ -284,24 +403,38 @@ public final class MissingMembers {
   }
 
   boolean isAnyWarmingUp() {
-    return count > 0 && parts.list(0).stream().anyMatch(part -> part.reason() == Reason.WARMING_UP);
+    return isAnyFor(Reason.WARMING_UP);
   }
 
   /** Returns the parts whose servers are heard, but do not know their values. */
   public List<Part> living() {
-    return count == 0
-        ? List.of()
-        : parts.list(0).stream().filter(part -> part.reason().isOfLivingMember()).toList();
+    List<Part> known = isAnyLiving() ? living : List.of();
+    if (known == null) {
+      known = listedAtOnce().stream().filter(part -> part.reason().isOfLivingMember()).toList();
+      living = known;
+    }
+    return known;
   }
 
   /** A partial may count a member without naming it. */
   public boolean areAllListed() {
-    return lacking().size() >= count;
+    return sources().size() >= count;
   }
 
   /** The ids of all that are listed. */
   public Set<String> sources() {
-    return Collections.unmodifiableSet(lacking().keySet());
+    Set<String> known = sources;
+    if (known == null) {
+      Set<String> ids = new HashSet<>();
+      for (Part part : parts()) {
+        for (int member = 0; member < part.sources().size(); member++) {
+          ids.add(part.id(member));
+        }
+      }
+      known = Collections.unmodifiableSet(ids);
+      sources = known;
+    }
+    return known;
   }
 
   /**
@@ -312,6 +445,12 @@ public final class MissingMembers {
   }
 
   public boolean areAllAmong(Excused excused) {
+    for (Part part : listedAtOnce()) {
+      // Nearly always one of the first few is not excused, and the others need no names.
+      if (part.sources().size() > 0 && !excused.contains(part.id(0))) {
+        return false;
+      }
+    }
     return areAllListed() && sources().stream().allMatch(excused::contains);
   }
 
@@ -339,32 +478,42 @@ public final class MissingMembers {
 
   /** Returns the same members, of which some in one zone are left out of {@link #counted}. */
   MissingMembers notCounting(Zone zone, BitSet positions) {
-    if (!includeAnyOf(zone, positions)) {
-      return this;
+    Recount known = lastRecount;
+    if (known == null || known.zone() != zone || !known.positions().equals(positions)) {
+      if (!includeAnyOf(zone, positions)) {
+        return this;
+      }
+      known = new Recount(zone, (BitSet) positions.clone(), recount(zone, positions));
+      lastRecount = known;
     }
+    return known.result();
+  }
+
+  private MissingMembers recount(Zone zone, BitSet positions) {
     Lister others =
         mostLater ->
-            parts.list(mostLater).stream()
+            list(mostLater).stream()
                 .map(part -> part.zone() == zone ? part.besides(positions) : part)
                 .filter(part -> part.sources().size() > 0)
                 .toList();
     Set<String> leftOut = new HashSet<>();
-    for (Part part : parts.list(0)) {
+    for (Part part : listedAtOnce()) {
       if (part.zone() == zone) {
         part.sources().within(positions).stream().forEach(at -> leftOut.add(zone.member(at).id()));
       }
     }
     List<Part> rest = others.list(later < 0 ? Integer.MAX_VALUE : 0);
     for (Part part : rest) {
-      for (int member = 0; member < part.sources().size(); member++) {
+      for (int member = 0; !leftOut.isEmpty() && member < part.sources().size(); member++) {
         leftOut.remove(part.id(member));
       }
     }
     Reason reason =
         Result.worse(gravest(rest, Part::reason), later > 0 ? Reason.ZONE_SILENT : null);
     MissingMembers left =
-        new MissingMembers(countDistinct(rest) + Math.max(0, later), reason, others, later);
-    return new MissingMembers(count, gravest, parts, later, left, leftOut.size());
+        new MissingMembers(
+            countDistinct(rest) + Math.max(0, later), reason, others, later, hasLater);
+    return new MissingMembers(count, gravest, this::list, later, hasLater, left, leftOut.size());
   }
 
   /**
@@ -385,20 +534,44 @@ public final class MissingMembers {
 
   /** Those that any lacks, of so many members in all. Any that is not listed may count twice. */
   static MissingMembers ofOverlapping(List<MissingMembers> all, int members) {
-    MissingMembers both = ofDisjoint(all);
-    if (both.count == 0) {
+    MissingMembers first = null;
+    for (int index = all.size() - 1; index >= 0; index--) {
+      first = all.get(index).count > 0 ? all.get(index) : first;
+    }
+    if (first == null) {
       return NONE;
     }
-    int most = all.stream().mapToInt(MissingMembers::count).max().orElse(0);
-    if (most == both.count || most >= members || all.stream().allMatch(all.get(0)::areListedAs)) {
-      // One lacks all that any does, as when a query is new, so nobody need be looked at.
-      return new MissingMembers(Math.min(members, most), both.gravest, both.parts, -1);
+    Overlap known = first.lastOverlap;
+    if (known == null || known.members() != members || !known.all().equals(all)) {
+      known = overlapOf(all, members);
+      first.lastOverlap = known;
     }
-    List<Part> listed = both.parts();
-    int listedTwice =
-        listed.stream().mapToInt(part -> part.sources().size()).sum() - countDistinct(listed);
-    return new MissingMembers(
-        Math.min(members, both.count - listedTwice), both.gravest, both.parts, -1);
+    return known.result();
+  }
+
+  private static Overlap overlapOf(List<MissingMembers> all, int members) {
+    MissingMembers both = ofDisjoint(all);
+    int most = 0;
+    for (MissingMembers some : all) {
+      most = Math.max(most, some.count);
+    }
+    // One may lack all that any does, as when a query is new, and then nobody need be looked at.
+    boolean isOneEnough = most == both.count || most >= members;
+    boolean areAlike = !isOneEnough;
+    for (int index = 0; areAlike && index < all.size(); index++) {
+      areAlike = all.get(0).areListedAs(all.get(index));
+    }
+    int count = most;
+    if (!isOneEnough && !areAlike) {
+      List<Part> listed = both.parts();
+      count =
+          both.count
+              - listed.stream().mapToInt(part -> part.sources().size()).sum()
+              + countDistinct(listed);
+    }
+    MissingMembers result =
+        new MissingMembers(Math.min(members, count), both.gravest, both.parts, -1, both.hasLater);
+    return new Overlap(all, members, areAlike, result);
   }
 
   private static int countDistinct(List<Part> parts) {

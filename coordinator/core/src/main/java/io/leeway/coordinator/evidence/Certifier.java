@@ -212,6 +212,7 @@ public final class Certifier {
     private final AbsentZones absentZones;
     private final Roster answeredBy;
     private final TermResults results;
+    private final HolderCount.Known holders = new HolderCount.Known(view.profiles());
     private final Map<Group, Evaluation> evaluations = new IdentityHashMap<>();
     private final Map<Group, List<Group>> lenders = new IdentityHashMap<>();
     private final Map<Loan, Integer> membersOfLoans = new HashMap<>();
@@ -412,9 +413,7 @@ public final class Certifier {
         if (ofCount.count() > 0 && !(expression.terms().get(0).reduction() instanceof TopK)) {
           MissingMembers ofValue = resultOf(group.terms().get(0)).missingMembers();
           if (!ofCount.areListedAs(ofValue)
-              && !Servers.of(ofCount, any -> true)
-                  .without(Servers.of(ofValue, any -> true))
-                  .isEmpty()) {
+              && !ofCount.servers().without(ofValue.servers()).isEmpty()) {
             return false;
           }
         }
@@ -725,7 +724,7 @@ public final class Certifier {
       ResolvedTerm term = group.terms().get(index);
       SoughtSeries sought =
           group.isSharing() ? group.groupQuery().soughtBy(asked.terms().get(index)) : term.sought();
-      return new HolderCount(sought, term.resolveMembers(answeredBy), view.profiles());
+      return new HolderCount(sought, term.resolveMembers(answeredBy), holders, group.isSharing());
     }
 
     private static Map<Term, Pick> picksOf(Group group, Query asked) {

@@ -5,16 +5,35 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.profile.Holding;
+import io.leeway.model.profile.Holdings;
 import io.leeway.model.profile.ProfileView;
 import io.leeway.model.profile.SoughtSeries;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntPredicate;
 
 /** Counts the holders of one term: the ready members whose profiles may pass its selectors. */
-record HolderCount(SoughtSeries sought, MemberSet members, ProfileView profiles) {
+record HolderCount(SoughtSeries sought, MemberSet members, Known known, boolean isShared) {
+  /** What one batch has found, so that the queries of a shared term count its holders once. */
+  static final class Known {
+    private final Holdings holdings;
+    private final Map<Among, Missing> missing = new HashMap<>();
+    private final Map<Among, Counted> holders = new HashMap<>();
+
+    Known(ProfileView profiles) {
+      this.holdings = new Holdings(profiles);
+    }
+  }
+
+  /** Some series, and an object that stands for the servers among which they are sought. */
+  private record Among(Holdings.Kind kind, Object servers) {}
+
+  private record Counted(int holders, boolean areAll) {}
+
   /**
    * The missing members that may have the term's series.
    *
@@ -31,6 +50,17 @@ record HolderCount(SoughtSeries sought, MemberSet members, ProfileView profiles)
   }
 
   Missing missingFrom(TermResult term) {
+    Missing found = isShared ? known.missing.get(among(term.missingMembers())) : null;
+    if (found == null) {
+      found = countMissing(term);
+      if (isShared) {
+        known.missing.put(among(term.missingMembers()), found);
+      }
+    }
+    return found;
+  }
+
+  private Missing countMissing(TermResult term) {
     int profiled = 0;
     int all = 0;
     int warmingUp = 0;
@@ -53,17 +83,32 @@ record HolderCount(SoughtSeries sought, MemberSet members, ProfileView profiles)
    * first zone that makes it so, which for a common metric is one of the first few.
    */
   boolean isEnough(IntPredicate isEnough) {
+    Counted found = isShared ? known.holders.get(among(members.edition())) : null;
+    if (found == null || !(found.areAll() || isEnough.test(found.holders()))) {
+      found = countUntil(isEnough);
+      if (isShared) {
+        known.holders.put(among(members.edition()), found);
+      }
+    }
+    return isEnough.test(found.holders());
+  }
+
+  private Among among(Object servers) {
+    return new Among(known.holdings.kindOf(sought), servers);
+  }
+
+  private Counted countUntil(IntPredicate isEnough) {
     int holders = 0;
     for (MemberSet.Slice slice : members.slices()) {
       Zone zone = slice.zone();
       if (!zone.isOfUnenrolled()) {
         holders += countIn(slice.positions(), holdingIn(zone).holders());
         if (isEnough.test(holders)) {
-          return true;
+          return new Counted(holders, /* areAll= */ false);
         }
       }
     }
-    return false;
+    return new Counted(holders, /* areAll= */ true);
   }
 
   /** A new server's profile can take half a minute to reach the coordinators of other zones. */
@@ -77,7 +122,7 @@ record HolderCount(SoughtSeries sought, MemberSet members, ProfileView profiles)
   }
 
   private Holding holdingIn(Zone zone) {
-    return profiles.of(zone).holdersOf(sought, zone);
+    return known.holdings.of(sought, zone);
   }
 
   private static int countIn(Positions positions, BitSet chosen) {

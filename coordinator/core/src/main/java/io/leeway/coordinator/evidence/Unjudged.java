@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Servers;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
@@ -66,13 +67,11 @@ final class Unjudged {
 
   /** Returns whether a rule about reboots lacks the very samples that would show one. */
   static boolean mayHideReboot(Query query, List<TermResult> terms) {
-    return query.alert() != null
-        && terms.stream()
-            .anyMatch(
-                term ->
-                    term.missing() > 0
-                        && !Servers.of(term.missingMembers(), Reason.WARMING_UP::equals).isEmpty())
-        && Liveness.looksForReboots(query.expression().syntax());
+    boolean isAnyWarmingUp = false;
+    for (int index = 0; query.alert() != null && index < terms.size(); index++) {
+      isAnyWarmingUp |= terms.get(index).missingMembers().isAnyFor(Reason.WARMING_UP);
+    }
+    return isAnyWarmingUp && Liveness.looksForReboots(query.expression().syntax());
   }
 
   /**
@@ -103,13 +102,13 @@ final class Unjudged {
             || (Labels.areOpen(term.keys())
                 && Labels.areOpen(query.expression().formula().labels()));
     boolean hasAnyToFollow =
-        isOfEach || !bySpell[0].isEmpty() || !result.missingMembers().living().isEmpty();
+        isOfEach || !bySpell[0].isEmpty() || result.missingMembers().isAnyLiving();
     if (result.isSettled() && hasAnyToFollow) {
-      Servers now = Servers.of(result.missingMembers(), Reason.VALUE_UNKNOWN::equals);
+      Servers now = result.missingMembers().servers(Reason.VALUE_UNKNOWN);
       followSpells(now, result);
       if (isOfEach && Liveness.looksForTheDead(query)) {
         // An expected server that never starts has no lease to run out.
-        now = now.with(Servers.of(result.missingMembers(), Reason.NOT_ENROLLED::equals));
+        now = now.with(result.missingMembers().servers(Reason.NOT_ENROLLED));
       }
       failing.follow(now, result.instantUs(), AnswerTimes.LASTING_FAILURE_US);
       unfilled.follow(bySpell[0], result.instantUs(), query.expression().reachUs());
@@ -134,8 +133,8 @@ final class Unjudged {
     if (failed.isEmpty() && bySpell[0].isEmpty()) {
       return;
     }
-    Servers filling = Servers.of(result.missingMembers(), Reason.WARMING_UP::equals);
-    Servers missing = Servers.of(result.missingMembers(), any -> true);
+    Servers filling = result.missingMembers().servers(Reason.WARMING_UP);
+    Servers missing = result.missingMembers().servers();
     Servers before = missing;
     for (int spell = 0; spell < bySpell.length; spell++) {
       bySpell[spell] =
