@@ -265,6 +265,7 @@ These explain today's design.
 | [ci-side-by-side](ci-side-by-side.md) | CI builds once, and runs shards of the tests and the real programs side by side, in namespaces. |
 | [last-reports](last-reports.md) | A missing server's last values are sent once and copied to every coordinator, where pages and tolerances used to ask relays for them. |
 | [trying-the-last-fixes](trying-the-last-fixes.md) | Eleven late fixes were tried on real processes. Two kinds of page do not end. |
+| [unread-inputs](unread-inputs.md) | An exporter that has never answered is judged by what its job gives on other servers. |
 
 ## Bugs
 

@@ -346,3 +346,11 @@ These await a second reader.
 | --- | --- |
 | `MirrorTest`'s link, and that of `testing/prometheus/rules.py` | They allow the parameter `cluster` ([bug 3200](bugs/bug-3200-cluster-ends-anothers-pages.md)), and the first requires it. |
 | `RandomWideIncidentsTest` | Its seeds and checks are the same, and are now in `TrueWideIncidents`, so that planted bugs can run them. |
+
+## With the fixes of inputs and senders
+
+These await a second reader.
+
+| check | change |
+| --- | --- |
+| `UnreadInputsTest.anUnreadInputOfAnotherJobOnAnotherServerCostsNothing` (3100) | Its unread feed now has a `Claim`, as a daemon's has. What it asserts is the same. |

@@ -1,8 +1,8 @@
 # Bug 2347: a server with very many names with a colon stops no reader
 
-**Partly open.** A reader of a recorded name that has no `else` leaves out the series of a server that cannot list its names, because it has over 8,000 or its agent is older than protocol version 11. Apply your rule files again, and upgrade those agents.
-
-[Profiles](../profiles.md) replaced the watches and their limits. A server that cannot list its names makes every reader use its fallback. It stops none that lacks one, or one agent could stop them all. `ManyNamesTest.aServerWithTooManyNamesStopsAReaderThatHasNoFallback` is expected to fail. The rest of this entry tells of the earlier fix.
+[Profiles](../profiles.md) replaced the watches and their limits. A server that cannot list its names makes every reader use its fallback. It now also stops a reader that has none, if the reader may select it.
+That was held back for fear that one agent could stop them all. But few readers lack a fallback, and a stopped one raises `LeewayAlertUnknown`, where one that goes on is silently short.
+`ManyNamesTest.aServerWithTooManyNamesStopsAReaderThatHasNoFallback` shows it. The rest of this entry tells of the earlier fix.
 
 Shown on real processes by an independent test of alerts.
 

@@ -6,6 +6,7 @@ import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
 import io.leeway.link.GaugeRequest;
+import io.leeway.link.KinshipTold;
 import io.leeway.link.Link;
 import io.leeway.link.OverheardRuns;
 import io.leeway.link.Poll;
@@ -31,6 +32,8 @@ import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.KinshipReply;
+import io.leeway.protocol.datagram.KinshipRequest;
 import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MovePause;
@@ -87,6 +90,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final ProvableTime provable;
   private final Uplink uplink;
   private final ReplayCourier replays;
+  private final KinshipCache kinships;
   private final SourceTable sourceTable = new SourceTable();
   private final TwinHandover twins = new TwinHandover(sourceTable);
   private final ReportCollectors collectors;
@@ -128,6 +132,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.replays = new ReplayCourier(port, this::tellReplays);
     this.time = new ClockSync(clock, config.clockError());
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
+    this.kinships = new KinshipCache(uplink::send, clock.monotonicUs());
     this.provable = new ProvableTime(clock, time, uplink);
     this.collectors = new ReportCollectors(clock, provable::begun, uplink::roundTripUs, port);
     this.standbyCheck = new StandbyCheck(port);
@@ -206,6 +211,11 @@ public final class Relay implements StateMachine, Link.Listener {
       failingInputs.onHeard(failing, now.monotonicUs());
     } else if (datagram instanceof ProfilePart part && sender != null) {
       ProfileRequest reply = sender.isCurrent(part.incarnation()) ? profiles.onPart(part) : null;
+      if (reply != null) {
+        port.send(from, reply);
+      }
+    } else if (datagram instanceof KinshipRequest request && sender != null) {
+      KinshipReply reply = kinships.replyTo(request, clock.monotonicUs());
       if (reply != null) {
         port.send(from, reply);
       }
@@ -679,6 +689,13 @@ public final class Relay implements StateMachine, Link.Listener {
       current.checker().setInMaintenance(resting.servers());
     } else if (frame instanceof SeriesAsked asked) {
       collectors.onSeriesAsked(asked, uplink::send);
+    } else if (frame instanceof KinshipTold told) {
+      kinships.onTold(told.reply());
+      SourceState asker = sourceTable.find(told.reply().source());
+      RunningAgent agent = asker == null ? null : asker.agent();
+      if (agent != null) {
+        port.send(agent.address(), told.reply());
+      }
     } else if (frame instanceof StreakAsked asked) {
       askAgent(asked.request());
     } else if (frame instanceof ReplaysAsked asked) {

@@ -10,6 +10,7 @@ import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.KinshipReply;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;
@@ -90,6 +91,8 @@ public final class Source implements StateMachine {
 
   /** Whether some expressions have been ordered that must not wait for an input's next reading. */
   private boolean hasUrgentExpressions;
+
+  private boolean asksOfUnreadInputs;
 
   private InetSocketAddress relay;
   private Timetable timetable = Timetable.DEFAULT;
@@ -304,6 +307,8 @@ public final class Source implements StateMachine {
       onReplayRequest(from, request);
     } else if (datagram instanceof ProfileRequest request) {
       sendIfAny(announcer.onRequest(from, request));
+    } else if (datagram instanceof KinshipReply reply) {
+      series.kinships().onReply(reply, clock.monotonicUs());
     } else if (datagram instanceof MovePause) {
       filters.forEach(Filter::pause);
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {
@@ -320,6 +325,7 @@ public final class Source implements StateMachine {
    */
   private void onExpressionsOrdered() {
     hasUrgentExpressions |= isRelabelled && !ready;
+    asksOfUnreadInputs = true;
   }
 
   /** Any thread may call. */
@@ -352,6 +358,10 @@ public final class Source implements StateMachine {
     }
     long reportAtUs = Math.min(pollBeat(now), pollReportRequest(now));
     nameFailingInputs(now.monotonicUs());
+    if (asksOfUnreadInputs) {
+      asksOfUnreadInputs = false;
+      series.kinships().requests(id(), now.monotonicUs()).forEach(it -> port.send(relay, it));
+    }
     if (series.hasOtherNames()) {
       sendIfAny(announcer.onChange(series.profile()));
     }
@@ -469,6 +479,7 @@ public final class Source implements StateMachine {
           new BeatPhase(timetable, now.monotonicBefore(lastBeatUs), now.monotonicAfter(lastBeatUs));
       ready = enrolled;
       cover.onBeat();
+      asksOfUnreadInputs = true;
       recentreFilters(now);
       boolean wantsTime = wantsTime(now);
       report(now, lastBeatUs, wantsTime, /* isNewBeat= */ true);

@@ -43,6 +43,8 @@ public interface Frame extends MessageCodec.Message {
         .with(121, SoughtSources.class, SoughtSources::read)
         .with(119, Unanswering.class, Unanswering::read)
         .with(140, HeardProfiles.class, HeardProfiles::read)
+        .with(200, KinshipAsked.class, KinshipAsked::read)
+        .with(201, KinshipTold.class, KinshipTold::read)
         .with(122, Twins.class, Twins::read)
         .with(125, StreakAsked.class, StreakAsked::read)
         .with(126, StreakTold.class, StreakTold::read)

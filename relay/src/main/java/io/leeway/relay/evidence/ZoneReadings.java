@@ -290,7 +290,8 @@ final class ZoneReadings {
       return NO_SERIES;
     }
     boolean isOrdered = slots.of(source, index) != ReadingSlots.NONE;
-    return ~(isOrdered ? said.whyNotEvaluated() : Unknown.TOO_MANY_EXPRESSIONS).ordinal();
+    return ~(isOrdered ? said.whyNotEvaluated(column.encoded()) : Unknown.TOO_MANY_EXPRESSIONS)
+        .ordinal();
   }
 
   /** Puts the readings of one source's report in their slots. */
@@ -335,7 +336,10 @@ final class ZoneReadings {
     public void end(@Nullable Unknown given, int offset, int size, boolean isPlain) {
       Unknown reason =
           given == Unknown.NOT_EVALUATED
-              ? inputs().reports.readingsOf(source).whyNotEvaluated()
+              ? inputs()
+                  .reports
+                  .readingsOf(source)
+                  .whyNotEvaluated(requireNonNull(column).encoded())
               : given;
       if (requireNonNull(column).namesLostGauge(enrolled)) {
         // The agent would say that it has no such series, and so shrink a sum.

@@ -82,8 +82,11 @@ public final class AgentExpressions {
     if (encoded != null && readings != null && lacksSomeExpressions()) {
       readings.markOutdated();
     }
+    if (encoded != null && readings != null && !takesPieces()) {
+      readings.markWithoutPieces();
+    }
     latest = readings == null ? latest : readings;
-    return readings;
+    return encoded == null && !takesPieces() ? Readings.NONE_WITHOUT_PIECES : readings;
   }
 
   /** Forgets all that it keeps, and returns what stands for a report that there is no room for. */

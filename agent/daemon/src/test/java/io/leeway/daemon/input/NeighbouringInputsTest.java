@@ -7,6 +7,8 @@ import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.daemon.FakeEndpoint;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.WindowCall;
@@ -19,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One input of a server is in trouble, and another is healthy. */
 class NeighbouringInputsTest {
@@ -176,12 +177,38 @@ class NeighbouringInputsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3300: nothing tells a copy that has never answered from another exporter")
   void aCopyUnderAnotherJobThatHasNeverAnsweredIsNotLeftOut() {
     server.want("sessions");
     readBoth(2, readerOf(troubledPage, "proxy-2", "*"), NO_ANSWER);
 
     assertThat(server.read("sessions")).isEqualTo("INPUT_FAILED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "redis-cache, redis-queue, redis_clients, INPUT_FAILED, INPUT_FAILED",
+    "cache, redis2, redis_clients, INPUT_FAILED, INPUT_FAILED",
+    "cache, queue, redis_clients, INPUT_FAILED, 7.0",
+    "haproxy, varnish, process_open_fds, INPUT_FAILED, 7.0",
+    "edge, varnish, haproxy_sessions, 7.0, 7.0",
+    "prod-haproxy-exporter, prod-shop-exporter, haproxy_sessions, 7.0, 7.0"
+  })
+  void whereNoServerHasReadAJobASumGoesOnOnlyIfTheNamesShowAnotherKind(
+      String job, String unread, String metric, String sum, String series) {
+    server = new SeriesProbe();
+    healthy = readerOf(healthyPage, job, "*");
+    Reader troubled = readerOf(troubledPage, unread, "*");
+    SeriesSelector each = SeriesSelector.of(metric);
+    Aggregation total = new Aggregation(Aggregation.Function.SUM, LabelChoice.NONE, each);
+    server.want(each, total);
+    for (int second = 0; second < 3; second++) {
+      healthyPage.serve(metric + " 7\n");
+      healthy.next();
+      read(troubled, NO_ANSWER);
+    }
+
+    assertThat(server.read(total)).endsWith(sum);
+    assertThat(server.read(each)).endsWith(series);
   }
 
   private void readBoth(int seconds, Reader troubled, String trouble) {

@@ -1,12 +1,13 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.profile.UnreadInput;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * What is known of the metrics of an input that cannot be read in full. Such an input may have a
- * metric of any name. But a name that another input of the server gives belongs to that input,
- * unless this one has given it too, lists it, or is the same kind of exporter.
+ * metric of any name, unless that is known to belong to another kind of input.
  *
  * @param given the metrics that the input has given so far. Any thread may test it.
  * @param listed the metrics that its configuration names
@@ -15,15 +16,25 @@ import java.util.function.Predicate;
 public record Claim(Predicate<String> given, MetricNames listed, Set<String> flags) {
   static final String JOB = "job";
 
-  /** Returns whether the input, which has these labels, may have a metric that another gives. */
-  boolean mayShare(String metric, Labels labels, Feed other) {
-    String job = labels.get(JOB);
+  private static final int MOST_FLAGS = 4;
+
+  /** Returns whether the input has given the metric, or its configuration lists it. */
+  boolean isSureOf(String metric) {
+    return given.test(metric) || (!listed.equals(MetricNames.ANY) && listed.test(metric));
+  }
+
+  UnreadInput inputOf(Feed own) {
+    return new UnreadInput(own.job(), flags.stream().sorted().limit(MOST_FLAGS).toList());
+  }
+
+  /** Returns whether the feeds of this server that give a metric show them to be of its kind. */
+  boolean isLikeAnyOf(List<Feed> givers, Feed own) {
     // Two inputs without a job differ only if their pages show it.
-    boolean isOfSameJob =
-        job.equals(other.config().labels().get(JOB)) && (!job.isEmpty() || flags.isEmpty());
-    return given.test(metric)
-        || (!listed.equals(MetricNames.ANY) && listed.test(metric))
-        || isOfSameJob
-        || flags.stream().anyMatch(other::hasHad);
+    boolean goesByJob = own.hasAJob() || flags.isEmpty();
+    return givers.stream()
+        .anyMatch(
+            giver ->
+                (goesByJob && giver.job().equals(own.job()))
+                    || flags.stream().anyMatch(giver::hasHad));
   }
 }

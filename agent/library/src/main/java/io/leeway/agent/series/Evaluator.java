@@ -94,6 +94,7 @@ final class Evaluator {
   private volatile boolean hadEarlierRun;
   private volatile boolean isIdNew;
   private final KnownSenders knownSenders;
+  private final Kinships kinships = new Kinships(this);
   private volatile boolean hasForgottenSenders;
   private final AtomicInteger drops = new AtomicInteger();
   private int obeyedDrops;
@@ -345,6 +346,10 @@ final class Evaluator {
                 .forEach(series -> series.onSenderStarted(job, clock.monotonicUs())));
   }
 
+  Kinships kinships() {
+    return kinships;
+  }
+
   KnownSenders knownSenders() {
     return knownSenders;
   }
@@ -490,6 +495,10 @@ final class Evaluator {
       }
       isChanging = true;
       obeyDrops();
+      if (kinships.takeNews()) {
+        wakeAll();
+        graph.nodes().forEach(node -> node.changed = true);
+      }
       step.run();
       isChanging = false;
     } finally {

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.profile.Kinship;
+import io.leeway.protocol.profile.UnreadInput;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.time.Duration;
@@ -419,21 +421,42 @@ public final class Feed implements AutoCloseable {
     return new Loss(whole.metrics().except(spared), whole.labels(), whole.kind());
   }
 
+  /** Returns the empty text if the input has no job. */
+  String job() {
+    return config.labels().get(Claim.JOB);
+  }
+
   boolean hasAJob() {
-    return !config.labels().get(Claim.JOB).isEmpty();
+    return !job().isEmpty();
   }
 
   boolean hasAClaim() {
     return claim != null;
   }
 
-  /** Returns whether its {@link Claim} gives way to an open feed that has had the metric. */
-  boolean leavesTo(Feed other, String metric) {
+  /** Returns its claim, if that stands for metrics that it cannot read. Any thread may call. */
+  @Nullable Claim claimIfUnread() {
+    return listsAllItsMetrics || !metrics.isEmpty() ? null : claim;
+  }
+
+  /**
+   * Judges whether the input has a metric, given the server's other feeds that have had it. What
+   * the fleet has read comes before what the jobs' names suggest.
+   */
+  Kinship kinshipWith(String metric, List<Feed> givers) {
     Claim own = claim;
-    return own != null
-        && !other.isClosed()
-        && other.hasHad(metric)
-        && !own.mayShare(metric, config.labels(), other);
+    if (own == null || own.isSureOf(metric) || own.isLikeAnyOf(givers, this)) {
+      return Kinship.SAME;
+    }
+    UnreadInput input = own.inputOf(this);
+    Kinship told = evaluator.kinships().of(input, metric);
+    if (told != Kinship.UNKNOWN || givers.isEmpty()) {
+      return told;
+    }
+    // Only a page can be a copy of an exporter.
+    List<String> jobs =
+        givers.stream().filter(it -> !it.isOfGauges && !it.hasSenders()).map(Feed::job).toList();
+    return jobs.isEmpty() ? Kinship.OTHER : input.kinshipWith(metric, jobs, false);
   }
 
   void setLoss(@Nullable Loss present) {

@@ -66,6 +66,9 @@ final class Root {
 
   private final boolean isCondition;
 
+  /** Whether each result is of one job, so that no other job's unread series could change it. */
+  private final boolean keepsJobsApart;
+
   /** The series of which a condition held, and would still if no sender had been forgotten. */
   private List<Labels> doubted = List.of();
 
@@ -90,6 +93,7 @@ final class Root {
     this.log = demand.log();
     this.rank = rank;
     this.isCondition = Streak.isKeptOf(expression);
+    this.keepsJobsApart = alwaysKeeps(expression, Claim.JOB);
   }
 
   Demand demand() {
@@ -141,7 +145,7 @@ final class Root {
 
   /** Whether its last result can be repeated by a program. */
   boolean isPlain() {
-    return !isOneSided && (hasPlainValues || isFilling());
+    return !isOneSided && (hasPlainValues || (isFilling() && !mayLackAnInput()));
   }
 
   boolean isFilling() {
@@ -231,7 +235,10 @@ final class Root {
     logged = true;
     hasPlainValues = false;
     isOneSided = false;
-    if (top.problem == null) {
+    if (!keepsJobsApart && mayLackAnInput()) {
+      ends = NO_ENDS;
+      log.addUnknown(Unknown.INPUT_FAILED);
+    } else if (top.problem == null) {
       logValues(top, graph);
     } else if (!logWhatSurelyHolds(top, graph)) {
       ends = NO_ENDS;
@@ -269,6 +276,15 @@ final class Root {
   private static Node withOpenEnds(Node leaf) {
     Node window = leaf instanceof RebootsNode && leaf.problem != null ? leaf.operand(0) : leaf;
     return window.problem == null ? window : ((SelectorNode) window).withOpenEnds();
+  }
+
+  private boolean mayLackAnInput() {
+    for (Node node : nodes) {
+      if (node instanceof SelectorNode leaf && leaf.mayLackAnInput()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean lacksOnlyUnreadInputs() {

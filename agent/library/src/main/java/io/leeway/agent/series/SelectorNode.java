@@ -2,6 +2,7 @@ package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.profile.Kinship;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -396,18 +397,36 @@ final class SelectorNode extends Node {
     return part.window().isRelevant() && !leavesItToAnother(part);
   }
 
-  private boolean leavesItToAnother(FeedPart part) {
-    if (!part.feed().hasAClaim() || (namesJobs && part.feed().hasAJob())) {
-      return false;
-    }
-    for (FeedPart other : byFeed) {
-      // A gauge is followed whatever the selector's labels, so it counts only if it is selected.
-      if (part.feed().leavesTo(other.feed(), selection.metric())
-          && !(other.feed().isOfGauges() && other.series().length == 0)) {
+  /** Returns whether it leaves out an unread input that may or may not have its metric. */
+  boolean mayLackAnInput() {
+    for (FeedPart part : byFeed) {
+      if (part.feed().claimIfUnread() != null
+          && part.window().isRelevant()
+          && kinshipOf(part.feed()) == Kinship.UNKNOWN) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean leavesItToAnother(FeedPart part) {
+    return kinshipOf(part.feed()) != Kinship.SAME;
+  }
+
+  /** A metric is the feed's own unless some other input is known to give it. */
+  private Kinship kinshipOf(Feed feed) {
+    if (!feed.hasAClaim() || hasMetric(feed) || (namesJobs && feed.hasAJob())) {
+      return Kinship.SAME;
+    }
+    List<Feed> givers = new ArrayList<>(1);
+    for (FeedPart other : byFeed) {
+      // A gauge is followed whatever the selector's labels, so it counts only if it is selected.
+      if (hasMetric(other.feed()) && !(other.feed().isOfGauges() && other.series().length == 0)) {
+        givers.add(other.feed());
+      }
+    }
+    Kinship found = feed.kinshipWith(selection.metric(), givers);
+    return found == Kinship.UNKNOWN && givers.isEmpty() ? Kinship.SAME : found;
   }
 
   private boolean isMetricHeard() {

@@ -167,6 +167,10 @@ public final class SeriesStore {
     return evaluator.bootTimes();
   }
 
+  public Kinships kinships() {
+    return evaluator.kinships();
+  }
+
   public KnownSenders knownSenders() {
     return evaluator.knownSenders();
   }

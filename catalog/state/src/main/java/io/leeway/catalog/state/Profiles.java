@@ -40,7 +40,7 @@ public final class Profiles implements ProfileView {
   }
 
   /** Returns whether some server has a name, or cannot list its names and so may have it. */
-  boolean mayIncludeName(String name) {
+  public boolean mayIncludeName(String name) {
     return names.includes(name) || includes(Profile.UNLISTED);
   }
 

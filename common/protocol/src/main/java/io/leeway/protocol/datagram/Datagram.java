@@ -16,6 +16,8 @@ public sealed interface Datagram extends MessageCodec.Message
         MetricList,
         ProfilePart,
         ProfileRequest,
+        KinshipRequest,
+        KinshipReply,
         ExpressionOrder,
         ExpressionPiece,
         StreakRequest,
@@ -48,7 +50,9 @@ public sealed interface Datagram extends MessageCodec.Message
           .with(30, StreakRequest.class, StreakRequest::read)
           .with(31, Streak.class, Streak::read)
           .with(32, ReplayRequest.class, ReplayRequest::read)
-          .with(33, ReplayPiece.class, ReplayPiece::read);
+          .with(33, ReplayPiece.class, ReplayPiece::read)
+          .with(250, KinshipRequest.class, KinshipRequest::read)
+          .with(251, KinshipReply.class, KinshipReply::read);
 
   /** The id of the source that sends this, or to which it is sent. */
   String source();

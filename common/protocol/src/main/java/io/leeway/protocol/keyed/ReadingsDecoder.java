@@ -1,5 +1,6 @@
 package io.leeway.protocol.keyed;
 
+import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -77,6 +78,9 @@ public final class ReadingsDecoder {
     /** Stands for the readings of an agent whose version gave expressions another meaning. */
     public static final Readings OF_OLD_AGENT = new Readings(Bytes.EMPTY, NONE.edition);
 
+    /** The readings of an agent that has no expressions, and takes none in pieces. */
+    public static final Readings NONE_WITHOUT_PIECES = new Readings(Bytes.EMPTY, NONE.edition);
+
     /** The offset of a reading that has no values, and is in no report. */
     public static final int NOWHERE = -1;
 
@@ -91,6 +95,7 @@ public final class ReadingsDecoder {
 
     private boolean isCutShort;
     private boolean isOutdated;
+    private boolean lacksPieces;
 
     private Readings(Bytes body, Edition edition) {
       this.body = body;
@@ -135,9 +140,17 @@ public final class ReadingsDecoder {
       isOutdated = true;
     }
 
+    /** Notes that the agent is of a version that takes no expression in pieces. */
+    public void markWithoutPieces() {
+      lacksPieces = true;
+    }
+
     /** Returns the reason to give for an expression that the agent has not evaluated. */
-    public Unknown whyNotEvaluated() {
-      return isOutdated ? Unknown.AGENT_OUTDATED : Unknown.NOT_EVALUATED;
+    public Unknown whyNotEvaluated(EncodedExpression expression) {
+      boolean takesOnlyWhole = lacksPieces || this == NONE_WITHOUT_PIECES;
+      return isOutdated || (takesOnlyWhole && expression.length() > ServerExpressionCodec.MAX_BYTES)
+          ? Unknown.AGENT_OUTDATED
+          : Unknown.NOT_EVALUATED;
     }
 
     /** Returns whether lack of room is why they may lack an expression. */

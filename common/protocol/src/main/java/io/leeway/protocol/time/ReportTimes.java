@@ -81,6 +81,12 @@ public final class ReportTimes {
   /** A relay that has heard no coordinator for this long may be cut off from its agents too. */
   public static final long OUT_OF_TOUCH_US = 1_000_000;
 
+  /** A verdict on an unread input's metric is passed on for this long, and then judged again. */
+  public static final long KINSHIP_US = 10_000_000;
+
+  /** An agent that has been told whose metric it is asks again after this long. */
+  public static final long KNOWN_KINSHIP_US = 60_000_000;
+
   private ReportTimes() {}
 
   /** Returns the time between two requests, which is longer once the sources' leases have ended. */

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.terms;
 
 import io.leeway.catalog.state.Profiles;
+import io.leeway.model.profile.Holding;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.SoughtSeries;
 import io.leeway.model.profile.ZoneProfiles;
@@ -36,7 +37,8 @@ final class HiddenSeries {
       profilesEdition = profiles.edition();
       wereFound =
           query.recorded().stream()
-              .filter(it -> profiles.includeName(it.metric()) || roster.anyoneDeclares(it.metric()))
+              .filter(
+                  it -> profiles.mayIncludeName(it.metric()) || roster.anyoneDeclares(it.metric()))
               .anyMatch(name -> isGivenIn(roster, profiles, name));
     }
     return wereFound;
@@ -46,13 +48,22 @@ final class HiddenSeries {
     SoughtSeries sought = SoughtSeries.of(SeriesSelector.of(name.metric()));
     for (Zone zone : roster.zones()) {
       ZoneProfiles ofZone = profiles.of(zone);
-      if (ofZone.holdersOf(sought, zone).holders().stream()
-          .mapToObj(zone::member)
-          .anyMatch(server -> mayRead(name, server, ofZone.of(server.id())))) {
+      Holding holding = ofZone.holdersOf(sought, zone);
+      if (holding.holders().stream()
+              .mapToObj(zone::member)
+              .anyMatch(server -> mayRead(name, server, ofZone.of(server.id())))
+          || holding.unprofiled().stream()
+              .mapToObj(zone::member)
+              .filter(server -> cannotListItsNames(ofZone.of(server.id())))
+              .anyMatch(server -> name.mayRead(server::label, Map.of()))) {
         return true;
       }
     }
     return false;
+  }
+
+  private static boolean cannotListItsNames(@Nullable ProfileRecord record) {
+    return record != null && !record.listed().isListed();
   }
 
   private static boolean mayRead(RecordedName name, Member server, @Nullable ProfileRecord record) {

@@ -7,6 +7,7 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Placement;
+import io.leeway.catalog.state.Profiles;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
@@ -14,11 +15,14 @@ import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.SurveyReply.RelayReport;
+import io.leeway.coordinator.profile.FleetJobs;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Frame;
 import io.leeway.link.GaugeStatistics;
 import io.leeway.link.HeardProfiles;
 import io.leeway.link.InputFailures;
+import io.leeway.link.KinshipAsked;
+import io.leeway.link.KinshipTold;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.OverheardRuns;
@@ -104,6 +108,7 @@ public final class RelayManager {
   private final RosterUpdater rosterUpdater;
   private final Listener listener;
   private final RelayConnections connections = new RelayConnections();
+  private final FleetJobs jobs = new FleetJobs();
 
   /** What the relays are to be told of the commands that have been applied since the last poll. */
   private final List<Consumer<TimeFix>> untold = new ArrayList<>();
@@ -486,6 +491,9 @@ public final class RelayManager {
       ownedZone.onUnanswering(connection, unanswering, nowUs);
     } else if (frame instanceof HeardProfiles news && ownedZone.isActive(connection)) {
       listener.onProfiles(latest(ownedZone), news);
+    } else if (frame instanceof KinshipAsked asked) {
+      Profiles profiles = replica.catalog().profiles();
+      connection.link().send(new KinshipTold(jobs.replyTo(asked.request(), profiles, nowUs)));
     } else if (frame instanceof Twins twins) {
       ownedZone.onTwins(connection, twins);
     } else if (frame instanceof RunClaims claims) {

@@ -57,13 +57,21 @@ class ManyNamesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2347: one agent that cannot list its names must not stop every reader")
   void aServerWithTooManyNamesStopsAReaderThatHasNoFallback() {
     addAServerWithTooManyNames();
     fleet.put("reader", "count(leeway_source_up) within 1% recorded (m7)");
     fleet.runBeats(4);
 
     assertThat(fleet.latest("reader").status()).isEqualTo(Status.UNAVAILABLE);
+  }
+
+  @Test
+  void aServerWithTooManyNamesStopsNoReaderThatCannotSelectIt() {
+    addAServerWithTooManyNames();
+    fleet.put("reader", "count(leeway_source_up) within 1% recorded (m7{site='fra'})");
+    fleet.runBeats(4);
+
+    assertThat(fleet.latest("reader").status()).isEqualTo(Status.BOUNDED);
   }
 
   @Test

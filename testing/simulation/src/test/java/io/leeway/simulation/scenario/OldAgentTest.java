@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of two servers has an agent whose hello gives no version. */
 class OldAgentTest {
@@ -120,7 +119,6 @@ class OldAgentTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3302: all that an agent has not evaluated is given one reason")
   void oneOfVersion11IsCalledOutdatedForALongList() {
     putALongListBesideVersion11();
 

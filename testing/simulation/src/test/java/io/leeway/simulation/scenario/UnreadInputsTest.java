@@ -1,32 +1,85 @@
 package io.leeway.simulation.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.Claim;
+import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.MetricNames;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.simulation.world.SourceHost;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
+/** What a job gives on other servers says whether an exporter that never answered has a metric. */
 class UnreadInputsTest {
   private final ExporterFleet fleet = new ExporterFleet(3);
 
   @Test
-  @ExpectedToFail("Bug 3100: an agent gives a name up only to another input of its own server")
   void anUnreadInputOfAnotherJobOnAnotherServerCostsNothing() {
     fleet.show(fleet.addServer("lb", "a"), "sessions", "job", Map.of("haproxy", 7.0));
-    SourceHost database = fleet.addServer("db", "a");
-    database
-        .source()
-        .series()
-        .addFeed(FeedConfig.of(Duration.ZERO).withLabels(Labels.of("job", "node")))
-        .fail();
+    addUnreadInput(fleet.addServer("db", "a"), "node");
     fleet.put("q", "sum(sessions) within 1%");
     fleet.runBeats(6);
 
     assertThat(fleet.latest("q").status()).isEqualTo(Status.BOUNDED);
+  }
+
+  @Test
+  void anUnreadInputKeepsItsServerMissingFromWhatItsJobGivesElsewhereAndFromWhatNobodyGives() {
+    fleet.show(fleet.addServer("lb", "a"), "sessions", "job", Map.of("edge", 7.0));
+    addUnreadInput(fleet.addServer("new", "b"), "edge");
+    fleet.put("q", "sum(sessions) within 1%");
+    fleet.put("backup", "max(backup_age) > 5");
+    fleet.runBeats(6);
+
+    assertThat(fleet.latest("q").missingSources()).containsExactly("new");
+    assertThat(fleet.latest("backup").result().alert()).isEqualTo(AlertState.UNKNOWN);
+  }
+
+  @Test
+  void aCopyIsMissedOnceAnotherServerShowsWhatItsJobGives() {
+    SourceHost both = fleet.addServer("both", "a");
+    fleet.show(both, "redis_clients", "job", Map.of("redis", 10.0));
+    addUnreadInput(both, "varnish");
+    fleet.put("q", "sum(redis_clients) within 1%");
+    fleet.runBeats(4);
+    assertThat(fleet.latest("q").status()).isEqualTo(Status.BOUNDED);
+
+    fleet.show(fleet.addServer("far", "b"), "redis_clients", "job", Map.of("varnish", 90.0));
+    fleet.runBeats(50);
+
+    assertThat(fleet.latest("q").missingSources()).containsExactly("both");
+  }
+
+  @Test
+  void aSumGoesOnOnceAnotherServerShowsThatTheJobGivesOtherMetrics() {
+    SourceHost both = fleet.addServer("both", "a");
+    fleet.show(both, "sessions", "job", Map.of("edge", 10.0));
+    addUnreadInput(both, "shop");
+    fleet.put("q", "sum(sessions) within 1%");
+    fleet.put("each", "sessions > 5");
+    fleet.runBeats(4);
+    assertThat(fleet.latest("q").missingSources()).containsExactly("both");
+    assertThat(fleet.activePages("each")).hasSize(1);
+
+    fleet.show(fleet.addServer("far", "b"), "orders", "job", Map.of("shop", 90.0));
+    fleet.runBeats(20);
+
+    assertThat(fleet.latest("q").status()).isEqualTo(Status.BOUNDED);
+    assertThat(requireNonNull(fleet.latest("q").range()).hi()).isBetween(10.0, 10.1);
+  }
+
+  /** Does what a daemon does for an exporter that has never answered. */
+  private static void addUnreadInput(SourceHost server, String job) {
+    FeedConfig config = FeedConfig.of(Duration.ZERO).withLabels(Labels.of("job", job));
+    Feed feed = server.source().series().addFeed(config);
+    feed.claimOnly(new Claim(metric -> false, MetricNames.ANY, Set.of()));
+    feed.fail();
   }
 }
