@@ -68,3 +68,12 @@ beside the relays and coordinators. The profile of a first scrape is flat: its l
 | Give each agent a false scrape beforehand, to build its windows. | The agents would then hold samples that the judge does not know of. |
 | Leave the warm-up out of the limit. | That was done once, and undone as an easing. |
 | Give the fleet its own machines. | Chosen for runs that must pass. On one machine of 32 cores the run still fails for its lag. |
+
+## On separate machines
+
+The questions were written before the machines were borrowed. On one machine, threads wait for a core as long as they run, and the fleet misses its schedule.
+
+1. With cores of its own for each role, does the fleet keep its schedule, and how much of the answers' age is left?
+2. After each large change, what is then the bottleneck?
+
+The smallest cluster that answers them has 17 machines: four coordinators and the clients with eight cores each, and twelve with six cores for the fleet and the relays.
