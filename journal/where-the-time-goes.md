@@ -77,3 +77,26 @@ The questions were written before the machines were borrowed. On one machine, th
 2. After each large change, what is then the bottleneck?
 
 The smallest cluster that answers them has 17 machines: four coordinators and the clients with eight cores each, and twelve with six cores for the fleet and the relays.
+They are virtual, and their traffic goes through tunnels that use their own cores. Clocks were disciplined by chrony and declared at 1 ms, and `--spread` was 100 ms.
+
+### At `0c237e072`
+
+The run was not judged, since the clients were still retrying their puts when it was ended. About half of the answers were usable, and most of the rest were shed.
+
+| ms after the beat | half | 90% | last | tail |
+| --- | --- | --- | --- | --- |
+| agents send their reports | 72 | 123 | 1,545 | 1,422 |
+| relays send their digests | 320 | 1,108 | 1,754 | 646 |
+| coordinators apply the digests | 446 | 945 | 1,732 | 787 |
+| coordinators make their partials | 617 | 1,371 | 1,740 | 369 |
+| coordinators answer | 1,100 | 1,634 | 1,797 | 163 |
+| coordinators plan the next beat | 1,297 | 1,600 | 1,795 | 195 |
+| clients have usable answers | 840 | 1,147 | 1,816 | 669 |
+
+| threads | count | busy ms a beat | the busiest | until 90% are done, ms | computing | in the kernel | waiting for a core | idle or collecting |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| agents | 96 | 51 | 73 | 123 | 29% | 8% | 31% | 31% |
+| relays | 48 | 145 | 372 | 1,108 | 11% | 1% | 3% | 84% |
+| coordinators | 4 | 1,077 | 1,141 | 1,634 | 61% | 4% | 0% | 34% |
+
+So the guess that crowding matters much was wrong. Reports arrive 0.3 s sooner, and answers only 0.1 s, since they queue for the coordinator's one thread.
