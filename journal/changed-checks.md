@@ -270,7 +270,7 @@ A second reader found that each change follows a break that the design names, bu
 
 ## Last reports
 
-These await a second reader.
+The rows about 1617 were [undone](#a-second-reading-of-these-of-recorded-names-and-of-open-ranges).
 
 | check | change |
 | --- | --- |
@@ -296,8 +296,6 @@ These await a second reader.
 
 ## Profiles
 
-These await a second reader.
-
 | check | change |
 | --- | --- |
 | the scripts of `absent` | The steps `explained` and `unexplained` are gone, with the record that they wrote. Every expectation stands without them. |
@@ -312,7 +310,7 @@ These await a second reader.
 
 ## With the one rule for tolerances
 
-These follow from [the rule](one-rule-for-tolerances.md), and await a second reader. Each now expects less to be usable or clear.
+These follow from [the rule](one-rule-for-tolerances.md). Each now expects less to be usable or clear.
 
 | check | change |
 | --- | --- |
@@ -338,9 +336,22 @@ These follow from [the rule](one-rule-for-tolerances.md), and await a second rea
 
 A second reader has accepted both.
 
+## The tests that went between `295e4b20d` and `0c237e072`
+
+Someone who wrote none of them matched all 29 with the commits that removed them. Those that the tables above do not name are these.
+
+| tests | verdict |
+| --- | --- |
+| two of `MembershipTest` (1601, 1602) | They asked a member to notice by itself, which no disk can. Their successors need a position that a relay kept, so the promise rests on one relay outlasting the rollback. |
+| three of `LostSamplesTest` (2470) | **Looser,** by the rule that a page's name which was never pushed outlasts a drop. A name that is first pushed in the very datagram that was dropped is missed until it is pushed again. |
+| one of `FleetTest` (2342) | Its successor uses `maintenance extend`. Repeating a window still selects its servers anew, which another case requires. |
+
+The same reader accepted `StrictAlerts`, `TrueFormulas` and `TrueSeriesAlerts`, whose excuses now need the simulated world to agree. `TrueFormulas` asks only that some member lacked a value, and not that the missing one did.
+The rows of "Last reports" and "Profiles" that the second reading above does not name have had no second reader.
+
 ## With the independent test of alerts
 
-These await a second reader.
+A second reader has accepted these.
 
 | check | change |
 | --- | --- |
@@ -348,8 +359,6 @@ These await a second reader.
 | `RandomWideIncidentsTest` | Its seeds and checks are the same, and are now in `TrueWideIncidents`, so that planted bugs can run them. |
 
 ## With the fixes of inputs and senders
-
-These await a second reader.
 
 | check | change |
 | --- | --- |
