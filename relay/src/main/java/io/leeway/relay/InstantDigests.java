@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which subjects each digest of one instant speaks for. A subject is covered once each of
  * its members has reported or is unlikely to, and again if another reports late or it is probed. At
- * a beat every subject is wanted, and between beats only those that a poll names.
+ * a beat every subject is wanted unless it is paused, and between beats only those that a poll names.
  */
 final class InstantDigests {
   private record Request(Subject subject, Listing listing) {}
@@ -38,6 +38,9 @@ final class InstantDigests {
 
   /** By number, the subjects that have been covered with all the members that are now present. */
   private @Nullable Subject[] covered = {};
+
+  /** The numbers of those of them that no digest has spoken for, because they are paused. */
+  private final BitSet withheld = new BitSet();
 
   private BitSet present = new BitSet();
   private boolean hasScaled;
@@ -69,13 +72,13 @@ final class InstantDigests {
   }
 
   /**
-   * Returns whether a plan has added subjects of which the instant's digests should have spoken.
+   * Returns whether a plan has added or resumed subjects of which the instant's digests should have spoken.
    */
   boolean lacks(Plan plan) {
     return isBeat
         && reports.isDigested()
-        && !plan.added().isEmpty()
-        && plan.sinceUs() <= reports.instantUs();
+        && ((!plan.added().isEmpty() && plan.sinceUs() <= reports.instantUs())
+            || (plan.paused() != null && !withheld.stream().allMatch(plan.paused()::get)));
   }
 
   /**
@@ -102,6 +105,7 @@ final class InstantDigests {
     BitSet lost = isBeat ? dropouts.at(reports.instantUs(), present) : new BitSet();
     checker.catchUpOn(givenUp(unsettled), reports.instantUs());
     TrueTallies truth = checker.tally(reports, listings);
+    truth.withhold(withheld);
     return checker.digest(
         truth,
         presence,
@@ -134,7 +138,9 @@ final class InstantDigests {
    * out.
    */
   private @Nullable Listing choose(int number, Subject subject, BitSet unsettled, BitSet arrived) {
-    if (covered[number] == subject && !arrived.isEmpty() && layout.members(number).anyIn(arrived)) {
+    boolean isResumed = withheld.get(number) && !layout.isPaused(number);
+    if (covered[number] == subject
+        && (isResumed || (!arrived.isEmpty() && layout.members(number).anyIn(arrived)))) {
       covered[number] = null;
     }
     if (covered[number] == subject
@@ -143,6 +149,7 @@ final class InstantDigests {
     }
     Listing listing = requestedListing(number);
     boolean isDue = isBeat && layout.sinceUs(number) <= reports.instantUs();
+    withheld.set(number, listing == null && isDue && layout.isPaused(number));
     if (listing == null ? isDue : listing.equals(Listing.NAMED)) {
       listing = layout.listing(number);
     } else if (listing != null && subject.combination().keepsServersApart()) {

@@ -214,6 +214,39 @@ class InstantDigestsTest {
   }
 
   @Test
+  void aPausedSubjectIsLeftOutUnlessItIsProbed() {
+    follow(Combination.SUM, TEN, 0);
+    follow(Combination.SUM, TEN, 1);
+    beat();
+    checker.follow(pausing(0));
+
+    InstantDigests digests = openAtNextBeat(500);
+    Digest first = next(digests, true);
+    assertThat(first.covered().stream()).containsExactly(1);
+    assertThat(first.reports()).isZero();
+    assertThat(next(digests, true).covered().stream()).isEmpty();
+
+    digests.request(new Probe(instantUs, List.of(new Probe.Request(0, Listing.ALL))));
+    assertThat(next(digests, true).covered().stream()).containsExactly(0);
+  }
+
+  @Test
+  void aSubjectThatIsResumedAfterItsBeatsDigestIsInAnother() {
+    follow(Combination.SUM, TEN, 0);
+    follow(Combination.SUM, TEN, 1);
+    checker.follow(pausing(0, 1));
+    InstantDigests digests = openAtNextBeat(500);
+    next(digests, true);
+    assertThat(digests.lacks(pausing(0, 1))).isFalse();
+
+    Plan resuming = pausing(1);
+    checker.follow(resuming);
+
+    assertThat(digests.lacks(resuming)).isTrue();
+    assertThat(next(digests, true).covered().stream()).containsExactly(0);
+  }
+
+  @Test
   void aPlanThatFollowsALostOneIsRefused() {
     Plan afterAGap =
         new Plan(checker.layout().plans() + 1, new BitSet(), List.of(), 0, List.of(), null);
@@ -239,10 +272,22 @@ class InstantDigestsTest {
 
   /** Takes the first sources' distances from 1,000. */
   private Digest beat(int... moves) {
+    return next(openAtNextBeat(moves), true);
+  }
+
+  private InstantDigests openAtNextBeat(int... moves) {
     InstantDigests digests = open(Timetable.DEFAULT.beatAfter(instantUs));
     IntStream.range(0, SOURCES)
         .forEach(source -> report(source, source < moves.length ? moves[source] : 0));
-    return next(digests, true);
+    return digests;
+  }
+
+  private Plan pausing(int... numbers) {
+    BitSet paused = new BitSet();
+    IntStream.of(numbers).forEach(paused::set);
+    long serial = checker.layout().plans();
+    return new Plan(
+        serial, new BitSet(), List.of(), List.of(), 0, List.of(), null, null, List.of(), paused);
   }
 
   private InstantDigests openWithoutFirst() {

@@ -89,6 +89,14 @@ public final class TrueTallies {
     return (BitSet) numbers.clone();
   }
 
+  /**
+   * Leaves some subjects out of the digest. Their sources' values have been kept, and compared with
+   * their ranges, as any others are.
+   */
+  public void withhold(BitSet some) {
+    numbers.andNot(some);
+  }
+
   /** Returns the tallies with every key, since a claim may list any of them. */
   public Tallies all() {
     return space().truth;

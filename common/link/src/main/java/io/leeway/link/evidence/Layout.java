@@ -132,6 +132,8 @@ public final class Layout {
   /** The subjects whose filters are to be worked out again when they are next needed. */
   private final BitSet stale = new BitSet();
 
+  private final BitSet paused = new BitSet();
+
   private KeyTable keys = new KeyTable();
   private Rows centres = new Rows(keys);
   private final Tallies filters = new Tallies(keys);
@@ -224,6 +226,11 @@ public final class Layout {
 
   public boolean isExact(int number) {
     return entry(number).isExact;
+  }
+
+  /** Returns whether digests are to leave a subject out unless it is probed. */
+  public boolean isPaused(int number) {
+    return paused.get(number);
   }
 
   /** Returns the first instant for which a subject is wanted. */
@@ -364,6 +371,10 @@ public final class Layout {
             added ->
                 add(added.number(), new Entry(added.subject(), plan.sinceUs(), added.token())));
     plan.promoted().forEach(promoted -> entry(promoted.number()).token = promoted.token());
+    if (plan.paused() != null) {
+      paused.clear();
+      paused.or(plan.paused());
+    }
     for (Plan.NewRule changed : plan.rules()) {
       Entry entry = entry(changed.number());
       entry.setRule(changed.replacing(entry.rule));
@@ -637,6 +648,7 @@ public final class Layout {
     closeCentres(number, entry(number));
     filters.values().close(number);
     stale.clear(number);
+    paused.clear(number);
     numbers.removeInt(entry(number).subject);
     questions.release(entry(number).questionNumber);
     groups.release(entry(number).groupNumber);

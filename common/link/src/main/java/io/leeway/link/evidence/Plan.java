@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param moves what to follow between beats, if that has been planned again
  * @param warmups replace all the earlier ones, unless they are null
  * @param promoted the subjects that other tokens need than before
+ * @param paused the numbers of all the subjects that digests are to leave out unless they are
+ *     probed, or null if those are as before
  */
 public record Plan(
     long serial,
@@ -30,9 +32,10 @@ public record Plan(
     List<NewRule> rules,
     @Nullable MovePlan moves,
     @Nullable List<Warmup> warmups,
-    List<Promotion> promoted)
+    List<Promotion> promoted,
+    @Nullable BitSet paused)
     implements Frame {
-  /** Creates a plan that promotes no subject. */
+  /** Creates a plan that promotes and pauses no subject. */
   public Plan(
       long serial,
       BitSet removed,
@@ -42,7 +45,7 @@ public record Plan(
       List<NewRule> rules,
       @Nullable MovePlan moves,
       @Nullable List<Warmup> warmups) {
-    this(serial, removed, regrouped, added, sinceUs, rules, moves, warmups, List.of());
+    this(serial, removed, regrouped, added, sinceUs, rules, moves, warmups, List.of(), null);
   }
 
   /** Creates a plan that regroups no subject. */
@@ -155,9 +158,7 @@ public record Plan(
     out.list(added, Addition::write).signed(sinceUs);
     out.list(rules, NewRule::write).optional(moves, MovePlan::write);
     out.optional(warmups, (all, to) -> to.list(all, Warmup::write));
-    if (!promoted.isEmpty()) {
-      out.list(promoted, Promotion::write);
-    }
+    out.list(promoted, Promotion::write).optional(paused, Runs::write);
   }
 
   public static Plan read(WireReader in) {
@@ -170,6 +171,7 @@ public record Plan(
         in.list(NewRule::read),
         in.optional(MovePlan::read),
         in.optional(from -> from.list(Warmup::read)),
-        in.hasRemaining() ? in.list(Promotion::read) : List.of());
+        in.list(Promotion::read),
+ in.optional(from -> Runs.read(from, Layout.MAX_SUBJECTS)));
   }
 }

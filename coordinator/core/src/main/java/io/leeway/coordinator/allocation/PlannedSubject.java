@@ -92,6 +92,16 @@ public final class PlannedSubject {
     return terms;
   }
 
+  /** Returns whether it has terms, and all of them are shed. */
+  boolean isShed() {
+    for (int index = 0; index < terms.size(); index++) {
+      if (!terms.get(index).isShed()) {
+        return false;
+      }
+    }
+    return !terms.isEmpty();
+  }
+
   /** Returns the values last reported of it. */
   public List<KeyedValue> centres() {
     return zone.session().centresOf(subject);
@@ -143,6 +153,7 @@ public final class PlannedSubject {
       more[index] = term;
       terms = List.of(more);
       rules = Arrays.copyOf(rules, index + 1);
+      zone.onDemandChanged(this);
       onTargetChanged();
     }
     if (rule != rules[index] && !rule.equals(rules[index])) {
@@ -185,6 +196,7 @@ public final class PlannedSubject {
       terms = terms.stream().filter(other -> other != term).toList();
       System.arraycopy(rules, index + 1, rules, index, terms.size() - index);
       rules = Arrays.copyOf(rules, terms.size());
+      zone.onDemandChanged(this);
       onTargetChanged();
       onShapeChanged();
     }

@@ -99,6 +99,10 @@ public final class ZonePlan {
   private List<Plan.Addition> added = new ArrayList<>();
   private List<Plan.Promotion> promoted = new ArrayList<>();
   private long addedSinceUs = Long.MIN_VALUE;
+  /** The numbers of the subjects that the relay has been told to leave out of its digests. */
+  private final BitSet paused = new BitSet();
+
+  private final BitSet withNewDemand = new BitSet();
   private final BitSet withNewRules = new BitSet();
   private final BitSet withNewTargets = new BitSet();
   private @Nullable MovePlan moves;
@@ -402,6 +406,7 @@ public final class ZonePlan {
     ofQuestions.clear(planned.number());
     promoted.removeIf(promotion -> promotion.number() == planned.number());
     withNewRules.clear(planned.number());
+    paused.clear(planned.number());
     removed.set(planned.number());
   }
 
@@ -464,6 +469,25 @@ public final class ZonePlan {
     withNewTargets.set(subject.number());
   }
 
+  /** Notes that a subject has gained or lost a term, or that one has been shed or resumed. */
+  void onDemandChanged(PlannedSubject subject) {
+    withNewDemand.set(subject.number());
+  }
+
+  /** Returns the numbers of the subjects whose terms are all shed, or null if they are as before. */
+  private @Nullable BitSet takeNewlyPaused() {
+    boolean hasChanged = false;
+    for (int at = withNewDemand.nextSetBit(0); at >= 0; at = withNewDemand.nextSetBit(at + 1)) {
+      PlannedSubject planned = byNumber.get(at);
+      if (paused.get(at) != (planned != null && planned.isShed())) {
+        paused.flip(at);
+        hasChanged = true;
+      }
+    }
+    withNewDemand.clear();
+    return hasChanged ? (BitSet) paused.clone() : null;
+  }
+
   void onRuleChanged(PlannedSubject subject) {
     withNewRules.set(subject.number(), byNumber.get(subject.number()) != null);
   }
@@ -494,7 +518,9 @@ public final class ZonePlan {
               }
             });
     withNewRules.clear();
+    BitSet newlyPaused = takeNewlyPaused();
     if (hasSentAny
+        && newlyPaused == null
         && removed.isEmpty()
         && added.isEmpty()
         && promoted.isEmpty()
@@ -513,7 +539,8 @@ public final class ZonePlan {
             rules,
             moves,
             newWarmups,
-            promoted);
+            promoted,
+            newlyPaused);
     promoted = new ArrayList<>();
     moves = null;
     removed = new BitSet();

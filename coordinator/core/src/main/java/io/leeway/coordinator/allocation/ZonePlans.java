@@ -86,6 +86,12 @@ public final class ZonePlans implements SubjectNumbers {
       catchUp();
       send();
     }
+    if (registry.hasNewlyShedOrResumed()) {
+      for (LiveTerm term : registry.takeShedOrResumed()) {
+        ofTerms.of(term).forEach(subject -> subject.zone().onDemandChanged(subject));
+      }
+      send();
+    }
     return registry.version() == addedVersion ? Long.MAX_VALUE : addAtUs;
   }
 

@@ -215,6 +215,7 @@ public final class LiveQuery {
       groups.put(new GroupId(labels, isSharing), group);
       for (LiveTerm term : needed) {
         term.join(group);
+        registry.reviewShedding(term);
       }
     }
     return group;

@@ -66,6 +66,8 @@ public final class LiveTerm extends ResolvedTerm {
   /** What {@link #leadersNeeded} returns, or -1 if its queries have changed. */
   private int leadersNeeded = -1;
 
+  private boolean isShed;
+
   LiveTerm(Term term, MemberSetCache membership) {
     super(term, membership);
   }
@@ -82,12 +84,17 @@ public final class LiveTerm extends ResolvedTerm {
 
   /** Returns whether every query that reads it is shed. */
   public boolean isShed() {
-    for (LiveGroup group : groups) {
-      if (!group.query().isShed()) {
-        return false;
-      }
+    return isShed;
+  }
+
+  /** Follows a change of its queries, or of which are shed. Returns whether that makes it differ. */
+  boolean reviewShedding() {
+    boolean wasShed = isShed;
+    isShed = !groups.isEmpty();
+    for (int index = 0; isShed && index < groups.size(); index++) {
+      isShed = groups.get(index).query().isShed();
     }
-    return !groups.isEmpty();
+    return isShed != wasShed;
   }
 
   public boolean isUnused() {

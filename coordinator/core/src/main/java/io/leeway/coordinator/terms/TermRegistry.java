@@ -47,6 +47,7 @@ public final class TermRegistry {
   private final BitSet shed = new BitSet();
   private final TermIndex<LiveTerm> index;
   private final Set<LiveTerm> newlyShared = new LinkedHashSet<>();
+  private final Set<LiveTerm> shedOrResumed = new LinkedHashSet<>();
   private final Set<LiveQuery> grouped = new LinkedHashSet<>();
   private final SortedMap<String, StandingQuery> frequent = new TreeMap<>();
 
@@ -142,11 +143,35 @@ public final class TermRegistry {
   }
 
   /**
-   * Sets the queries that are skipped for lack of time. They keep their terms and their filters.
+   * Sets the queries that are skipped for lack of time. They keep their terms, their filters and their windows.
    */
   public void setShed(BitSet numbers) {
-    shed.clear();
-    shed.or(numbers);
+    BitSet changed = (BitSet) numbers.clone();
+    changed.xor(shed);
+    shed.xor(changed);
+    for (int number = changed.nextSetBit(0); number >= 0; number = changed.nextSetBit(number + 1)) {
+      LiveQuery query = byNumber.get(number);
+      if (query != null) {
+        query.terms().forEach(this::reviewShedding);
+      }
+    }
+  }
+
+  public boolean hasNewlyShedOrResumed() {
+    return !shedOrResumed.isEmpty();
+  }
+
+  /** Returns the terms that have been shed or resumed since the last call. */
+  public List<LiveTerm> takeShedOrResumed() {
+    List<LiveTerm> taken = List.copyOf(shedOrResumed);
+    shedOrResumed.clear();
+    return taken;
+  }
+
+  void reviewShedding(LiveTerm term) {
+    if (term.reviewShedding()) {
+      shedOrResumed.add(term);
+    }
   }
 
   /**
@@ -285,6 +310,7 @@ public final class TermRegistry {
   void release(LiveTerm term, LiveGroup user) {
     groupChanges++;
     term.leave(user);
+    reviewShedding(term);
     closeIfUnused(term);
   }
 

@@ -1,5 +1,11 @@
 package io.leeway.simulation.scenario;
 
+import java.util.Collections;
+import io.leeway.link.evidence.Digest;
+import io.leeway.simulation.world.Wiretap;
+import io.leeway.simulation.world.Host;
+import io.leeway.protocol.wire.MessageCodec;
+
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -57,6 +63,33 @@ class OverloadTest {
     loaded.setStepUs(STEP_US);
     loaded.run(BEATS_TO_RECOVER - 1);
     assertThat(loaded.run(5)).allMatch(beat -> beat.usable("sum") == SUMS);
+  }
+
+  @Test
+  void relaysReportNothingOfAShedQuery() {
+    loaded.putAlerts("alert", "team", 400);
+    loaded.run(4);
+    List<Integer> subjectsCovered = new ArrayList<>();
+    cluster.world.network().tap(new Wiretap() {
+      @Override
+      public void onSent(Host from, Host to, MessageCodec.Message message) {
+        if (message instanceof Digest digest && digest.first()) {
+          subjectsCovered.add(digest.covered().cardinality());
+        }
+      }
+    });
+    loaded.setStepUs(10 * STEP_US);
+    loaded.run(BEATS_TO_SETTLE);
+
+    // Each zone has one subject for the alerts' max, and one for the sum of the query "all".
+    subjectsCovered.clear();
+    assertThat(loaded.run(2)).allMatch(beat -> !beat.usable().contains("all"));
+    assertThat(subjectsCovered).containsOnly(1);
+
+    loaded.setStepUs(0);
+    assertThat(answersIn(loaded.run(BEATS_TO_RECOVER)).filter(one -> one.query().equals("all")))
+        .anyMatch(Answer::mayBeActedOn)
+        .allMatch(answer -> answer.mayBeActedOn() || answer.reason() == Reason.OVERLOADED);
   }
 
   @Test
