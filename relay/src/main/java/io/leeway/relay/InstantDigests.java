@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which subjects each digest of one instant speaks for. A subject is covered once each of
  * its members has reported or is unlikely to, and again if another reports late or it is probed. At
- * a beat every subject is wanted unless it is paused, and between beats only those that a poll names.
+ * a beat every subject is wanted unless it is paused, and between beats only those that a poll
+ * names.
  */
 final class InstantDigests {
   private record Request(Subject subject, Listing listing) {}
@@ -72,7 +73,8 @@ final class InstantDigests {
   }
 
   /**
-   * Returns whether a plan has added or resumed subjects of which the instant's digests should have spoken.
+   * Returns whether a plan has added or resumed subjects of which the instant's digests should have
+   * spoken.
    */
   boolean lacks(Plan plan) {
     return isBeat

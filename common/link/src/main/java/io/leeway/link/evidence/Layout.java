@@ -38,13 +38,17 @@ public final class Layout {
 
   /** Is told how cells have moved, which shows how noisy they are. */
   public interface Listener {
-    Listener NONE = (number, centres, values) -> {};
+    Listener NONE = (number, centres, index, values) -> {};
 
-    /** Called when the row of values with a subject's number is about to replace its centres. */
-    void onRecentred(int number, Rows centres, Rows values);
+    /**
+     * Called when the row of values with a subject's number is about to replace its centres.
+     *
+     * @param index finds the cells of those centres, and must not be turned to another row
+     */
+    void onRecentred(int number, Rows centres, RowIndex index, Rows values);
   }
 
-  private final class Entry {
+  private final class Entry extends Filterer {
     Subject subject;
 
     /* These repeat parts of the subject and the rule, which a beat then need not fetch. */
@@ -58,7 +62,6 @@ public final class Layout {
 
     final long sinceUs;
     int token;
-    Rule rule = Rule.exact(Listing.ALL);
     List<UnknownSources> unknown = List.of();
     int extraSeries;
 
@@ -70,6 +73,7 @@ public final class Layout {
     int cells;
 
     Entry(Subject given, long sinceUs, int token) {
+      super(given.combination());
       this.questionNumber = questions.acquire(given.question());
       this.question = questions.get(questionNumber);
       this.sinceUs = sinceUs;
@@ -85,10 +89,15 @@ public final class Layout {
       groupNumber = groups.acquire(given.sources());
       members = groups.get(groupNumber);
       subject = new Subject(question, members, given.variants());
+      setMembers(members.size());
     }
 
+    @Override
+    @SuppressWarnings("ReferenceEquality") // Equal keys are only looked up again.
     void setRule(Rule next) {
-      rule = next;
+      named = next.named() == rule().named() ? named : null;
+      wanted = next.listing() == listing ? wanted : null;
+      super.setRule(next);
       listing = next.listing();
       isExact = next.isExact();
       lacksBuckets = question.histogramQuantile() != null && !listing.equals(Listing.ALL);
@@ -248,7 +257,7 @@ public final class Layout {
   }
 
   public Rule rule(int number) {
-    return entry(number).rule;
+    return entry(number).rule();
   }
 
   /**
@@ -259,9 +268,7 @@ public final class Layout {
     Entry entry = entry(number);
     if (entry.named == null) {
       entry.named =
-          entry.rule.named().isEmpty()
-              ? Slacks.Named.NONE
-              : new Slacks.Named(entry.rule.named(), keys);
+          entry.namesKeys() ? new Slacks.Named(entry.rule().named(), keys) : Slacks.Named.NONE;
     }
     Slacks slacks = SCRATCH.get().slacks;
     slacks.turnTo(entry.named, keys);
@@ -304,16 +311,7 @@ public final class Layout {
   public Tallies filters(int number) {
     if (stale.get(number)) {
       stale.clear(number);
-      Entry entry = entry(number);
-      entry.rule.writeFilters(
-          centres,
-          number,
-          entry.question.combination(),
-          entry.members.size(),
-          slacks(number),
-          filters.values());
-      boolean isSharp = entry.isExact && !entry.lacksBuckets && !isAnyRounded(centres, number);
-      filters.put(number, entry.subject, entry.unknown, entry.extraSeries, Double.NaN, isSharp);
+      writeFilters(number, filters);
     }
     return filters;
   }
@@ -377,9 +375,7 @@ public final class Layout {
     }
     for (Plan.NewRule changed : plan.rules()) {
       Entry entry = entry(changed.number());
-      entry.setRule(changed.replacing(entry.rule));
-      entry.named = changed.rule() == null ? entry.named : null;
-      entry.wanted = changed.rule() == null ? entry.wanted : null;
+      entry.setRule(changed.replacing(entry.rule()));
       stale.set(changed.number());
     }
   }
@@ -412,8 +408,7 @@ public final class Layout {
     require(told == changes.groups(), "a digest miscounts its groups");
     for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
       if (claims.subject(number) == null) {
-        require(entries[number] != null, "an unknown subject");
-        claims.copy(filters(number), number);
+        writeFilters(number, claims);
         steps += 1 + centres.size(number);
       }
     }
@@ -469,6 +464,7 @@ public final class Layout {
     require(covered.length() <= size(), "an unknown subject");
     steps += 1 + size() / SUBJECTS_PER_STEP;
     Updates updates = SCRATCH.get().updates;
+    RowIndex index = SCRATCH.get().index;
     updates.decode(encoded, names, keys, size());
     int told = countGroups(factors, updates);
     claims.clear(keys);
@@ -476,12 +472,13 @@ public final class Layout {
       int number = updates.number(update);
       checkUnknown(updates.unknown(update), members(number));
       steps += updates.kind(update) == Updates.Kind.CHANGES ? centres.size(number) : 0;
+      index.index(centres, number);
       if (covered.get(number)) {
-        claim(updates, update, claims);
+        claim(updates, update, index, claims);
       }
       if (recentres && !updates.keepsCentres(update)) {
-        listener.onRecentred(number, centres, updates.values());
-        recentre(updates, update);
+        listener.onRecentred(number, centres, index, updates.values());
+        recentre(updates, update, index);
       }
     }
     centres.compact();
@@ -501,21 +498,20 @@ public final class Layout {
     return told.cardinality() + (addsZone ? 1 : 0);
   }
 
-  private void claim(Updates updates, int update, Tallies claims) {
+  private void claim(Updates updates, int update, RowIndex index, Tallies claims) {
     int number = updates.number(update);
     Entry entry = entry(number);
     Updates.Kind kind = updates.kind(update);
     if (kind == Updates.Kind.CHANGES) {
-      Rows others = filters(number).values();
-      int rest = others.rest(number);
-      addChanged(others, number, updates.values(), claims.values());
-      claims.values().close(number, others.lo(rest), others.hi(rest), others.possibly(rest));
+      int shift = addChanged(number, index, updates.values(), claims.values());
+      entry.widen(centres, number, claims.values(), shift, slacksIfNamed(number), index);
+      entry.close(claims.values(), number);
     } else {
       claims.values().copy(updates.values(), number, number);
     }
     boolean isSharp =
         switch (kind) {
-          case CHANGES -> filters.isSharp(number);
+          case CHANGES -> areFiltersSharp(number, entry);
           case WHOLE ->
               !entry.lacksBuckets && (entry.isExact || !isAnyRounded(updates.values(), number));
           case PROBED -> true;
@@ -529,23 +525,18 @@ public final class Layout {
         isSharp);
   }
 
-  private void recentre(Updates updates, int update) {
+  private void recentre(Updates updates, int update, RowIndex index) {
     int number = updates.number(update);
     Entry entry = entry(number);
     Rows values = updates.values();
     multiply(values, number, updates.factorOfCentres(update));
     int first = centres.nextCell();
     if (updates.kind(update) == Updates.Kind.CHANGES) {
-      addChanged(centres, number, values, centres);
+      addChanged(number, index, values, centres);
     } else {
       centres.addAll(values, number);
     }
-    Slacks slacks = slacks(number);
-    for (int cell = centres.nextCell() - 1; cell >= first; cell--) {
-      if (!entry.rule.keeps(centres, cell, entry.question.combination(), slacks)) {
-        centres.drop(cell);
-      }
-    }
+    entry.dropNeedless(centres, first, slacksIfNamed(number));
     closeCentres(number, entry);
     if (cells > MAX_CELLS) {
       closeCentres(number, entry);
@@ -563,20 +554,44 @@ public final class Layout {
     stale.set(number);
   }
 
-  /** Adds a row's cells with its update's in their places, and then the update's other cells. */
-  private static void addChanged(Rows before, int number, Rows changes, Rows into) {
-    RowIndex index = SCRATCH.get().index;
-    index.index(before, number);
-    int shift = into.nextCell() - before.start(number);
-    into.addAll(before, number);
+  /**
+   * Adds a subject's centres with its update's cells in their places, and then the update's other
+   * cells. It returns how far the copies are from the centres.
+   *
+   * @param index is of the centres, and is left with a match for each that has been replaced
+   */
+  private int addChanged(int number, RowIndex index, Rows changes, Rows into) {
+    int shift = into.nextCell() - centres.start(number);
+    into.addAll(centres, number);
     for (int change = changes.start(number), end = changes.end(number); change < end; change++) {
-      int cell = index.find(changes.key(change));
-      if (cell < 0) {
+      int cell = index.match(changes.key(change));
+      if (cell == Rows.ABSENT) {
         into.add(changes, change);
       } else {
         into.set(cell + shift, changes, change);
       }
     }
+    return shift;
+  }
+
+  /** Gives some tallies the filters of a subject. A coordinator keeps no other copy of them. */
+  private void writeFilters(int number, Tallies into) {
+    Entry entry = entry(number);
+    Rows values = into.values();
+    int shift = values.nextCell() - centres.start(number);
+    values.addAll(centres, number);
+    entry.widen(centres, number, values, shift, slacksIfNamed(number), null);
+    entry.close(values, number);
+    boolean isSharp = areFiltersSharp(number, entry);
+    into.put(number, entry.subject, entry.unknown, entry.extraSeries, Double.NaN, isSharp);
+  }
+
+  private boolean areFiltersSharp(int number, Entry entry) {
+    return entry.isExact && !entry.lacksBuckets && !isAnyRounded(centres, number);
+  }
+
+  private @Nullable Slacks slacksIfNamed(int number) {
+    return entry(number).namesKeys() ? slacks(number) : null;
   }
 
   private void scale(int number, double factor) {

@@ -172,6 +172,6 @@ public record Plan(
         in.optional(MovePlan::read),
         in.optional(from -> from.list(Warmup::read)),
         in.list(Promotion::read),
- in.optional(from -> Runs.read(from, Layout.MAX_SUBJECTS)));
+        in.optional(from -> Runs.read(from, Layout.MAX_SUBJECTS)));
   }
 }

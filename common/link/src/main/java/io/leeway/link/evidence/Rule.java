@@ -1,9 +1,7 @@
 package io.leeway.link.evidence;
 
-import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.HashMap;
@@ -46,31 +44,6 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing, Stretch
     both.putAll(other.named);
     both.replaceAll((key, either) -> slackOf(key).and(other.slackOf(key), value));
     return new Rule(both, others.and(other.others, value), listing.and(other.listing), stretch);
-  }
-
-  /** Writes the filters of a subject's cells. Both ends of a link work them out here. */
-  void writeFilters(
-      Rows centres, int number, Combination combination, int members, Slacks slacks, Rows filters) {
-    for (int cell = centres.start(number), end = centres.end(number); cell < end; cell++) {
-      slacks
-          .of(centres.key(cell), others)
-          .addFilter(centres, cell, combination, members, stretch, filters);
-    }
-    Slack.Band band = others.band();
-    if (band == null) {
-      filters.close(number);
-    } else {
-      filters.close(number, band.filter().lo(), band.filter().hi(), members);
-    }
-  }
-
-  /**
-   * Returns whether a reported value is kept as the centre of a cell of its own. A ranking of a max
-   * keeps even those that roam, so that it can always name enough leaders.
-   */
-  boolean keeps(Rows values, int cell, Combination combination, Slacks slacks) {
-    boolean isCoveredByRest = combination.adds() && others.roams(values.lo(cell), values.hi(cell));
-    return (values.possibly(cell) > 0 && !isCoveredByRest) || slacks.names(values.key(cell));
   }
 
   /** Returns whether no cell has any slack. */

@@ -2,7 +2,6 @@ package io.leeway.link.evidence;
 
 import io.leeway.model.keyed.Combination;
 import io.leeway.protocol.datagram.HalfWidth;
-import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -28,30 +27,12 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
   /** A centre that is no wider than this share of its value is wide only through rounding. */
   private static final double ROUNDING = 0x1p-12;
 
-  /** The holders of a key that this share of the members have may come and go without a report. */
-  private static final double NEARLY_ALL = 0.9;
-
   /**
    * Where cells roam. One whose centre is within {@code centres} has {@code filter} as its filter.
    * Any other reports before it falls back among them, since it may be the one that holds the
    * result up.
    */
   public record Band(Range centres, Range filter) {
-    /** Adds the filter of a cell of a max or a min, given the ends that it would have alone. */
-    private void addFilter(
-        Rows cells, int cell, double lo, double hi, int fewest, int most, Rows filters) {
-      int key = cells.key(cell);
-      if (cells.hi(cell) > centres.hi()) {
-        filters.add(
-            key, Math.max(lo, Math.min(hi, centres.hi())), Math.max(hi, filter.hi()), fewest, most);
-      } else if (cells.lo(cell) < centres.lo()) {
-        filters.add(
-            key, Math.min(lo, filter.lo()), Math.min(hi, Math.max(lo, centres.lo())), fewest, most);
-      } else {
-        filters.add(key, filter.lo(), filter.hi(), fewest, most);
-      }
-    }
-
     private static @Nullable Band and(@Nullable Band one, @Nullable Band other) {
       if (one == null || other == null) {
         return null;
@@ -97,10 +78,13 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
 
   /** Returns how far a filter reaches. A sum's cell may rise by its band's ceiling besides. */
   public double reach(double centre, Stretch stretch, Combination combination) {
-    double reach = halfWidth.at(centre) + (weight == 0 ? 0 : weight * stretch.at(centre));
-    return band != null && combination.adds() && band.filter.hi() > 0
-        ? reach + band.filter.hi()
-        : reach;
+    return reach(centre, weight == 0 ? 0 : stretch.at(centre), combination.adds());
+  }
+
+  /** Returns the same, given how far each unit of weight reaches from this centre. */
+  double reach(double centre, double perWeight, boolean adds) {
+    double reach = halfWidth.at(centre) + weight * perWeight;
+    return band != null && adds && band.filter.hi() > 0 ? reach + band.filter.hi() : reach;
   }
 
   boolean isExact(Stretch stretch) {
@@ -132,52 +116,12 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
     return new Slack(isTighter ? halfWidth : other.halfWidth, Band.and(band, other.band));
   }
 
-  /**
-   * Adds a cell's filter. It does not take over any doubt that the centre had at its own instant,
-   * or the answer would stay wide after the doubt had passed. It says how many of the servers have
-   * the key, which a tolerance needs, unless nearly all do.
-   */
-  void addFilter(
-      Rows centres, int cell, Combination combination, int members, Stretch stretch, Rows filters) {
-    int key = centres.key(cell);
-    int holders = centres.possibly(cell);
-    double centreLo = centres.lo(cell);
-    double centreHi = centres.hi(cell);
-    if (holders == 0 || Double.isInfinite(centreLo) || Double.isInfinite(centreHi)) {
-      filters.add(key, 0, 0, 0, 0);
-      return;
-    }
-    double middle = centres.middle(cell);
-    double reach = reach(middle, stretch, combination);
-    double lo = middle - reach;
-    double hi = middle + reach;
-    if ((centreLo < lo || hi < centreHi) && isNarrow(centreLo, centreHi)) {
-      lo = Math.min(lo, centreLo);
-      hi = Math.max(hi, centreHi);
-    }
-    boolean isCounted =
-        isExact(stretch)
-            || (combination != Combination.DISTRIBUTION
-                && centres.surely(cell) == holders
-                && holders < NEARLY_ALL * members);
-    int fewest = isCounted ? holders : 1;
-    int most = isCounted ? holders : members;
-    if (band == null) {
-      filters.add(key, lo, hi, fewest, most);
-    } else if (combination.adds()) {
-      // A key of a sum that is far behind needs only a ceiling, and may come and go.
-      filters.add(key, centreLo < band.filter.lo() ? lo : band.filter.lo(), hi, 0, members);
-    } else {
-      band.addFilter(centres, cell, lo, hi, fewest, most, filters);
-    }
-  }
-
   /** Returns whether a value has some width, which may all come of rounding. */
   static boolean isRounded(double lo, double hi) {
     return lo < hi && isNarrow(lo, hi);
   }
 
-  private static boolean isNarrow(double lo, double hi) {
+  static boolean isNarrow(double lo, double hi) {
     return hi - lo <= ROUNDING * Math.abs(lo / 2 + hi / 2);
   }
 

@@ -1,6 +1,7 @@
 package io.leeway.model.keyed;
 
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
@@ -86,6 +87,10 @@ public final class KeyedSummary {
   /** Returns about how many bytes a row would take on the wire, with its keys spelt out. */
   public static long weightOf(Rows rows, int row) {
     return (long) VALUE_WEIGHT * rows.size(row) + rows.lengthOfKeys(row);
+  }
+
+  static int weightOf(KeyTable keys, int key) {
+    return VALUE_WEIGHT + keys.lengthOf(key);
   }
 
   static int weightOf(Key key) {

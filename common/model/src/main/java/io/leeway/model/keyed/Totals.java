@@ -4,8 +4,7 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 
 /**
@@ -15,6 +14,12 @@ import java.util.Arrays;
 final class Totals {
   /** The slot that stands for every key which has none of its own. */
   static final int REST = 0;
+
+  /** No sum of so large rests overflows. */
+  private static final double LARGEST_PUT_OFF = 0x1p900;
+
+  /** The rests that are put off together differ by no more than this factor. */
+  private static final double MOST_DISPARITY = 0x1p16;
 
   private KeyTable keys = new KeyTable();
   private Combination combination = Combination.SUM;
@@ -32,14 +37,15 @@ final class Totals {
   private int[] lastListedBy = {0};
 
   /*
-   * A rest of a sum that reaches up from zero is put off, and added to a key together with the
-   * others that the key has missed. So a row costs its own cells, and not all the keys so far.
+   * A rest of a sum that reaches up from zero is put off. In the end each key gets all such rests,
+   * less those of the rows that listed it. So a row costs its own cells, and not all the keys so far.
    */
-  private final DoubleArrayList restHis = new DoubleArrayList();
-  private final IntArrayList restHolders = new IntArrayList();
+  private double putOffHi;
+  private long putOffHolders;
 
-  /** By slot, how many of those rests it is past. */
-  private int[] restsPassed = {0};
+  /* By slot, those of the rests that are put off whose rows listed its key. */
+  private double[] listedHi = {0};
+  private long[] listedHolders = {0};
 
   private int rowsAdded;
   private int size;
@@ -52,8 +58,8 @@ final class Totals {
     }
     size = 0;
     rowsAdded = 0;
-    restHis.clear();
-    restHolders.clear();
+    putOffHi = 0;
+    putOffHolders = 0;
     lo[REST] = 0;
     hi[REST] = 0;
     possibly[REST] = 0;
@@ -99,7 +105,7 @@ final class Totals {
   long weight() {
     long weight = 0;
     for (int slot = 1; slot <= size; slot++) {
-      weight += KeyedSummary.weightOf(keyOf(slot));
+      weight += KeyedSummary.weightOf(keys, keyBySlot[slot]);
     }
     return weight;
   }
@@ -130,57 +136,52 @@ final class Totals {
   /** Adds a row of which no key has more than so many holders. */
   void addRow(Rows rows, int row, int servers) {
     int rest = rows.rest(row);
-    boolean isPutOff = rest != Rows.ABSENT && combination == Combination.SUM && rows.lo(rest) == 0;
-    int earlier = restHis.size();
-    int passed = isPutOff ? earlier + 1 : earlier;
+    double restHi = rows.hi(rest);
+    int restHolders = rows.possibly(rest);
+    boolean isPutOff = rest != Rows.ABSENT && rows.lo(rest) == 0 && mayPutOff(restHi);
     rowsAdded++;
     KeyTable from = rows.keys();
     for (int cell = rows.start(row), end = rows.end(row); cell < end; cell++) {
-      int slot = slotOf(keys.numberOf(from, rows.key(cell)));
-      if (restsPassed[slot] < earlier) {
-        catchUp(slot);
-      }
+      int slot = slotOf(from == keys ? rows.key(cell) : keys.numberOf(from, rows.key(cell)));
       int most = Math.max(rows.surely(cell), Math.min(servers, rows.possibly(cell)));
       fold(slot, rows.lo(cell), rows.hi(cell), rows.surely(cell), most);
+      if (isPutOff && lastListedBy[slot] != rowsAdded) {
+        listedHi[slot] = Range.sumAtMost(listedHi[slot], restHi);
+        listedHolders[slot] += restHolders;
+      }
       lastListedBy[slot] = rowsAdded;
-      restsPassed[slot] = passed;
     }
     if (isPutOff) {
-      fold(REST, 0, rows.hi(rest), 0, rows.possibly(rest));
-      restHis.add(rows.hi(rest));
-      restHolders.add(rows.possibly(rest));
+      putOffHi = Range.sumAtLeast(putOffHi, restHi);
+      putOffHolders += restHolders;
     } else if (rest != Rows.ABSENT) {
-      addToUnlisted(rows.lo(rest), rows.hi(rest), rows.possibly(rest));
+      addToUnlisted(rows.lo(rest), restHi, restHolders);
     }
   }
 
-  /** Adds to each key the rests that have been put off since it was last listed. */
+  /** The rounding of a rest that dwarfs the others would widen the keys that it does not bound. */
+  private boolean mayPutOff(double restHi) {
+    if (combination != Combination.SUM || !(restHi <= LARGEST_PUT_OFF)) {
+      return false;
+    }
+    if (restHi > 0
+        && putOffHi > 0
+        && (restHi > MOST_DISPARITY * putOffHi || putOffHi > MOST_DISPARITY * restHi)) {
+      settle();
+    }
+    return true;
+  }
+
+  /** Adds to each key the rests that have been put off, but for those whose rows listed it. */
   void settle() {
-    int count = restHis.size();
-    double[] his = restHis.elements();
-    int[] holders = restHolders.elements();
-    for (int rest = count - 2; rest >= 0; rest--) {
-      his[rest] = combination.upper(his[rest], his[rest + 1]);
-      holders[rest] = Math.min(KeyedValue.MAX_HOLDERS, holders[rest] + holders[rest + 1]);
+    for (int slot = REST; putOffHolders > 0 && slot <= size; slot++) {
+      long holders = Math.min(KeyedValue.MAX_HOLDERS, putOffHolders - listedHolders[slot]);
+      fold(slot, 0, Range.sumAtLeast(putOffHi, -listedHi[slot]), 0, (int) holders);
+      listedHi[slot] = 0;
+      listedHolders[slot] = 0;
     }
-    for (int slot = 1; count > 0 && slot <= size; slot++) {
-      if (restsPassed[slot] < count) {
-        fold(slot, 0, his[restsPassed[slot]], 0, holders[restsPassed[slot]]);
-      }
-      restsPassed[slot] = 0;
-    }
-    restHis.clear();
-    restHolders.clear();
-  }
-
-  private void catchUp(int slot) {
-    double most = 0;
-    int holders = 0;
-    for (int rest = restsPassed[slot]; rest < restHis.size(); rest++) {
-      most = combination.upper(most, restHis.getDouble(rest));
-      holders = Math.min(KeyedValue.MAX_HOLDERS, holders + restHolders.getInt(rest));
-    }
-    fold(slot, 0, most, 0, holders);
+    putOffHi = 0;
+    putOffHolders = 0;
   }
 
   /** Adds the rest of the row that was added last to each key that the row did not list. */
@@ -255,7 +256,8 @@ final class Totals {
     surely[slot] = 0;
     possibly[slot] = combination.keepsServersApart() ? 0 : possibly[REST];
     lastListedBy[slot] = 0;
-    restsPassed[slot] = restHis.size();
+    listedHi[slot] = 0;
+    listedHolders[slot] = 0;
     return slot;
   }
 
@@ -269,7 +271,8 @@ final class Totals {
       hi = Arrays.copyOf(hi, 2 * size);
       surely = Arrays.copyOf(surely, 2 * size);
       possibly = Arrays.copyOf(possibly, 2 * size);
-      restsPassed = Arrays.copyOf(restsPassed, 2 * size);
+      listedHi = Arrays.copyOf(listedHi, 2 * size);
+      listedHolders = Arrays.copyOf(listedHolders, 2 * size);
       lastListedBy = Arrays.copyOf(lastListedBy, 2 * size);
     }
   }

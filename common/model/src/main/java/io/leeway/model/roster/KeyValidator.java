@@ -72,18 +72,19 @@ public final class KeyValidator {
     if (question.combination() == Combination.DISTRIBUTION) {
       return true;
     }
-    boolean areApart = question.combination().keepsServersApart();
+    boolean mayHaveEdges = question.histogramQuantile() != null;
+    if (!question.combination().keepsServersApart()) {
+      return by != null
+          && rows.areKeysOfSize(row, by.size(), mayHaveEdges)
+          && areGroupsOf(zone, sources, by, rows, row);
+    }
     for (int cell = rows.start(row); cell < rows.end(row); cell++) {
       Key key = rows.keyOf(cell);
-      boolean hasItsShape =
-          areApart
-              ? isKeyOfOne(zone, sources, key.values())
-              : by != null && key.size() == by.size();
-      if (!hasItsShape || (key.edges() > 0 && question.histogramQuantile() == null)) {
+      if (!isKeyOfOne(zone, sources, key.values()) || (key.edges() > 0 && !mayHaveEdges)) {
         return false;
       }
     }
-    return areApart || (by != null && areGroupsOf(zone, sources, by, rows, row));
+    return true;
   }
 
   /** Checks a key that begins with its server's id. */

@@ -1,6 +1,7 @@
 package io.leeway.protocol.keyed;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers keys, so that values can be held in arrays. A table only grows, so a number never changes
@@ -18,6 +19,14 @@ public final class KeyTable {
 
   /** By number, each key's length, so that weighing a row need not fetch its keys. */
   private int[] lengths = {0};
+
+  /** By number, twice how many values each key has, plus one if it has edges. */
+  private int[] shapes = {0};
+
+  /** By number, each key's number in {@link #translatedInto}, or zero if that is not yet known. */
+  private int[] translations = {};
+
+  private @Nullable KeyTable translatedInto;
 
   /** An open hash table of the numbers, in which {@link #NONE} marks a free slot. */
   private int[] slots = new int[2];
@@ -44,8 +53,27 @@ public final class KeyTable {
     return largestFootprint;
   }
 
-  int lengthOf(int number) {
+  /** Returns a key's {@linkplain Key#length length}, without fetching the key. */
+  public int lengthOf(int number) {
     return lengths[number];
+  }
+
+  int shapeOf(int number) {
+    return shapes[number];
+  }
+
+  /**
+   * Returns, by number, the numbers that keys are known to have in another table, and zero for the
+   * others. The caller fills those in.
+   */
+  int[] translationsInto(KeyTable other) {
+    if (translatedInto != other) {
+      translatedInto = other;
+      translations = new int[keys.length];
+    } else if (translations.length < size) {
+      translations = Arrays.copyOf(translations, keys.length);
+    }
+    return translations;
   }
 
   /** Returns a key's number, or -1 if it has none. */
@@ -134,6 +162,7 @@ public final class KeyTable {
       keys = Arrays.copyOf(keys, 2 * size);
       hints = Arrays.copyOf(hints, 2 * size);
       lengths = Arrays.copyOf(lengths, 2 * size);
+      shapes = Arrays.copyOf(shapes, 2 * size);
       slots = new int[4 * size];
       for (int number = 1; number < size; number++) {
         enter(number);
@@ -141,6 +170,7 @@ public final class KeyTable {
     }
     keys[size] = key;
     lengths[size] = key.length();
+    shapes[size] = 2 * key.size() + Math.min(1, key.edges());
     footprint += key.footprint();
     largestFootprint = Math.max(largestFootprint, key.footprint());
     enter(size);

@@ -122,6 +122,15 @@ public final class Rows {
     return length;
   }
 
+  /** Returns whether all of a row's keys have so many values, and edges only if they may. */
+  public boolean areKeysOfSize(int row, int values, boolean mayHaveEdges) {
+    int differences = 0;
+    for (int cell = start(row), end = end(row); cell < end; cell++) {
+      differences |= keys.shapeOf(key(cell)) ^ (2 * values);
+    }
+    return differences <= (mayHaveEdges ? 1 : 0);
+  }
+
   /** Searches a row for a key's cell, and returns the rest if the key is not listed. */
   public int find(int row, int key) {
     for (int cell = start(row); cell < end(row); cell++) {
@@ -284,8 +293,13 @@ public final class Rows {
 
   /** Gives every key the number that it has in another table, which makes later copies quicker. */
   public void renumber(KeyTable other) {
+    int[] known = keys.translationsInto(other);
     for (int cell = ABSENT + 1; cell < nextCell; cell++) {
-      counts[3 * cell] = other.numberOf(keys, key(cell));
+      int key = key(cell);
+      if (known[key] == KeyTable.NONE && key != KeyTable.NONE) {
+        known[key] = other.numberOf(keys, key);
+      }
+      counts[3 * cell] = known[key];
     }
     keys = other;
   }

@@ -1,8 +1,15 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.link.evidence.Rule;
+import io.leeway.link.evidence.Slack;
+import io.leeway.link.evidence.Slacks;
 import io.leeway.link.evidence.Stretch;
 import io.leeway.link.evidence.Stretch.Growth;
+import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.RowIndex;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.time.PlanningTimes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One subject of a sum, as the {@link Market} sees it: how noisy it is, and how much slack it has.
@@ -48,6 +55,12 @@ public final class Buyer {
   private double granted;
   private boolean isRelative;
 
+  /* These repeat the parts of its subject's rule that give a move its unit. */
+  private Slack others = Slack.NONE;
+  private Growth growth = Growth.FIXED;
+  private float leastWeight = 1;
+  private boolean weighsKeys;
+
   Buyer(long nowUs) {
     this.reportedAtUs = nowUs;
   }
@@ -75,6 +88,51 @@ public final class Buyer {
   /** Returns the half-width that its last plan allotted it. A quiet subject is granted less. */
   public double slack() {
     return slack;
+  }
+
+  /** Returns how far one unit of a buyer's slack lets a cell move from a centre. */
+  static double reachPerSlack(Slack slack, Growth growth, float leastWeight, double centre) {
+    return slack.weight() == 0 ? 0 : growth.at(centre) * slack.weight() / leastWeight;
+  }
+
+  /** Measures moves by a rule from now on, in units of the least weight that it gives any key. */
+  void measureBy(Rule shape, float least) {
+    others = shape.others();
+    growth = shape.stretch().growth();
+    leastWeight = least;
+    weighsKeys = !shape.named().isEmpty();
+  }
+
+  boolean weighsKeys() {
+    return weighsKeys;
+  }
+
+  /**
+   * Measures how far its subject has moved, from some indexed centres to a row of values.
+   *
+   * @param slacks is null unless it {@link #weighsKeys}
+   */
+  void onRecentred(
+      Rows centres, RowIndex index, Rows values, int row, @Nullable Slacks slacks, long instantUs) {
+    double furthest = -1;
+    boolean isWholeNumber = false;
+    for (int value = values.start(row), end = values.end(row); value < end; value++) {
+      int key = values.key(value);
+      Slack ofKey = slacks == null ? others : slacks.of(key, others);
+      int centre = ofKey.weight() == 0 ? -1 : index.find(key);
+      if (centre >= 0 && centres.possibly(centre) > 0 && values.possibly(value) > 0) {
+        double reach = reachPerSlack(ofKey, growth, leastWeight, centres.middle(centre));
+        double move = Math.abs(values.middle(value) - centres.middle(centre));
+        furthest = reach > 0 ? Math.max(furthest, move / reach) : furthest;
+        isWholeNumber =
+            key == KeyTable.NONE
+                && values.lo(value) == values.hi(value)
+                && values.lo(value) == Math.rint(values.lo(value));
+      }
+    }
+    if (furthest >= 0) {
+      onReported(furthest, isWholeNumber, instantUs);
+    }
   }
 
   /**

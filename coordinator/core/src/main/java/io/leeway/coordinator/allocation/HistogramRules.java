@@ -12,7 +12,6 @@ import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.number.Range;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -33,12 +32,6 @@ final class HistogramRules {
   HistogramRules(LiveTerm term, double q) {
     this.term = term;
     this.q = q;
-  }
-
-  /** Returns the key of the budget that a cell shares with the rest of its histogram. */
-  static Key budgetKeyOf(Key cell, LiveTerm term) {
-    List<String> labels = term.term().keys();
-    return labels.size() == 1 ? Key.NONE : HistogramCells.histogramOf(cell);
   }
 
   /** Returns the rule of all the term's subjects, but for their stretches. */

@@ -7,7 +7,6 @@ import io.leeway.link.evidence.MovePlan;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
-import io.leeway.link.evidence.Slacks;
 import io.leeway.link.evidence.Stretch;
 import io.leeway.link.evidence.Stretch.Growth;
 import io.leeway.link.evidence.Subject;
@@ -16,9 +15,7 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
 import java.util.Arrays;
 import java.util.Collection;
@@ -123,25 +120,30 @@ public final class PlannedSubject {
   }
 
   Buyer findOrCreateBuyer() {
+    shape();
     if (buyer == null) {
-      buyer = new Buyer(zone.session().instantUs());
+      setBuyer(new Buyer(zone.session().instantUs()));
     }
-    return buyer;
+    return requireNonNull(buyer);
+  }
+
+  private void setBuyer(@Nullable Buyer next) {
+    buyer = next;
+    zone.setBuyer(this, next);
+    if (next != null && shape != null) {
+      next.measureBy(shape, leastWeight);
+    }
+  }
+
+  /** Returns how far one unit of its buyer's slack lets a cell move from a centre. */
+  double reachPerSlack(Key key, double centre) {
+    Slack slack = shape().slackOf(key);
+    return Buyer.reachPerSlack(slack, growth, leastWeight, centre);
   }
 
   /** Returns a number that the subjects of its group share, and others seldom have. */
   long group() {
     return group;
-  }
-
-  /** Returns how far one unit of its buyer's slack lets a cell move from a centre. */
-  double reachPerSlack(Key key, double centre) {
-    return reachPerSlack(shape().slackOf(key), centre);
-  }
-
-  private double reachPerSlack(Slack slack, double centre) {
-    float weight = slack.weight();
-    return weight == 0 ? 0 : shape().stretch().growth().at(centre) * weight / leastWeight;
   }
 
   /** Sets the rule that one term needs. Its stretch says only how filters grow. */
@@ -175,7 +177,7 @@ public final class PlannedSubject {
   void inherit(LiveTerm term, PlannedSubject earlier) {
     require(term, earlier.rules[earlier.terms.indexOf(term)]);
     if (buyer == null && earlier.buyer != null) {
-      buyer = earlier.buyer.copy();
+      setBuyer(earlier.buyer.copy());
       growth = earlier.growth;
       onShapeChanged();
     }
@@ -199,34 +201,6 @@ public final class PlannedSubject {
       zone.onDemandChanged(this);
       onTargetChanged();
       onShapeChanged();
-    }
-  }
-
-  /** Measures how far it has moved, from its row of centres to its row of values. */
-  void onRecentred(Rows centres, Rows values, RowIndex index, long instantUs) {
-    if (buyer == null) {
-      return;
-    }
-    index.index(values, number);
-    Slacks slacks = shape().named().isEmpty() ? null : zone.session().slacks(number);
-    double furthest = -1;
-    boolean isWhole = false;
-    for (int centre = centres.start(number); centre < centres.end(number); centre++) {
-      int value = index.find(centres.key(centre));
-      if (value >= 0 && centres.possibly(centre) > 0 && values.possibly(value) > 0) {
-        Slack slack =
-            slacks == null ? shape().others() : slacks.of(centres.key(centre), shape().others());
-        double reach = reachPerSlack(slack, centres.middle(centre));
-        double move = Math.abs(values.middle(value) - centres.middle(centre));
-        furthest = reach > 0 ? Math.max(furthest, move / reach) : furthest;
-        isWhole =
-            centres.key(centre) == KeyTable.NONE
-                && values.lo(value) == values.hi(value)
-                && values.lo(value) == Math.rint(values.lo(value));
-      }
-    }
-    if (furthest >= 0) {
-      findOrCreateBuyer().onReported(furthest, isWhole, instantUs);
     }
   }
 
@@ -283,6 +257,7 @@ public final class PlannedSubject {
         growth = all.stretch().growth();
         buyer = null;
       }
+      setBuyer(buyer);
     }
     return shape;
   }

@@ -11,6 +11,7 @@ import io.leeway.link.evidence.Rule;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ public final class Planner {
   private final TaskQueue tasks;
   private final Market market = new Market();
 
+  private final RowIndex index = new RowIndex();
   private long closedBeatUs = Long.MIN_VALUE;
   private long plannedBeatUs = Long.MIN_VALUE;
   private long zonesGained;
@@ -149,7 +151,8 @@ public final class Planner {
 
   private void share(List<SumRules> sums, boolean isFull, long beatUs) {
     market.clear(isFull);
-    tasks.forEach(sums, TERMS_PER_TASK, sum -> sum.enter(market, isFull, plannedBeatUs, beatUs));
+    tasks.forEach(
+        sums, TERMS_PER_TASK, sum -> sum.enter(market, index, isFull, plannedBeatUs, beatUs));
     tasks.then(market::shareEqually);
     if (allocator == Allocator.PRICED) {
       tasks.then(market::open);

@@ -7,17 +7,20 @@ import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Stretch;
 import io.leeway.link.evidence.Stretch.Growth;
+import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleList;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +63,12 @@ final class SumRules {
   /** By budget, the half-width that the whole sum is allowed. */
   private final DoubleList allowed = new DoubleArrayList(1);
 
+  /** By budget, its key. */
+  private final List<Key> budgetKeys = new ArrayList<>(1);
+
+  /** Whether it is of histograms that have other labels than their edges. */
+  private final boolean hasManyHistograms;
+
   private double demand;
 
   SumRules(LiveTerm term, List<PlannedSubject> subjects, MemberSet members, KeyedSummary latest) {
@@ -69,6 +78,7 @@ final class SumRules {
     this.latest = latest;
     this.allowance = term.allowance();
     this.isOfHistogram = term.term().isOfHistogram();
+    this.hasManyHistograms = isOfHistogram && term.term().keys().size() > 1;
   }
 
   /** Gives each subject its rule but for the stretch. All sums must, before any enters a market. */
@@ -86,7 +96,7 @@ final class SumRules {
   }
 
   /** Adds its budgets to a market, and the stakes that its subjects have in them. */
-  void enter(Market market, boolean isFull, long nowUs, long beatUs) {
+  void enter(Market market, RowIndex index, boolean isFull, long nowUs, long beatUs) {
     findBudgets();
     if (allowed.isEmpty()) {
       return;
@@ -95,7 +105,7 @@ final class SumRules {
     boolean isRelative = !term.term().hasKeys() && allowance.isRelative();
     double[] stakes = new double[allowed.size()];
     for (PlannedSubject subject : subjects) {
-      double size = findStakes(subject, stakes);
+      double size = findStakes(subject, index, stakes);
       if (size >= 0) {
         Buyer buyer = subject.findOrCreateBuyer();
         if (!market.has(buyer)) {
@@ -174,34 +184,51 @@ final class SumRules {
       Key key = budgetKeyOf(latest.key(cell));
       if (half > 0 && matters(key) && !budgets.containsKey(key)) {
         budgets.put(key, allowed.size());
+        budgetKeys.add(key);
         allowed.add(half);
       }
     }
   }
 
   private Key budgetKeyOf(Key key) {
-    return isOfHistogram ? HistogramRules.budgetKeyOf(key, term) : key;
+    return hasManyHistograms ? HistogramCells.histogramOf(key) : isOfHistogram ? Key.NONE : key;
   }
 
   /**
    * Finds what one unit of a subject's slack takes of each budget. Returns the size of its largest
    * cell that has one, or a negative number if none has.
    */
-  private double findStakes(PlannedSubject subject, double[] stakes) {
+  private double findStakes(PlannedSubject subject, RowIndex index, double[] stakes) {
     Arrays.fill(stakes, 0);
     double size = -1;
     int row = subject.number();
     Rows centres = subject.zoneCentres();
-    for (int cell = centres.start(row); cell < centres.end(row); cell++) {
-      double value = centres.middle(cell);
-      int budget = budgets.getOrDefault(budgetKeyOf(centres.keyOf(cell)), -1);
-      if (budget >= 0 && centres.possibly(cell) > 0 && Double.isFinite(value)) {
-        stakes[budget] =
-            Math.max(stakes[budget], subject.reachPerSlack(centres.keyOf(cell), value));
-        size = stakes[budget] > 0 ? Math.max(size, Math.abs(value)) : size;
+    if (!isOfHistogram && centres.size(row) > stakes.length) {
+      // Few of a ranking's cells have budgets.
+      index.index(centres, row);
+      for (int budget = 0; budget < stakes.length; budget++) {
+        int cell = index.find(centres.keys().find(budgetKeys.get(budget)));
+        size = Math.max(size, cell < 0 ? -1 : addStake(subject, centres, cell, budget, stakes));
       }
+      return size;
+    }
+    boolean hasOneBudget = term.hasOneCell() || (isOfHistogram && !hasManyHistograms);
+    for (int cell = centres.start(row); cell < centres.end(row); cell++) {
+      int budget = hasOneBudget ? 0 : budgets.getOrDefault(budgetKeyOf(centres.keyOf(cell)), -1);
+      size = Math.max(size, budget < 0 ? -1 : addStake(subject, centres, cell, budget, stakes));
     }
     return size;
+  }
+
+  /** Returns the size of the cell if its budget has a stake, and otherwise a negative number. */
+  private static double addStake(
+      PlannedSubject subject, Rows centres, int cell, int budget, double[] stakes) {
+    double value = centres.middle(cell);
+    if (centres.possibly(cell) == 0 || !Double.isFinite(value)) {
+      return -1;
+    }
+    stakes[budget] = Math.max(stakes[budget], subject.reachPerSlack(centres.keyOf(cell), value));
+    return stakes[budget] > 0 ? Math.abs(value) : -1;
   }
 
   private void addStakes(Buyer buyer, double[] stakes, int first, Market market) {

@@ -11,8 +11,8 @@ import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.MovePlan;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
+import io.leeway.link.evidence.Slacks;
 import io.leeway.link.evidence.Subject;
-import io.leeway.model.keyed.Combination;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
@@ -25,6 +25,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -55,13 +56,14 @@ public final class ZonePlan {
 
   private final RelaySession session;
   private final TermSubjects ofTerms;
-  private final RowIndex index = new RowIndex();
   private final Warmups warmups = new Warmups();
   private final Map<Subject, PlannedSubject> subjects = new HashMap<>();
   private final Map<LiveTerm, PlannedSubject> byTerm = new HashMap<>();
   private final List<@Nullable PlannedSubject> byNumber = new ArrayList<>();
   private final BitSet numbers = new BitSet();
-  private final BitSet ofSums = new BitSet();
+
+  /** By number, the buyers of the subjects that have them, which each digest reaches directly. */
+  private @Nullable Buyer[] buyers = {};
 
   /** The numbers of the subjects that may have no term. */
   private final BitSet doubtful = new BitSet();
@@ -99,6 +101,7 @@ public final class ZonePlan {
   private List<Plan.Addition> added = new ArrayList<>();
   private List<Plan.Promotion> promoted = new ArrayList<>();
   private long addedSinceUs = Long.MIN_VALUE;
+
   /** The numbers of the subjects that the relay has been told to leave out of its digests. */
   private final BitSet paused = new BitSet();
 
@@ -227,7 +230,6 @@ public final class ZonePlan {
       subjects.put(subject, planned);
       numbers.set(number);
       doubtful.set(number);
-      ofSums.set(number, term.combination() == Combination.SUM);
       if (number == byNumber.size()) {
         byNumber.add(null);
       }
@@ -401,6 +403,7 @@ public final class ZonePlan {
     if (planned.metric() >= 0) {
       unindex(planned);
     }
+    setBuyer(planned, null);
     byNumber.set(planned.number(), null);
     numbers.clear(planned.number());
     ofQuestions.clear(planned.number());
@@ -465,6 +468,16 @@ public final class ZonePlan {
     warmups.follow(zone, queriesLookingBack);
   }
 
+  void setBuyer(PlannedSubject subject, @Nullable Buyer buyer) {
+    if (subject.number() >= buyers.length) {
+      buyers = Arrays.copyOf(buyers, byNumber.size() + byNumber.size() / 2);
+    }
+    // A plan that is under way may still hold a subject that has been removed.
+    if (byNumber.get(subject.number()) == subject) {
+      buyers[subject.number()] = buyer;
+    }
+  }
+
   void onTargetChanged(PlannedSubject subject) {
     withNewTargets.set(subject.number());
   }
@@ -474,7 +487,9 @@ public final class ZonePlan {
     withNewDemand.set(subject.number());
   }
 
-  /** Returns the numbers of the subjects whose terms are all shed, or null if they are as before. */
+  /**
+   * Returns the numbers of the subjects whose terms are all shed, or null if they are as before.
+   */
   private @Nullable BitSet takeNewlyPaused() {
     boolean hasChanged = false;
     for (int at = withNewDemand.nextSetBit(0); at >= 0; at = withNewDemand.nextSetBit(at + 1)) {
@@ -592,10 +607,11 @@ public final class ZonePlan {
     return metric;
   }
 
-  private void onRecentred(int number, Rows centres, Rows values) {
-    PlannedSubject subject = ofSums.get(number) ? byNumber.get(number) : null;
-    if (subject != null) {
-      subject.onRecentred(centres, values, index, session.instantUs());
+  private void onRecentred(int number, Rows centres, RowIndex index, Rows values) {
+    Buyer buyer = number < buyers.length ? buyers[number] : null;
+    if (buyer != null) {
+      Slacks slacks = buyer.weighsKeys() ? session.slacks(number) : null;
+      buyer.onRecentred(centres, index, values, number, slacks, session.instantUs());
     }
   }
 }

@@ -129,9 +129,11 @@ final class TermParts {
       return false;
     }
     int at = TERM_FIELDS * term;
-    sum.addCell(terms[at + LO], terms[at + HI], holders(at + SURELY), holders(at + POSSIBLY));
     sum.count((int) terms[at + REPORTING], !blunt.get(term), terms[at + PEAK]);
-    sum.addSharpWidth(terms[at + LO], terms[at + HI], terms[at + SHARP_WIDTH]);
+    if (terms[at + SURELY] > 0) {
+      sum.addCell(terms[at + LO], terms[at + HI], holders(at + SURELY), holders(at + POSSIBLY));
+      sum.addSharpWidth(terms[at + LO], terms[at + HI], terms[at + SHARP_WIDTH]);
+    }
     return true;
   }
 
@@ -188,12 +190,24 @@ final class TermParts {
   }
 
   private void addToTotal(int term, Combination how, Tallies tallies, int tally, int members) {
+    int at = TERM_FIELDS * term;
+    double peak = terms[at + REPORTING] == 0 ? Double.NaN : terms[at + PEAK];
+    terms[at + PEAK] = how.further(peak, tallies.peak(tally));
+    terms[at + REPORTING] += members;
+    if (!tallies.isSharp(tally)) {
+      blunt.set(term);
+    }
+    if (tallies.values().size(tally) > 0) {
+      addValue(at, how, tallies, tally, members);
+    }
+  }
+
+  private void addValue(int at, Combination how, Tallies tallies, int tally, int members) {
     Rows values = tallies.values();
     int cell = values.start(tally);
     double lo = values.lo(cell);
     double hi = values.hi(cell);
-    int at = TERM_FIELDS * term;
-    boolean isFirst = terms[at + REPORTING] == 0;
+    boolean isFirst = terms[at + SURELY] == 0;
     double sharp = tallies.isSharp(tally) ? hi - lo : 0;
     terms[at + SHARP_WIDTH] =
         isFirst
@@ -205,13 +219,8 @@ final class TermParts {
                 sharp);
     terms[at + LO] = isFirst ? lo : how.lower(terms[at + LO], lo);
     terms[at + HI] = isFirst ? hi : how.upper(terms[at + HI], hi);
-    terms[at + PEAK] = how.further(isFirst ? Double.NaN : terms[at + PEAK], tallies.peak(tally));
     terms[at + SURELY] += values.surely(cell);
     terms[at + POSSIBLY] += Math.max(values.surely(cell), Math.min(members, values.possibly(cell)));
-    terms[at + REPORTING] += members;
-    if (!tallies.isSharp(tally)) {
-      blunt.set(term);
-    }
   }
 
   private int holders(int field) {

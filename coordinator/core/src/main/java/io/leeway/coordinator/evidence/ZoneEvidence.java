@@ -205,13 +205,18 @@ public final class ZoneEvidence {
     return amended.get(number);
   }
 
-  /** Returns whether a tally is one certain value without a key, which is of all its sources. */
+  /**
+   * Returns whether a tally is of all its sources, and is either one certain value without a key or
+   * no value at all.
+   */
   boolean isPlain(int number) {
     Rows values = tallies.values();
-    return values.size(number) == 1
+    int only = values.start(number);
+    return (values.size(number) == 0
+            || (values.size(number) == 1
+                && values.key(only) == KeyTable.NONE
+                && values.surely(only) > 0))
         && values.rest(number) == Rows.ABSENT
-        && values.key(values.start(number)) == KeyTable.NONE
-        && values.surely(values.start(number)) > 0
         && tallies.extraSeries(number) == 0
         && !lacking.get(number);
   }
@@ -348,10 +353,7 @@ public final class ZoneEvidence {
   }
 
   private static long keyLengthOf(Rows values, int row) {
-    long length = 0;
-    for (int cell = values.start(row); cell < values.end(row); cell++) {
-      length += values.keyOf(cell).length();
-    }
+    long length = values.lengthOfKeys(row);
     return length > ORDINARY_KEY_LENGTH ? length : 0;
   }
 

@@ -87,7 +87,9 @@ public final class LiveTerm extends ResolvedTerm {
     return isShed;
   }
 
-  /** Follows a change of its queries, or of which are shed. Returns whether that makes it differ. */
+  /**
+   * Follows a change of its queries, or of which are shed. Returns whether that makes it differ.
+   */
   boolean reviewShedding() {
     boolean wasShed = isShed;
     isShed = !groups.isEmpty();

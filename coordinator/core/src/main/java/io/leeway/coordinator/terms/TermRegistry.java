@@ -143,7 +143,8 @@ public final class TermRegistry {
   }
 
   /**
-   * Sets the queries that are skipped for lack of time. They keep their terms, their filters and their windows.
+   * Sets the queries that are skipped for lack of time. They keep their terms, their filters and
+   * their windows.
    */
   public void setShed(BitSet numbers) {
     BitSet changed = (BitSet) numbers.clone();

@@ -1,11 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import java.util.Collections;
-import io.leeway.link.evidence.Digest;
-import io.leeway.simulation.world.Wiretap;
-import io.leeway.simulation.world.Host;
-import io.leeway.protocol.wire.MessageCodec;
-
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -19,12 +13,16 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.question.QuestionResult;
+import io.leeway.link.evidence.Digest;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.scenario.LoadedCluster.Beat;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -70,14 +68,18 @@ class OverloadTest {
     loaded.putAlerts("alert", "team", 400);
     loaded.run(4);
     List<Integer> subjectsCovered = new ArrayList<>();
-    cluster.world.network().tap(new Wiretap() {
-      @Override
-      public void onSent(Host from, Host to, MessageCodec.Message message) {
-        if (message instanceof Digest digest && digest.first()) {
-          subjectsCovered.add(digest.covered().cardinality());
-        }
-      }
-    });
+    cluster
+        .world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, MessageCodec.Message message) {
+                if (message instanceof Digest digest && digest.first()) {
+                  subjectsCovered.add(digest.covered().cardinality());
+                }
+              }
+            });
     loaded.setStepUs(10 * STEP_US);
     loaded.run(BEATS_TO_SETTLE);
 

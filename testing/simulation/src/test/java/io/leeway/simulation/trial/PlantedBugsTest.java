@@ -212,8 +212,8 @@ class PlantedBugsTest {
         "AnyProposal",
         new Patch(
             "protocol.keyed.Rows",
-            "counts[3 * cell] = other.numberOf(keys, key(cell));",
-            "if (key(cell) >= other.size()) counts[3 * cell] = other.numberOf(keys, key(cell));")),
+            "counts[3 * cell] = known[key];",
+            "if (key >= other.size()) counts[3 * cell] = known[key];")),
     /** A term goes on reading the number that its subject had at an earlier instant. */
     A_REMEMBERED_NUMBER_IS_NOT_CHECKED(
         "AnyProposal",
