@@ -36,7 +36,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class DigestProposal implements DigestChecker.Proposal {
   /** Rounding may take one part in two to this power of a cell's slack. */
-  private static final int SPARE_BITS = 6;
+  private static final int SPARE_BITS = Integer.getInteger("ds", 4);
+
+  private static final int FEWEST_BITS = Integer.getInteger("dl", 6);
+
+  /** Values that no probe could narrow are rounded less, since they will not be probed. */
+  private static final int SPARE_BITS_IF_SHARP = 6;
 
   /** A cell is sent along with its group once it has used this share of its slack. */
   private static final double USED = 0.8;
@@ -142,6 +147,10 @@ final class DigestProposal implements DigestChecker.Proposal {
       truth.writeListed(number, rows);
     }
     if (isNeeded || isWorthSending(rows, number)) {
+      boolean isRounded =
+          kind != Kind.PROBED
+              && !layout.isExact(number)
+              && (kind == Kind.CHANGES || isAnyNarrow(rows, number));
       updates.add(
           number,
           kind,
@@ -150,7 +159,10 @@ final class DigestProposal implements DigestChecker.Proposal {
           hasNewPeak(number) ? tallies.peak(number) : Double.NaN,
           kind == Kind.PROBED
               ? Math.min(requireNonNull(probe).valueBits(), RowCodec.MOST_BITS)
-              : bitsFor(rows, number));
+              : bitsFor(rows, number, isRounded));
+      if (isRounded) {
+        updates.markLastRounded();
+      }
       if (!steady.get(number) || (!isNeeded && isRoamingExtreme(number))) {
         updates.keepCentresOfLast();
       } else if (forecasts != null) {
@@ -195,13 +207,13 @@ final class DigestProposal implements DigestChecker.Proposal {
   private boolean areCentres(Rows rows, int number) {
     Rows centres = layout.centres();
     boolean same = rows.size(number) == centres.size(number);
-    for (int cell = rows.start(number), centre = centres.start(number);
-        same && cell < rows.end(number);
-        cell++, centre++) {
+    if (same) {
+      index.index(centres, number);
+    }
+    for (int cell = rows.start(number); same && cell < rows.end(number); cell++) {
+      int centre = index.find(rows.key(cell));
       same =
-          rows.key(cell) == centres.key(centre)
-              && rows.contains(cell, centres, centre)
-              && centres.contains(centre, rows, cell);
+          centre >= 0 && rows.contains(cell, centres, centre) && centres.contains(centre, rows, cell);
     }
     return same;
   }
@@ -326,18 +338,30 @@ final class DigestProposal implements DigestChecker.Proposal {
         && !layout.rule(number).slackOf(Key.NONE).roams(peak, peak);
   }
 
+  /** Returns whether rounding would be most of some value's width. */
+  private static boolean isAnyNarrow(Rows rows, int number) {
+    for (int cell = rows.start(number); cell < rows.end(number); cell++) {
+      if (Slack.isNarrow(rows.lo(cell), rows.hi(cell))
+          && !RowCodec.isWhole(rows.lo(cell), rows.hi(cell))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the fewest bits at which rounding is small beside each value's slack. */
-  private int bitsFor(Rows rows, int number) {
+  private int bitsFor(Rows rows, int number, boolean isRounded) {
     Rule rule = layout.rule(number);
     Slacks slacks = layout.slacks(number);
     Combination combination = combinationOf(number);
     int most = Math.min(rule.listing().valueBits(), RowCodec.MOST_BITS);
-    int bits = RowCodec.COARSEST_BITS;
+    int bits = isRounded ? FEWEST_BITS : RowCodec.COARSEST_BITS;
+    int spare = isRounded ? SPARE_BITS : SPARE_BITS_IF_SHARP;
     for (int cell = rows.start(number); cell < rows.end(number) && bits < most; cell++) {
       double size = Math.max(-rows.lo(cell), rows.hi(cell));
       double slack =
           slacks.of(rows.key(cell), rule.others()).reach(size, rule.stretch(), combination);
-      bits = Math.max(bits, Math.getExponent(size) - Math.getExponent(slack) + SPARE_BITS);
+      bits = Math.max(bits, Math.getExponent(size) - Math.getExponent(slack) + spare);
     }
     return Math.min(bits, most);
   }

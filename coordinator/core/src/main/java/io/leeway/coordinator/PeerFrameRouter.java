@@ -62,8 +62,8 @@ record PeerFrameRouter(
       // would prove nothing. So compare the wall clock alone.
       peers.onHeartbeat(peer, heartbeat, wallClock.wallClockOnly());
       replica.onPeersHistory(heartbeat.history());
-    } else if (frame instanceof Partial partial) {
-      sharing.subscribers().onPartial(peer, partial);
+    } else if (frame instanceof Partial encoded) {
+      Partial partial = sharing.subscribers().decode(peer, encoded);
       // In another history the same roster version is another roster.
       boolean comparable = replica.sharesHistory(peers.historyOf(peer));
       rounds.onPartial(peer, comparable ? partial : partial.withdrawn(), now);

@@ -425,7 +425,7 @@ public final class Layout {
       boolean recentres,
       BitSet covered,
       Tallies claims) {
-    Bytes encoded = proposed.encode(names);
+    Bytes encoded = proposed.encode(names, centres);
     int told = apply(factors, encoded, recentres, covered, Listener.NONE, claims);
     return new Digest.Changes(plans, factors, encoded, recentres, told);
   }
@@ -465,7 +465,7 @@ public final class Layout {
     steps += 1 + size() / SUBJECTS_PER_STEP;
     Updates updates = SCRATCH.get().updates;
     RowIndex index = SCRATCH.get().index;
-    updates.decode(encoded, names, keys, size());
+    updates.decode(encoded, names, centres, size());
     int told = countGroups(factors, updates);
     claims.clear(keys);
     for (int update = 0; update < updates.size(); update++) {
@@ -512,8 +512,7 @@ public final class Layout {
     boolean isSharp =
         switch (kind) {
           case CHANGES -> areFiltersSharp(number, entry);
-          case WHOLE ->
-              !entry.lacksBuckets && (entry.isExact || !isAnyRounded(updates.values(), number));
+          case WHOLE -> !entry.lacksBuckets && !updates.isRounded(update);
           case PROBED -> true;
         };
     claims.put(

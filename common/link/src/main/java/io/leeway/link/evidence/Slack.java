@@ -121,7 +121,8 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band, float weight) {
     return lo < hi && isNarrow(lo, hi);
   }
 
-  static boolean isNarrow(double lo, double hi) {
+  /** Returns whether a value is so narrow that any width that it has may come of rounding. */
+  public static boolean isNarrow(double lo, double hi) {
     return hi - lo <= ROUNDING * Math.abs(lo / 2 + hi / 2);
   }
 

@@ -6,6 +6,10 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.keyed.StepReader;
+import io.leeway.protocol.keyed.StepWriter;
+import io.leeway.protocol.wire.BitReader;
+import io.leeway.protocol.wire.BitWriter;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -22,6 +26,13 @@ import java.util.stream.IntStream;
  * The values that one digest gives of some subjects, in order of their numbers. An update is
  * written as the row of {@link #values} that has its subject's number, and is then {@linkplain #add
  * added}. Its other parts are those of a tally.
+ *
+ * <p>Values are sent as {@linkplain io.leeway.protocol.keyed.Steps steps} from their subjects'
+ * centres, which both ends of a session hold.
+ *
+ * <pre>
+ * updates = new names | count | in bits, for each: its number | flags | values | lean | in bytes, for each: its other parts
+ * </pre>
  */
 public final class Updates {
   /** How much of the subject an update gives. The order is part of the wire format. */
@@ -40,6 +51,14 @@ public final class Updates {
   private static final int HAS_EXTRA_SERIES = 16;
   private static final int KEEPS_CENTRES = 32;
   private static final int LEANS = 64;
+  private static final int IS_ROUNDED = 128;
+
+  /* These are the contexts of an update's own numbers. */
+  private static final int NUMBER = 0;
+  private static final int LEAN = 1;
+
+  /** The rest of a row that is rounded coarsely is rounded by at most one part in two to this power. */
+  private static final int COARSEST_REST_BITS = 10;
 
   /** A lean is sent as a whole number of these shares. */
   private static final double LEAN_STEP = 0x1p-11;
@@ -58,8 +77,14 @@ public final class Updates {
   private final IntArrayList bits = new IntArrayList();
   private final IntArrayList leans = new IntArrayList();
   private final BitSet keepingCentres = new BitSet();
+  private final BitSet rounded = new BitSet();
 
-  private final WireWriter body = new WireWriter();
+  /* These are the flags of the last update that was written or read, and the last others. */
+  private int lastFlags;
+  private int otherFlags;
+
+  private final StepWriter steps = new StepWriter();
+  private final WireWriter remarks = new WireWriter();
   private final WireWriter whole = new WireWriter();
 
   public Updates(KeyTable keys) {
@@ -77,6 +102,7 @@ public final class Updates {
     bits.clear();
     leans.clear();
     keepingCentres.clear();
+    rounded.clear();
   }
 
   /** Returns the values, in which each update has the row of its subject's number. */
@@ -101,6 +127,15 @@ public final class Updates {
    */
   public void keepCentresOfLast() {
     keepingCentres.set(size() - 1);
+  }
+
+  /** Says that the last update's values are sent less precisely than a probe would send them. */
+  public void markLastRounded() {
+    rounded.set(size() - 1);
+  }
+
+  public boolean isRounded(int index) {
+    return rounded.get(index);
   }
 
   /** Has the last update's values become centres once they have grown by about this share. */
@@ -146,30 +181,40 @@ public final class Updates {
    * Encodes as many as one digest has room for, and leaves out the largest. Values are rounded
    * outwards.
    */
-  public Bytes encode(KeyNames names) {
+  public Bytes encode(KeyNames names, Rows centres) {
     BitSet leftOut = beyondRoom();
     KeyNames.Namer nameOf = names.new Namer(values.keys());
-    body.clear().unsigned(size() - leftOut.cardinality());
+    steps.clear();
+    remarks.clear();
+    lastFlags = 0;
+    otherFlags = 0;
     int next = 0;
     for (int index = 0; index < size(); index++) {
       if (!leftOut.get(index)) {
-        write(index, nameOf, body.unsigned(number(index) - next));
+        steps.bits().unsigned(NUMBER, number(index) - next);
+        write(index, centres, nameOf);
         next = number(index) + 1;
       }
     }
+    int count = size() - leftOut.cardinality();
     nameOf.write(whole.clear());
-    return Bytes.of(whole.append(body).toBytes());
+    whole.unsigned(count);
+    if (count > 0) {
+      // A link refuses a frame that claims more reports than it has bytes.
+      steps.finish(count, whole);
+    }
+    return Bytes.of(whole.append(remarks).toBytes());
   }
 
   /**
-   * Replaces its updates with encoded ones, whose keys it adds to a table.
+   * Replaces its updates with encoded ones, whose keys it adds to the table of the centres.
    *
    * @param subjects is above every subject's number
    * @throws io.leeway.protocol.wire.MalformedMessageException which ends the session
    */
-  public void decode(Bytes encoded, KeyNames names, KeyTable keys, int subjects) {
-    clear(keys);
-    encoded.decode(MAX_ELEMENTS, in -> read(in, names.read(in, keys), subjects));
+  public void decode(Bytes encoded, KeyNames names, Rows centres, int subjects) {
+    clear(centres.keys());
+    encoded.decode(MAX_ELEMENTS, in -> read(in, centres, names.read(in, centres.keys()), subjects));
   }
 
   private BitSet beyondRoom() {
@@ -211,45 +256,67 @@ public final class Updates {
     return elements;
   }
 
-  private void write(int index, IntUnaryOperator nameOf, WireWriter out) {
-    out.octet(
+  private void write(int index, Rows centres, IntUnaryOperator nameOf) {
+    int flags =
         kind(index).ordinal()
             | (keepsCentres(index) ? KEEPS_CENTRES : 0)
+            | (isRounded(index) ? IS_ROUNDED : 0)
             | (leans.getInt(index) == 0 ? 0 : LEANS)
             | (unknown(index).isEmpty() ? 0 : HAS_UNKNOWN)
             | (extraSeries(index) == 0 ? 0 : HAS_EXTRA_SERIES)
-            | (Double.isNaN(peak(index)) ? 0 : HAS_PEAK));
-    RowCodec.write(values, number(index), RowCodec.COARSEST_BITS, bits.getInt(index), nameOf, out);
-    RowCodec.writeRest(values, number(index), out);
+            | (Double.isNaN(peak(index)) ? 0 : HAS_PEAK);
+    BitWriter out = steps.bits();
+    if (!out.flag(flags == lastFlags) && !out.flag(flags == otherFlags)) {
+      out.fixed(flags, Byte.SIZE);
+    }
+    noteFlags(flags);
+    int row = number(index);
+    int most = bits.getInt(index);
+    int grid = RowCodec.bitsFor(values, row, RowCodec.COARSEST_BITS, most, RowCodec.SPARE_BITS);
+    int ofRest = isRounded(index) ? Math.max(most, COARSEST_REST_BITS) : RowCodec.MOST_BITS;
+    steps.write(values, row, grid, ofRest, centres, row, nameOf, /* becomesBase= */ false);
+    if (leans.getInt(index) != 0) {
+      out.signed(LEAN, leans.getInt(index));
+    }
     if (!unknown(index).isEmpty()) {
-      out.list(unknown(index), UnknownSources::write);
+      remarks.list(unknown(index), UnknownSources::write);
     }
     if (extraSeries(index) != 0) {
-      out.unsigned(extraSeries(index));
+      remarks.unsigned(extraSeries(index));
     }
     if (!Double.isNaN(peak(index))) {
-      out.float64(peak(index));
-    }
-    if (leans.getInt(index) != 0) {
-      out.signed(leans.getInt(index));
+      remarks.float64(peak(index));
     }
   }
 
-  private Updates read(WireReader in, IntUnaryOperator keyOf, int subjects) {
-    long next = 0;
-    for (int left = in.length(); left > 0; left--) {
-      next += in.index();
-      require(next < subjects, "an unknown subject");
-      readOne((int) next++, keyOf, in);
+  private void noteFlags(int flags) {
+    otherFlags = flags == lastFlags ? otherFlags : lastFlags;
+    lastFlags = flags;
+  }
+
+  private Updates read(WireReader in, Rows centres, IntUnaryOperator keyOf, int subjects) {
+    int count = in.length();
+    if (count > 0) {
+      StepReader reader = new StepReader(in);
+      lastFlags = 0;
+      otherFlags = 0;
+      for (long next = 0; size() < count; next++) {
+        next += reader.bits().index(NUMBER);
+        require(next < subjects, "an unknown subject");
+        readOne((int) next, centres, keyOf, reader, in);
+      }
+      reader.finish();
     }
     return this;
   }
 
-  private void readOne(int number, IntUnaryOperator keyOf, WireReader in) {
-    int flags = in.octet();
+  private void readOne(
+      int number, Rows centres, IntUnaryOperator keyOf, StepReader reader, WireReader in) {
+    BitReader small = reader.bits();
+    int flags = small.flag() ? lastFlags : small.flag() ? otherFlags : (int) small.fixed(Byte.SIZE);
+    noteFlags(flags);
     require((flags & KIND_MASK) < KINDS.length, "an unknown kind of update");
-    RowCodec.read(in, keyOf, values);
-    RowCodec.readRest(in, values, number);
+    reader.read(centres, number, keyOf, values, number);
     require(
         KeyedSummary.weightOf(values, number) <= KeyedSummary.MAX_WEIGHT,
         "a summary lists too much");
@@ -261,6 +328,7 @@ public final class Updates {
         (flags & HAS_PEAK) == 0 ? Double.NaN : in.float64(),
         RowCodec.MOST_BITS);
     keepingCentres.set(size() - 1, (flags & KEEPS_CENTRES) != 0);
-    leanLast((flags & LEANS) == 0 ? 0 : LEAN_STEP * in.signed());
+    rounded.set(size() - 1, (flags & IS_ROUNDED) != 0);
+    leanLast((flags & LEANS) == 0 ? 0 : LEAN_STEP * small.signed(LEAN));
   }
 }

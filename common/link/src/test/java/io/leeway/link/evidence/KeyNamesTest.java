@@ -64,14 +64,14 @@ class KeyNamesTest {
     keys.forEach(key -> values.add(values.keys().numberOf(key), 1, 1, 1, 1));
     values.close(0);
     updates.add(0, Updates.Kind.WHOLE, List.of(), 0, Double.NaN, RowCodec.MOST_BITS);
-    Bytes encoded = updates.encode(atRelay);
+    Bytes encoded = updates.encode(atRelay, new Rows(values.keys()));
     read(encoded, atRelay);
     return encoded;
   }
 
   private static List<Key> read(Bytes encoded, KeyNames names) {
     Updates updates = new Updates(new KeyTable());
-    updates.decode(encoded, names, new KeyTable(), 1);
+    updates.decode(encoded, names, new Rows(new KeyTable()), 1);
     Rows values = updates.values();
     return IntStream.range(values.start(0), values.end(0)).mapToObj(values::keyOf).toList();
   }

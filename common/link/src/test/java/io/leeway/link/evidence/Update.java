@@ -5,6 +5,7 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowCodec;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -48,15 +49,15 @@ public record Update(
 
   /**
    * Encodes one digest's updates, which must be in order of number. The digest starts a new
-   * dictionary.
+   * dictionary, and takes no steps from centres.
    */
   public static Bytes encode(List<Update> updates) {
     Updates flat = new Updates(new KeyTable());
     updates.forEach(update -> update.addTo(flat));
-    return flat.encode(new KeyNames());
+    return flat.encode(new KeyNames(), new Rows(new KeyTable()));
   }
 
-  /** Decodes one digest by itself. A key that an earlier digest spelt is replaced by its number. */
+  /** Decodes one digest that takes no steps from centres. A key that an earlier digest spelt is replaced by its number. */
   public static List<Update> decode(Bytes encoded) {
     Updates flat = new Updates(new KeyTable());
     List<Key> earlier =
@@ -68,7 +69,11 @@ public record Update(
         WireReader.ofTrusted(
             new WireWriter().unsigned(1).list(earlier, Key::writeFrontCoded).toBytes()),
         new KeyTable());
-    flat.decode(encoded, names, new KeyTable(), Layout.MAX_SUBJECTS);
+    flat.decode(encoded, names, new Rows(new KeyTable()), Layout.MAX_SUBJECTS);
+    return allOf(flat);
+  }
+
+  static List<Update> allOf(Updates flat) {
     return IntStream.range(0, flat.size()).mapToObj(index -> of(flat, index)).toList();
   }
 

@@ -28,6 +28,9 @@ public final class KeyTable {
 
   private @Nullable KeyTable translatedInto;
 
+  /** By number, each key's scatter, for the same reason. */
+  private int[] scatters = {0};
+
   /** An open hash table of the numbers, in which {@link #NONE} marks a free slot. */
   private int[] slots = new int[2];
 
@@ -74,6 +77,11 @@ public final class KeyTable {
       translations = Arrays.copyOf(translations, keys.length);
     }
     return translations;
+  }
+
+  /** Returns a hash of a key that is the same in every process. */
+  int scatterOf(int number) {
+    return scatters[number];
   }
 
   /** Returns a key's number, or -1 if it has none. */
@@ -163,6 +171,7 @@ public final class KeyTable {
       hints = Arrays.copyOf(hints, 2 * size);
       lengths = Arrays.copyOf(lengths, 2 * size);
       shapes = Arrays.copyOf(shapes, 2 * size);
+      scatters = Arrays.copyOf(scatters, 2 * size);
       slots = new int[4 * size];
       for (int number = 1; number < size; number++) {
         enter(number);
@@ -171,6 +180,7 @@ public final class KeyTable {
     keys[size] = key;
     lengths[size] = key.length();
     shapes[size] = 2 * key.size() + Math.min(1, key.edges());
+    scatters[size] = key.scatter();
     footprint += key.footprint();
     largestFootprint = Math.max(largestFootprint, key.footprint());
     enter(size);
@@ -178,7 +188,7 @@ public final class KeyTable {
   }
 
   private void enter(int number) {
-    int slot = slotOf(keys[number].scatter());
+    int slot = slotOf(scatters[number]);
     while (slots[slot] != NONE) {
       slot = slotOf(slot + 1);
     }

@@ -7,7 +7,8 @@ import io.leeway.protocol.wire.WireWriter;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Writes a row's cells in about three bytes each. Whole numbers are exact, and at the finest
+ * Writes a row's cells by themselves, in about three bytes each, as an agent's report has them.
+ * Whole numbers are exact, and at the finest
  * precision so is a value that is alone in its row. Any other is rounded outwards to a {@link
  * FloatGrid}, and written as a step from the value before it.
  *
@@ -32,7 +33,7 @@ public final class RowCodec {
   public static final int MOST_BITS = 47;
 
   /** The grid is this many bits finer than the narrowest value, so that it adds little to it. */
-  private static final int SPARE_BITS = 7;
+  public static final int SPARE_BITS = 7;
 
   private static final double LARGEST_WHOLE = 0x1p53;
 
@@ -64,7 +65,7 @@ public final class RowCodec {
     out.unsigned(end - start);
     if (start < end) {
       writeKeys(rows, start, end, toWire, out);
-      int bits = bitsFor(rows, start, end, leastBits, mostBits);
+      int bits = bitsFor(rows, row, leastBits, mostBits, SPARE_BITS);
       writeValues(rows, start, end, bits, out.octet(bits));
     }
   }
@@ -105,23 +106,6 @@ public final class RowCodec {
     return start == end || readValues(in, into, start, end);
   }
 
-  public static void writeRest(Rows rows, int row, WireWriter out) {
-    int rest = rows.rest(row);
-    out.flag(rest != Rows.ABSENT);
-    if (rest != Rows.ABSENT) {
-      out.float64(rows.lo(rest)).float64(rows.hi(rest)).unsigned(rows.possibly(rest));
-    }
-  }
-
-  /** Closes a row with the rest that {@link #writeRest} wrote. */
-  public static void readRest(WireReader in, Rows into, int row) {
-    if (in.flag()) {
-      into.close(row, in.float64(), in.float64(), in.index());
-    } else {
-      into.close(row);
-    }
-  }
-
   private static void writeKeys(
       Rows rows, int start, int end, IntUnaryOperator toWire, WireWriter out) {
     int first = toWire.applyAsInt(rows.key(start));
@@ -137,21 +121,27 @@ public final class RowCodec {
     Dictionary.writeRun(first, length, out);
   }
 
-  private static int bitsFor(Rows rows, int start, int end, int leastBits, int mostBits) {
+  /**
+   * Returns the bits of a grid that is so many bits finer than a row's narrowest value, within some
+   * limits, unless a coarser one holds the values exactly.
+   */
+  public static int bitsFor(Rows rows, int row, int leastBits, int mostBits, int spareBits) {
+    int start = rows.start(row);
+    int end = rows.end(row);
     int needed = leastBits;
     int used = 0;
     for (int cell = start; cell < end && Math.min(needed, used) < mostBits; cell++) {
       double lo = rows.lo(cell);
       double hi = rows.hi(cell);
       if (!isWhole(lo, hi)) {
-        needed = Math.max(needed, Math.getExponent(hi) - Math.getExponent(hi - lo) + SPARE_BITS);
+        needed = Math.max(needed, Math.getExponent(hi) - Math.getExponent(hi - lo) + spareBits);
         used = Math.max(used, Math.max(FloatGrid.bitsOf(lo), FloatGrid.bitsOf(hi)));
       }
     }
     return Math.min(mostBits, Math.min(needed, used));
   }
 
-  private static boolean isWhole(double lo, double hi) {
+  public static boolean isWhole(double lo, double hi) {
     return lo == hi && lo == Math.rint(lo) && Math.abs(lo) <= LARGEST_WHOLE;
   }
 

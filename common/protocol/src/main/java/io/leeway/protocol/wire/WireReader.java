@@ -196,8 +196,15 @@ public final class WireReader {
   }
 
   public byte[] bytes() {
-    int start = take(lengthInBytes());
-    return Arrays.copyOfRange(bytes, start, next);
+    return bytes(0);
+  }
+
+  /** Reads bytes, and adds so many zeros to them. */
+  byte[] bytes(int zeros) {
+    int length = lengthInBytes();
+    byte[] read = new byte[length + zeros];
+    System.arraycopy(bytes, take(length), read, 0, length);
+    return read;
   }
 
   /** Returns the offset of the next byte. */

@@ -104,10 +104,15 @@ public final class WireWriter {
   }
 
   public WireWriter bytes(byte[] value) {
-    unsigned(value.length);
-    makeRoom(value.length);
-    System.arraycopy(value, 0, bytes, size, value.length);
-    size += value.length;
+    return bytes(value, value.length);
+  }
+
+  /** Writes the first bytes of an array. */
+  WireWriter bytes(byte[] value, int length) {
+    unsigned(length);
+    makeRoom(length);
+    System.arraycopy(value, 0, bytes, size, length);
+    size += length;
     return this;
   }
 

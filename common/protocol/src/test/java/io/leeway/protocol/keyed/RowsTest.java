@@ -100,7 +100,7 @@ class RowsTest {
     Rows sent = values.alone();
     WireWriter out = new WireWriter();
     RowCodec.write(sent, 0, RowCodec.COARSEST_BITS, RowCodec.MOST_BITS, key -> key, out);
-    RowCodec.writeRest(sent, 0, out);
+    int rest = sent.rest(0);
 
     Rows received = new Rows(sent.keys());
     Plain read =
@@ -108,7 +108,7 @@ class RowsTest {
             .decode(
                 in -> {
                   RowCodec.read(in, key -> key, received);
-                  RowCodec.readRest(in, received, 3);
+                  received.close(3, sent.lo(rest), sent.hi(rest), sent.possibly(rest));
                   return Plain.of(received, 3);
                 });
 

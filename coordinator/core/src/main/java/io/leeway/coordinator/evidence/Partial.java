@@ -80,9 +80,17 @@ public record Partial(
    * Returns one with only some terms' entries, which must be the next that a peer is sent. The peer
    * counts none of the other terms' members.
    */
-  public Partial forPeer(LongPredicate terms, SentKeys sent) {
-    Summaries kept = summaries.forReader(row -> terms.test(summaries.term(row)), sent);
-    return new Partial(instantUs, rosterVersion, first, zonesInAll, zones, kept);
+  public Partial forPeer(LongPredicate terms, SummaryWriter link) {
+    return with(link.write(summaries, row -> terms.test(summaries.term(row))));
+  }
+
+  /** Returns one whose summaries can be used. It must be the next that a peer has sent. */
+  public Partial decodedBy(SummaryReader link) {
+    return with(link.read(summaries));
+  }
+
+  private Partial with(Summaries others) {
+    return new Partial(instantUs, rosterVersion, first, zonesInAll, zones, others);
   }
 
   public boolean hasAny(LongPredicate terms) {

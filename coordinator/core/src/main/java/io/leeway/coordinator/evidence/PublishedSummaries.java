@@ -119,14 +119,14 @@ final class PublishedSummaries {
     int[] large = IntStream.range(0, sizes.length).filter(entry -> sizes[entry] > 0).toArray();
     IntArrays.stableSort(large, (one, other) -> Long.compare(sizes[one], sizes[other]));
     List<ResolvedTerm> overflow = new ArrayList<>();
-    WireWriter out = new WireWriter();
-    SentKeys sent = new SentKeys();
+    SummaryWriter writer = new SummaryWriter();
+    long bytes = 0;
     for (int entry : large) {
       Summaries table = tables.get(entry);
-      if (table != null && out.size() <= MAX_BYTES) {
-        int row = rows.getInt(entry);
-        SentKeys.Spelling spelling = sent.spell(table.values(), row, row + 1);
-        table.writeRow(row, spelling.onWire(), out.list(spelling.added(), Key::writeFrontCoded));
+      if (table != null && bytes <= MAX_BYTES) {
+        Summaries one = new Summaries(table.values().keys(), 1, 0);
+        one.add(table, rows.getInt(entry));
+        bytes += writer.encode(one, row -> true).length();
       } else {
         overflow.add(terms.get(entry));
       }

@@ -10,6 +10,7 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ public final class Summaries {
           : new Remarks(List.copyOf(absences), extraSeries, peak, sharpWidth);
     }
 
-    private void write(WireWriter out) {
+    void write(WireWriter out) {
       out.list(absences, (absence, to) -> to.shared(absence, Absence::write));
       out.unsigned(4 * extraSeries + (Double.isNaN(peak) ? 0 : 2) + (sharpWidth == 0 ? 0 : 1));
       if (!Double.isNaN(peak)) {
@@ -46,7 +47,7 @@ public final class Summaries {
       }
     }
 
-    private static Remarks read(WireReader in) {
+    static Remarks read(WireReader in) {
       List<Absence> absences = in.list(from -> from.shared(Absence.class, Absence::read));
       long head = in.unsigned();
       double peak = (head & 2) == 0 ? Double.NaN : in.float64();
@@ -60,11 +61,7 @@ public final class Summaries {
 
   /* These are the flags of a row. Its combination is in the bits above them. */
   private static final int IS_SHARP = 1;
-  private static final int HAS_REMARKS = 2;
-  private static final int FLAG_BITS = 2;
-
-  /** A reader makes room for no more cells than this on the sender's word. */
-  private static final int MAX_CELLS_ANNOUNCED = 1 << 20;
+  private static final int FLAG_BITS = 1;
 
   private final Rows values;
   private long[] terms;
@@ -75,10 +72,8 @@ public final class Summaries {
   private Remarks[] remarks;
   private int size;
 
-  /** How it was read, or is to be written. If this is null, it spells all its keys. */
-  private SentKeys.@Nullable Spelling spelt;
-
-  private boolean awaitsNames;
+  /** While they are on a link they are only these bytes, and have no rows. */
+  private @Nullable Bytes encoded;
 
   public Summaries() {
     this(new KeyTable(), 0, 0);
@@ -96,6 +91,9 @@ public final class Summaries {
   }
 
   public int size() {
+    if (encoded != null) {
+      throw new IllegalStateException("the summaries have not been decoded");
+    }
     return size;
   }
 
@@ -124,58 +122,31 @@ public final class Summaries {
     return this;
   }
 
+  /** Writes them as they were encoded for their reader, or else so that they stand alone. */
   public void write(WireWriter out) {
-    SentKeys.Spelling spelling = spelt == null ? new SentKeys().spell(values(), 0, size) : spelt;
-    out.unsigned(spelling.known()).list(spelling.added(), Key::writeFrontCoded);
-    out.unsigned(size).unsigned(values.cells());
-    for (int row = 0; row < size; row++) {
-      writeRow(row, spelling.onWire(), out);
-    }
+    (encoded == null ? new SummaryWriter().encode(this, row -> true) : encoded).write(out);
   }
 
-  /** If they use keys of earlier messages, their values cannot be read until {@link #nameKeys}. */
+  /** Their rows cannot be used until the {@link SummaryReader} of their link has decoded them. */
   public static Summaries read(WireReader in) {
-    int known = in.index();
-    List<Key> added = in.list(Key::readFrontCoded);
-    IntUnaryOperator fromWire = number -> number - added.size() <= known ? number : -1;
-    int rows = in.length();
-    Summaries read = new Summaries(new KeyTable(), rows, Math.min(in.index(), MAX_CELLS_ANNOUNCED));
-    for (int row = 0; row < rows; row++) {
-      read.readRow(in, fromWire);
-    }
-    read.spelt = new SentKeys.Spelling(known, added, fromWire);
-    read.awaitsNames = true;
-    if (known == 0) {
-      read.nameKeys(read.values.keys());
-    }
-    return read;
+    return encodedAs(Bytes.read(in));
   }
 
-  /**
-   * Takes the table that the last message of the same sender has left, and returns the one that
-   * this leaves.
-   */
-  public KeyTable nameKeys(KeyTable told) {
-    if (awaitsNames && spelt != null) {
-      require(spelt.known() == told.size() - 1, "some keys were never spelt");
-      spelt
-          .added()
-          .forEach(key -> require(told.size() == told.numberOf(key), "a key is spelt twice"));
-      values.nameKeysBy(told);
-      for (int row = 0; row < size; row++) {
-        require(
-            KeyedSummary.weightOf(values, row) <= KeyedSummary.MAX_WEIGHT,
-            "a summary lists too much");
-      }
-      awaitsNames = false;
-    }
-    return values.keys();
+  static Summaries encodedAs(Bytes bytes) {
+    Summaries summaries = new Summaries();
+    summaries.encoded = bytes;
+    return summaries;
+  }
+
+  /** Returns null if their rows can be used. */
+  @Nullable Bytes encoded() {
+    return encoded;
   }
 
   @Override
   public String toString() {
-    if (awaitsNames) {
-      return size + " summaries, whose keys are not named yet";
+    if (encoded != null) {
+      return "summaries in " + encoded;
     }
     List<TermSummary> all = new ArrayList<>();
     for (int row = 0; row < size; row++) {
@@ -185,7 +156,6 @@ public final class Summaries {
   }
 
   Rows values() {
-    require(!awaitsNames, "some keys were never spelt");
     return values;
   }
 
@@ -260,13 +230,6 @@ public final class Summaries {
     return some;
   }
 
-  /** Returns a copy of some of the rows, which must be the next that one reader is sent. */
-  Summaries forReader(IntPredicate wanted, SentKeys sent) {
-    Summaries some = only(wanted);
-    some.spelt = sent.spell(some.values, 0, some.size);
-    return some;
-  }
-
   /** Returns whether two rows say the same of their members, whatever their demands. */
   boolean isSame(int row, Summaries other, int otherRow) {
     return flags[row] == other.flags[otherRow]
@@ -284,29 +247,4 @@ public final class Summaries {
     remarks = Arrays.copyOf(remarks, room);
   }
 
-  private void readRow(WireReader in, IntUnaryOperator fromWire) {
-    long term = in.fixed64();
-    int head = in.octet();
-    require(head >> FLAG_BITS < COMBINATIONS.length, "an unknown combination");
-    int members = in.index();
-    float demand = in.float32();
-    Remarks said = (head & HAS_REMARKS) == 0 ? Remarks.NONE : Remarks.read(in);
-    RowCodec.read(in, fromWire, values);
-    RowCodec.readRest(in, values, size);
-    add(term, COMBINATIONS[head >> FLAG_BITS], members, (head & IS_SHARP) != 0, said, demand);
-  }
-
-  @SuppressWarnings("ReferenceEquality") // All empty remarks are one object.
-  void writeRow(int row, IntUnaryOperator toWire, WireWriter out) {
-    boolean hasRemarks = remarks[row] != Remarks.NONE;
-    out.fixed64(terms[row]).octet(flags[row] | (hasRemarks ? HAS_REMARKS : 0));
-    out.unsigned(reporting[row]).float32(demands[row]);
-    if (hasRemarks) {
-      remarks[row].write(out);
-    }
-    // Only one end of a max may matter, however wide the value is, so both are kept as they are.
-    int leastBits = combination(row).adds() ? RowCodec.COARSEST_BITS : RowCodec.MOST_BITS;
-    RowCodec.write(values, row, leastBits, RowCodec.MOST_BITS, toWire, out);
-    RowCodec.writeRest(values, row, out);
-  }
 }

@@ -2,6 +2,7 @@ package io.leeway.coordinator.frame;
 
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Summaries;
+import io.leeway.coordinator.evidence.SummaryReader;
 import io.leeway.coordinator.terms.TermStatistics.Untold;
 import io.leeway.link.Frame;
 import io.leeway.protocol.time.AnswerTimes;
@@ -83,7 +84,7 @@ public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, L
   static Feedback read(WireReader in) {
     long instantUs = in.signed();
     long rosterVersion = in.unsigned();
-    Summaries summaries = Summaries.read(in);
+    Summaries summaries = new SummaryReader().read(Summaries.read(in));
     List<Merged> terms = new ArrayList<>(summaries.size());
     for (int row = 0; row < summaries.size(); row++) {
       terms.add(Merged.read(summaries, row, in));

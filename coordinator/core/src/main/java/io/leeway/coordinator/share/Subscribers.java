@@ -2,7 +2,8 @@ package io.leeway.coordinator.share;
 
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.Partial;
-import io.leeway.coordinator.evidence.SentKeys;
+import io.leeway.coordinator.evidence.SummaryReader;
+import io.leeway.coordinator.evidence.SummaryWriter;
 import io.leeway.coordinator.frame.Subscription;
 import io.leeway.link.Frame;
 import io.leeway.protocol.keyed.KeyTable;
@@ -22,9 +23,9 @@ public final class Subscribers {
   /** Only for the peers that do not want every term. */
   private final Map<String, LongSet> termsByPeer = new HashMap<>();
 
-  /* These are the keys that each peer has been told on its link, and that it has told. */
-  private final Map<String, SentKeys> sentByPeer = new HashMap<>();
-  private final Map<String, KeyTable> toldByPeer = new HashMap<>();
+  /* These are the keys and values that each peer has been told on its link, and that it has told. */
+  private final Map<String, SummaryWriter> sentByPeer = new HashMap<>();
+  private final Map<String, SummaryReader> toldByPeer = new HashMap<>();
 
   private int changesOfSharers;
 
@@ -81,15 +82,14 @@ public final class Subscribers {
     return published.stream().map(partial -> select(peer, partial)).toList();
   }
 
-  /** Names the keys of a partial. It must be given every one that a peer sends, in order. */
-  public void onPartial(String peer, Partial partial) {
-    KeyTable told = toldByPeer.computeIfAbsent(peer, first -> new KeyTable());
-    toldByPeer.put(peer, partial.summaries().nameKeys(told));
+  /** Returns a partial decoded. It must be given every one that a peer sends, in order. */
+  public Partial decode(String peer, Partial partial) {
+    return partial.decodedBy(toldByPeer.computeIfAbsent(peer, first -> new SummaryReader()));
   }
 
   private Partial select(String peer, Partial partial) {
     return partial.forPeer(
-        wantedBy(peer), sentByPeer.computeIfAbsent(peer, first -> new SentKeys()));
+        wantedBy(peer), sentByPeer.computeIfAbsent(peer, first -> new SummaryWriter()));
   }
 
   private LongPredicate wantedBy(String peer) {

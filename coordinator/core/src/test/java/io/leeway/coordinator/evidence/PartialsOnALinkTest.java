@@ -20,12 +20,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A partial leaves out the keys and the zones that earlier ones have told. */
+/** A partial leaves out the keys, the values and the zones that earlier ones have told. */
 class PartialsOnALinkTest {
   private final ResolvedTerm term = Fixtures.resolve("topk(1, sum by (path) (requests))");
-  private final SentKeys sent = new SentKeys();
+  private final SummaryWriter writer = new SummaryWriter();
   private KeyTable ofSender = new KeyTable();
-  private KeyTable told = new KeyTable();
+  private final SummaryReader reader = new SummaryReader();
 
   @Test
   void aKeyIsSpeltOnce() {
@@ -33,7 +33,7 @@ class PartialsOnALinkTest {
     byte[] second = write("/login", "/basket");
 
     assertThat(read(first)).containsExactly("/basket", "/search");
-    assertThat(read(second)).containsExactly("/login", "/basket");
+    assertThat(read(second)).containsExactlyInAnyOrder("/login", "/basket");
     assertThat(new String(second, StandardCharsets.ISO_8859_1))
         .contains("login")
         .doesNotContain("basket");
@@ -45,7 +45,7 @@ class PartialsOnALinkTest {
     ofSender = new KeyTable();
 
     assertThat(read(write("/search"))).containsExactly("/search");
-    assertThat(read(write("/basket", "/search"))).containsExactly("/basket", "/search");
+    assertThat(read(write("/basket", "/search"))).containsExactlyInAnyOrder("/basket", "/search");
   }
 
   @Test
@@ -55,7 +55,32 @@ class PartialsOnALinkTest {
     byte[] third = write("/login", "/search");
 
     assertThatThrownBy(() -> read(third)).isInstanceOf(MalformedMessageException.class);
-    assertThatThrownBy(() -> decode(third).get(0)).isInstanceOf(MalformedMessageException.class);
+    assertThatThrownBy(() -> new SummaryReader().read(decode(third))).isInstanceOf(MalformedMessageException.class);
+  }
+
+  @Test
+  void stepsFromAnotherWritersSummariesAreRefusedEvenInTheRightPlace() {
+    SummaryWriter other = new SummaryWriter();
+    read(write("/basket"));
+    other.write(summaries("/search"), row -> true);
+    Summaries stray = other.write(summaries("/search"), row -> true);
+
+    assertThatThrownBy(() -> reader.read(stray)).isInstanceOf(MalformedMessageException.class);
+    assertThatThrownBy(() -> read(write("/basket"))).isInstanceOf(MalformedMessageException.class);
+  }
+
+  @Test
+  void termsThatComeAndGoAreForgotten() {
+    TermSummary summary = summaries("/basket").get(0);
+    int speltAgain = 0;
+    for (long passing = 0; passing < 3_000; passing++) {
+      WireWriter out = new WireWriter();
+      writer.write(new Summaries(ofSender, 0, 0).add(passing, summary), row -> true).write(out);
+
+      assertThat(read(out.toBytes())).containsExactly("/basket");
+      speltAgain += new String(out.toBytes(), StandardCharsets.ISO_8859_1).contains("basket") ? 1 : 0;
+    }
+    assertThat(speltAgain).as("each time the stream starts afresh").isEqualTo(3);
   }
 
   @Test
@@ -86,13 +111,12 @@ class PartialsOnALinkTest {
 
   private byte[] write(String... paths) {
     WireWriter out = new WireWriter();
-    summaries(paths).forReader(row -> true, sent).write(out);
+    writer.write(summaries(paths), row -> true).write(out);
     return out.toBytes();
   }
 
   private List<String> read(byte[] bytes) {
-    Summaries read = decode(bytes);
-    told = read.nameKeys(told);
+    Summaries read = reader.read(decode(bytes));
     return read.get(0).values().listed().stream().map(one -> one.key().values().get(0)).toList();
   }
 

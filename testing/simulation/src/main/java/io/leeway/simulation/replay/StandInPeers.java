@@ -9,6 +9,7 @@ import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.coordinator.evidence.Summaries;
+import io.leeway.coordinator.evidence.SummaryReader;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.ListOfRuns;
 import io.leeway.coordinator.frame.PeerHeartbeat;
@@ -130,6 +131,7 @@ final class StandInPeers {
     private final Set<ResolvedTerm> told = new HashSet<>();
     private final BitSet covered = new BitSet();
     private final Peers peers;
+    private final SummaryReader reader = new SummaryReader();
     private Summaries summaries = new Summaries();
     private long coveredBeatUs;
 
@@ -168,8 +170,11 @@ final class StandInPeers {
       } else if (frame instanceof Subscription subscription) {
         subscribed.addAll(subscription.added());
         subscription.removed().forEach(subscribed::remove);
-      } else if (frame instanceof Partial partial && turnTo(partial)) {
-        mirror(partial);
+      } else if (frame instanceof Partial encoded) {
+        Partial partial = encoded.decodedBy(reader);
+        if (turnTo(partial)) {
+          mirror(partial);
+        }
       } else if (frame instanceof Feedback feedback
           && !rest.isSilenced(id)
           && !feedback.passes().isEmpty()) {

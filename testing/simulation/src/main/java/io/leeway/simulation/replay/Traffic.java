@@ -48,7 +48,7 @@ final class Traffic implements Wiretap {
     coordinatorMessages += messagesIn(bytes);
     coordinatorBytes += bytes;
     carriedReports += frame.reports();
-    addReports("messages", messagesIn(bytes));
+    addReports("messages of " + frame.getClass().getSimpleName(), messagesIn(bytes));
     addReports(REDUNDANT, frame.reports());
   }
 

@@ -24,7 +24,7 @@ import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Subject;
-import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.SessionFollower;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
@@ -102,6 +102,7 @@ public final class AnyProposal implements Runnable {
               .toList());
   private final DigestChecker relay = new DigestChecker(assignment);
   private final RelaySession coordinator = new RelaySession(1, ZONE, ROSTER.metrics());
+  private final SessionFollower follower = new SessionFollower();
   private final Map<Integer, Subject> planned = new TreeMap<>();
   private final Deque<Plan> toRelay = new ArrayDeque<>();
   private final List<Instant> instants = new ArrayList<>();
@@ -177,7 +178,9 @@ public final class AnyProposal implements Runnable {
 
   private void deliverPlan() {
     if (!toRelay.isEmpty()) {
-      relay.follow((Plan) overWire(toRelay.remove()));
+      Plan plan = (Plan) overWire(toRelay.remove());
+      relay.follow(plan);
+      follower.onReceived(plan);
     }
   }
 
@@ -219,7 +222,7 @@ public final class AnyProposal implements Runnable {
 
   private void count(Digest digest, BitSet wanted) {
     BitSet silent = (BitSet) digest.covered().clone();
-    Update.decode(digest.changes().updates()).forEach(update -> silent.clear(update.number()));
+    follower.onSent(digest).forEach(update -> silent.clear(update.number()));
     keptInFilters += silent.cardinality();
     updated += digest.covered().cardinality() - silent.cardinality();
     refused += wanted.cardinality() - digest.covered().cardinality();

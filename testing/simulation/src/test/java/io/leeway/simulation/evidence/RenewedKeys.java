@@ -27,6 +27,7 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.RowCodec;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.simulation.invariant.Violation;
 import java.util.BitSet;
 import java.util.List;
@@ -93,7 +94,7 @@ public final class RenewedKeys implements Runnable {
             true,
             new Presence(zone.occupied(), new BitSet(), new BitSet(), new BitSet(), true),
             List.of(),
-            new Digest.Changes(1, List.of(), updates.encode(new KeyNames()), true, 1),
+            new Digest.Changes(1, List.of(), updates.encode(new KeyNames(), new Rows(new KeyTable())), true, 1),
             BitSet.valueOf(new long[] {1})));
   }
 }

@@ -20,6 +20,7 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.simulation.truth.Page;
 import io.leeway.simulation.truth.Page.Line;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Network;
 import io.leeway.simulation.world.SourceHost;
 import java.util.Collections;
@@ -36,7 +37,8 @@ class HostileKeysTest {
   private static final String ALERT = "disk_pct > 90";
   private static final String BY_SITE = "topk(2, sum by (site) (disk_pct)) within 1";
 
-  private final ScenarioCluster scene = new ScenarioCluster();
+  private final DigestTap digests = new DigestTap();
+  private final ScenarioCluster scene = new ScenarioCluster(world -> world.network().tap(digests));
   private final Map<String, SourceHost> hosts = new HashMap<>();
   private final Map<String, Supplier<List<Line>>> pages = new HashMap<>();
 
@@ -143,14 +145,17 @@ class HostileKeysTest {
                     update.unknown(),
                     update.peak(),
                     update.bits());
-    Network.Lie lie =
-        sent -> List.of(sent instanceof Digest digest ? rewritten(digest, forge) : sent);
-    scene.world.relaysOf("b").forEach(relay -> scene.world.network().corrupt(relay, lie));
+    for (Host relay : scene.world.relaysOf("b")) {
+      digests.leaveToCaller(relay);
+      Network.Lie lie =
+          sent -> List.of(sent instanceof Digest digest ? rewritten(relay, digest, forge) : sent);
+      scene.world.network().corrupt(relay, lie);
+    }
   }
 
-  private static Digest rewritten(Digest digest, UnaryOperator<Update> rewrite) {
+  private Digest rewritten(Host relay, Digest digest, UnaryOperator<Update> rewrite) {
     Digest.Changes honest = digest.changes();
-    List<Update> updates = Update.decode(honest.updates()).stream().map(rewrite).toList();
+    List<Update> updates = digests.read(relay, digest).stream().map(rewrite).toList();
     Digest.Changes changes =
         new Digest.Changes(
             honest.plans(),

@@ -47,7 +47,8 @@ public final class RareCases {
   public static final class TwoOwners implements Runnable {
     @Override
     public void run() {
-      ScenarioCluster scene = new ScenarioCluster();
+      PartialTap partials = new PartialTap();
+      ScenarioCluster scene = new ScenarioCluster(world -> world.network().tap(partials));
       List<String> sites = List.of("a", "b", "c", "d");
       sites.forEach(site -> scene.submit(new Command.DeleteQuery(site)));
       List<CoordinatorHost> owners = sites.stream().map(scene::ownerOf).toList();
@@ -57,30 +58,16 @@ public final class RareCases {
               .toList();
       scene.startRun("high", alone.get(0), 1, 900);
       scene.startRun("low", alone.get(1), 1, 100);
-      scene.run(5 * BEAT_US);
+      scene.run(6 * BEAT_US);
 
-      impersonate(scene, scene.ownerOf(alone.get(0)), scene.ownerOf(alone.get(1)));
+      impersonate(scene, scene.ownerOf(alone.get(0)), partials.lastOf(scene.ownerOf(alone.get(1))));
 
       assertThat(answersTo("all", scene.run(3 * BEAT_US)))
           .anyMatch(answer -> answer.status() == Status.WIDENED);
     }
 
     private static void impersonate(
-        ScenarioCluster scene, CoordinatorHost impostor, CoordinatorHost owner) {
-      AtomicReference<Partial> latest = new AtomicReference<>();
-      scene
-          .world
-          .network()
-          .corrupt(
-              owner,
-              message -> {
-                if (message instanceof Partial partial && partial.summaries().size() > 0) {
-                  latest.set(partial);
-                }
-                return List.of(message);
-              });
-      scene.run(BEAT_US);
-      Partial copied = requireNonNull(latest.get());
+        ScenarioCluster scene, CoordinatorHost impostor, Partial copied) {
       scene
           .world
           .network()

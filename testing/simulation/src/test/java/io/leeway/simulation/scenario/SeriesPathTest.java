@@ -57,7 +57,8 @@ class SeriesPathTest {
 
   private record ZoneInstant(String zone, long instantUs) {}
 
-  private final ScenarioCluster scene = new ScenarioCluster();
+  private final DigestTap digests = new DigestTap();
+  private final ScenarioCluster scene = new ScenarioCluster(world -> world.network().tap(digests));
   private final Map<String, SourceHost> hosts = new HashMap<>();
   private final Map<String, List<Line>> pages = new HashMap<>();
   private final List<Message> sent = new ArrayList<>();
@@ -157,7 +158,7 @@ class SeriesPathTest {
     assertThat(sentOf(Digest.class))
         .filteredOn(
             digest -> zoneOf(digest).equals("a") && Timetable.DEFAULT.isBeat(digest.instantUs()))
-        .flatMap(digest -> Update.decode(digest.changes().updates()))
+        .flatMap(digests::updatesOf)
         .flatMap(update -> update.values().listed())
         .as("a beat sends again only the gauges, which move and add up to some 200")
         .isNotEmpty()
@@ -387,6 +388,7 @@ class SeriesPathTest {
     scene.put("elsewhere", "sum(sessions{site=\"b\"}) within 1%");
     scene.run(3 * BEAT_US);
     for (Host relay : scene.world.relaysOf("a")) {
+      digests.leaveToCaller(relay);
       scene
           .world
           .network()

@@ -62,6 +62,18 @@ class PlantedBugsTest {
             "if (assumed == 1 && known.size() > 1) {",
             "if (assumed == 1 && known.size() > 1) { in.list(Key::readFrontCoded); if (true) return name -> keys.numberOf(known, name);")),
 
+    /** A peer on a new link is sent steps from values that the old link lost, and refuses them. */
+    STEPS_OUTLAST_THEIR_LINK(
+        "Crash", new Patch("coordinator.share.Subscribers", "sentByPeer.remove(peer);", "")),
+
+    /** A reader of partials spoils a base, and has no checksum to show that. */
+    STEPS_ARE_READ_FROM_ANOTHER_BASE(
+        "Containment",
+        new Patch(
+            "coordinator.evidence.SummaryReader",
+            "steps.finish();",
+            "for (int cell = last.values.start(0); cell < last.values.end(0); cell++) last.values.set(cell, 2 * last.values.lo(cell), 2 * last.values.hi(cell), last.values.surely(cell), last.values.possibly(cell));")),
+
     /** An overload costs the alerts before the other queries. */
     ALERTS_ARE_SHED_FIRST(
         "ShedInOrder",

@@ -1,0 +1,43 @@
+package io.leeway.link.evidence;
+
+import io.leeway.link.Assignment;
+import io.leeway.link.ShortAssignment;
+import io.leeway.protocol.keyed.KeyTable;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Follows one relay's sessions, so that a test can read the updates of its digests. It must be
+ * shown every plan as the relay takes it, and every digest as the relay sends it.
+ */
+public final class SessionFollower {
+  private Layout layout = emptyLayout();
+  private KeyNames names = new KeyNames();
+
+  public void onReceived(Object frame) {
+    if (frame instanceof Assignment || frame instanceof ShortAssignment) {
+      layout = emptyLayout();
+      names = new KeyNames();
+    } else if (frame instanceof Plan plan) {
+      while (layout.plans() < plan.serial()) {
+        layout.reassign(Integer.MAX_VALUE, 0);
+      }
+      layout.apply(plan);
+    }
+  }
+
+  public List<Update> onSent(Digest digest) {
+    Digest.Changes changes = digest.changes();
+    layout.scale(changes.factors());
+    Updates updates = new Updates(layout.keys());
+    updates.decode(changes.updates(), names, layout.centres(), layout.size());
+    List<Update> read = Update.allOf(updates);
+    layout.apply(
+        changes.factors(), updates, changes.recentres(), new BitSet(), new Tallies(new KeyTable()));
+    return read;
+  }
+
+  private static Layout emptyLayout() {
+    return new Layout(Integer.MAX_VALUE, 0);
+  }
+}
