@@ -3,6 +3,7 @@ package io.leeway.protocol.seal;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.seal.Packet.Encryption;
 import io.leeway.protocol.time.Clock;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -45,12 +46,13 @@ final class AuthenticatedChannel implements PacketCodec {
   private final List<Session> sessions = new ArrayList<>(2);
 
   private final ReplayCache replayCache = new ReplayCache();
+  private final PacketCipher cipher = new PacketCipher();
 
   /** This end's nonce in the next session. Nothing has been accepted under it. */
   private long offer = NONCES.nextLong();
 
-  /** A relay does as its source last did, since an agent before version 11 cannot decrypt. */
-  private boolean encrypts;
+  /** A relay does as its source last did, since an older agent knows no other way. */
+  private Encryption encryption;
 
   /**
    * Creates one end.
@@ -67,7 +69,7 @@ final class AuthenticatedChannel implements PacketCodec {
       Socket socket) {
     this.clock = clock;
     this.side = side;
-    this.encrypts = side == Side.SOURCE;
+    this.encryption = side == Side.SOURCE ? Encryption.KEY_PER_SOURCE : Encryption.NONE;
     this.source = source;
     this.keysBySalt = keysBySalt;
     this.expectedSalt = expectedSalt;
@@ -83,7 +85,7 @@ final class AuthenticatedChannel implements PacketCodec {
   @Override
   public @Nullable Datagram receive(InetSocketAddress from, ByteBuffer bytes) {
     KeyRing keys = keysBySalt.apply(Packet.claimedSalt(bytes));
-    Packet packet = Packet.open(bytes, side, keys);
+    Packet packet = Packet.open(bytes, side, keys, cipher);
     if (packet.isChallenge()) {
       onChallenge(packet, keys.salt());
       return null;
@@ -98,20 +100,20 @@ final class AuthenticatedChannel implements PacketCodec {
                   packet.senderNonce(),
                   source,
                   generationToAnswer(packet),
-                  encryptsAnswerTo(packet))
-              .seal(side, keys));
+                  encryptionToAnswer(packet))
+              .seal(side, keys, cipher));
       return null;
     }
     session.take(packet.number());
     if (side == Side.RELAY) {
       session.remember(packet);
     }
-    encrypts = encryptsAnswerTo(packet);
+    encryption = encryptionToAnswer(packet);
     session.sealWith(generationToAnswer(packet));
     int inUse = keys.inUse().generation();
     if (side == Side.RELAY && packet.generation() < inUse && session.noteAnnounced(inUse)) {
       // This names no session. A source that cannot open it asks for the new key at once.
-      socket.send(from, Packet.challenge(0, 0, source, inUse, encrypts).seal(side, keys));
+      socket.send(from, Packet.challenge(0, 0, source, inUse, encryption).seal(side, keys, cipher));
     }
     Datagram datagram = Datagram.WIRE.decode(packet.body());
     require(datagram.source().equals(source), "it names another source");
@@ -125,8 +127,8 @@ final class AuthenticatedChannel implements PacketCodec {
     return side == Side.RELAY ? packet.generation() : Packet.KEY_IN_USE;
   }
 
-  private boolean encryptsAnswerTo(Packet packet) {
-    return side == Side.SOURCE || packet.isEncrypted();
+  private Encryption encryptionToAnswer(Packet packet) {
+    return side == Side.RELAY ? packet.encryption() : encryption;
   }
 
   /** A challenge ends the session that it names, so it has an effect only once. */
@@ -136,7 +138,7 @@ final class AuthenticatedChannel implements PacketCodec {
     if (refused != null && sent != null && sent.mayBeResent(clock.monotonicUs())) {
       Session next = begin(challenge.senderNonce(), refused.peer(), salt);
       next.sealWith(generationToAnswer(challenge));
-      encrypts = encryptsAnswerTo(challenge);
+      encryption = encryptionToAnswer(challenge);
       transmit(next, sent.resent());
     }
   }
@@ -217,6 +219,6 @@ final class AuthenticatedChannel implements PacketCodec {
 
   private void transmit(Session session, SentDatagram sent) {
     socket.send(
-        session.peer(), session.next(sent, encrypts).seal(side, keysBySalt.apply(session.salt())));
+        session.peer(), session.next(sent, encryption).seal(side, keysBySalt.apply(session.salt()), cipher));
   }
 }

@@ -10,7 +10,7 @@ import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Encrypts part of a packet with AES-256-CTR, under a key that is derived for that packet alone. It
+ * Encrypts part of a request to join, or of an older agent's packet, with AES-256-CTR, under a key that is derived for that message alone. It
  * adds no bytes and authenticates nothing, so the packet needs a tag too.
  */
 public final class Keystream {
@@ -41,7 +41,7 @@ public final class Keystream {
     }
   }
 
-  private static Cipher newCipher() {
+  static Cipher newCipher() {
     try {
       return Cipher.getInstance(ALGORITHM);
     } catch (GeneralSecurityException e) {

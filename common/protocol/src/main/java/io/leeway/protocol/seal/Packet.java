@@ -24,12 +24,13 @@ import java.util.Arrays;
  * header and then its source's id. A challenge has the number 0, and a body of a zeroed header and
  * the id, so it is never longer than the packet that it answers.
  *
- * <p>If the first byte also has the bit 0x04, what follows the id in the body is encrypted. The tag
- * is of the plain bytes, and chooses the {@link Keystream}, as in SIV (RFC 5297). The nonces and
- * the number would not do for that, since the clone of a running machine repeats them.
+ * <p>The first byte also has the bits of its {@link Encryption}, which covers what follows the id in
+ * the body. The tag is of the plain bytes, and chooses the keystream, as in SIV (RFC 5297). The
+ * nonces and the number would not do for that, since the clone of a running machine repeats them.
  *
  * @param number counts the sender's packets in this session, from 1
  * @param generation that of the key which opened it, or which is to seal it if the ring has that
+ * @param fingerprint a part of the tag of a packet that has been opened
  */
 record Packet(
     long senderNonce,
@@ -37,7 +38,30 @@ record Packet(
     long number,
     ByteBuffer body,
     int generation,
-    boolean isEncrypted) {
+    Encryption encryption,
+    short fingerprint) {
+  /** How a packet is encrypted. A relay answers each agent in its own way. */
+  enum Encryption {
+    /** Agents before version 11 know no other. */
+    NONE(0),
+    /** Agents of versions 11 and 12 use a {@link Keystream}, which has a key for each packet. */
+    KEY_PER_PACKET(0x04),
+    /** Later agents use a {@link PacketCipher}, which has a key for each source. */
+    KEY_PER_SOURCE(0x08);
+
+    private final int bit;
+
+    Encryption(int bit) {
+      this.bit = bit;
+    }
+
+    private static Encryption of(byte mark) {
+      return (mark & KEY_PER_SOURCE.bit) != 0
+          ? KEY_PER_SOURCE
+          : (mark & KEY_PER_PACKET.bit) != 0 ? KEY_PER_PACKET : NONE;
+    }
+  }
+
   /** Stands for the generation of whichever key is in use. */
   static final int KEY_IN_USE = -1;
 
@@ -48,29 +72,32 @@ record Packet(
   private static final int SEALED = 0x80;
 
   private static final int SALTED = 0x02;
-  private static final int ENCRYPTED = 0x04;
 
   private static final int BYTES_BEFORE_ID = MessageCodec.HEADER_BYTES;
 
   Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body) {
-    this(senderNonce, receiverNonce, number, body, KEY_IN_USE, true);
+    this(senderNonce, receiverNonce, number, body, KEY_IN_USE, Encryption.KEY_PER_SOURCE);
+  }
+
+  Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body, int generation, Encryption encryption) {
+    this(senderNonce, receiverNonce, number, body, generation, encryption, (short) 0);
   }
 
   static Packet challenge(
-      long senderNonce, long receiverNonce, String source, int generation, boolean isEncrypted) {
+      long senderNonce, long receiverNonce, String source, int generation, Encryption encryption) {
     byte[] body = new WireWriter().octet(0).octet(0).octet(0).text(source).toBytes();
     return new Packet(
-        senderNonce, receiverNonce, 0, ByteBuffer.wrap(body), generation, isEncrypted);
+        senderNonce, receiverNonce, 0, ByteBuffer.wrap(body), generation, encryption);
   }
 
   boolean isChallenge() {
     return number == 0;
   }
 
-  byte[] seal(Side sender, KeyRing keys) {
+  byte[] seal(Side sender, KeyRing keys, PacketCipher cipher) {
     ByteBuffer out =
         ByteBuffer.allocate(HEADER_BYTES + body.remaining() + saltBytes(keys) + TAG_BYTES);
-    out.put(mark(sender, keys, isEncrypted));
+    out.put(mark(sender, keys, encryption));
     out.putLong(senderNonce).putLong(receiverNonce).putLong(number);
     int bodyEnd = out.put(body.duplicate()).position();
     if (keys.salt() != 0) {
@@ -78,17 +105,17 @@ record Packet(
     }
     KeyRing.Key key = keyIn(keys);
     byte[] tag = tag(key, out.slice(0, out.position()));
-    if (isEncrypted) {
-      applyKeystream(key, tag, out.array(), bodyEnd);
-    }
+    applyKeystream(encryption, cipher, key, tag, out.array(), bodyEnd);
     return out.put(tag).array();
   }
 
   /** The id stays readable, since it tells a relay which key to try. */
-  private static void applyKeystream(KeyRing.Key key, byte[] tag, byte[] packet, int bodyEnd) {
+  private static void applyKeystream(Encryption encryption, PacketCipher cipher, KeyRing.Key key, byte[] tag, byte[] packet, int bodyEnd) {
     int lengthAt = HEADER_BYTES + BYTES_BEFORE_ID;
     int idEnd = lengthAt + 1 + Byte.toUnsignedInt(packet[lengthAt]);
-    if (idEnd < bodyEnd) {
+    if (idEnd < bodyEnd && encryption == Encryption.KEY_PER_SOURCE) {
+      cipher.apply(key.secret(), tag, packet, idEnd, bodyEnd);
+    } else if (idEnd < bodyEnd && encryption == Encryption.KEY_PER_PACKET) {
       Keystream.apply(key.secret(), tag, packet, idEnd, bodyEnd);
     }
   }
@@ -126,23 +153,21 @@ record Packet(
   }
 
   /** Throws unless the other end sealed these bytes with one of the keys. */
-  static Packet open(ByteBuffer bytes, Side receiver, KeyRing keys) {
+  static Packet open(ByteBuffer bytes, Side receiver, KeyRing keys, PacketCipher cipher) {
     int tagAt = bytes.limit() - TAG_BYTES;
     int bodyEnd = tagAt - saltBytes(keys);
     require(
         isSealed(bytes) && bodyEnd > HEADER_BYTES + BYTES_BEFORE_ID,
         "it is not sealed, so its sender has no key");
     Side sender = receiver == Side.RELAY ? Side.SOURCE : Side.RELAY;
-    boolean isEncrypted = (bytes.get(0) & ENCRYPTED) != 0;
-    require(bytes.get(0) == mark(sender, keys, isEncrypted), "it was not sealed for this end");
+    Encryption encryption = Encryption.of(bytes.get(0));
+    require(bytes.get(0) == mark(sender, keys, encryption), "it was not sealed for this end");
     byte[] claimed = new byte[TAG_BYTES];
     bytes.get(tagAt, claimed);
     byte[] plain = new byte[tagAt];
     for (KeyRing.Key key : keys.keys()) {
       bytes.get(0, plain);
-      if (isEncrypted) {
-        applyKeystream(key, claimed, plain, bodyEnd);
-      }
+      applyKeystream(encryption, cipher, key, claimed, plain, bodyEnd);
       if (MessageDigest.isEqual(claimed, tag(key, ByteBuffer.wrap(plain)))) {
         ByteBuffer fields = ByteBuffer.wrap(plain).slice(1, bodyEnd - 1);
         Packet packet =
@@ -152,7 +177,8 @@ record Packet(
                 fields.getLong(),
                 fields.slice(),
                 key.generation(),
-                isEncrypted);
+                encryption,
+ bytes.getShort(tagAt));
         require(packet.number >= 0, "its number is negative");
         return packet;
       }
@@ -160,8 +186,8 @@ record Packet(
     throw new MalformedMessageException("it is forged, or sealed with the wrong key");
   }
 
-  private static byte mark(Side sender, KeyRing keys, boolean isEncrypted) {
-    int form = (keys.salt() == 0 ? 0 : SALTED) | (isEncrypted ? ENCRYPTED : 0);
+  private static byte mark(Side sender, KeyRing keys, Encryption encryption) {
+    int form = (keys.salt() == 0 ? 0 : SALTED) | encryption.bit;
     return (byte) (SEALED | form | sender.ordinal());
   }
 

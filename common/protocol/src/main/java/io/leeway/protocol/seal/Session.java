@@ -63,7 +63,7 @@ final class Session {
         : new SentDatagram(Arrays.copyOf(lastBody, lastLength), lastWrittenAtUs, lastResends);
   }
 
-  Packet next(SentDatagram datagram, boolean isEncrypted) {
+  Packet next(SentDatagram datagram, Packet.Encryption encryption) {
     lastLength = datagram.body().length;
     lastWrittenAtUs = datagram.writtenAtUs();
     lastResends = datagram.resends();
@@ -72,7 +72,7 @@ final class Session {
     }
     System.arraycopy(datagram.body(), 0, lastBody, 0, lastLength);
     return new Packet(
-        ownNonce, peerNonce, ++sent, ByteBuffer.wrap(datagram.body()), generation, isEncrypted);
+        ownNonce, peerNonce, ++sent, ByteBuffer.wrap(datagram.body()), generation, encryption);
   }
 
   /** Returns whether the peer has yet to be shown the key of this generation. */
@@ -99,21 +99,17 @@ final class Session {
     if (hashes.length == 0) {
       hashes = new short[PACKETS_REMEMBERED];
     }
-    hashes[slotOf(packet)] = hashOf(packet);
+    hashes[slotOf(packet)] = packet.fingerprint();
   }
 
   /**
    * Returns whether a packet is a copy of one that is remembered, and not another of its number.
    */
   boolean hasTaken(Packet packet) {
-    return hashes.length > 0 && hashes[slotOf(packet)] == hashOf(packet);
+    return hashes.length > 0 && hashes[slotOf(packet)] == packet.fingerprint();
   }
 
   private static int slotOf(Packet packet) {
     return (int) (packet.number() % PACKETS_REMEMBERED);
-  }
-
-  private static short hashOf(Packet packet) {
-    return (short) packet.body().hashCode();
   }
 }

@@ -17,6 +17,7 @@ final class ZonePacketCodec implements PacketCodec {
   private final Clock clock;
   private final Socket socket;
   private final int maxSources;
+  private final PacketCipher ofStrangers = new PacketCipher();
 
   /** A channel, and whether it has been used since it was last passed over for eviction. */
   private static final class Entry {
@@ -61,7 +62,7 @@ final class ZonePacketCodec implements PacketCodec {
       return known.receive(from, bytes);
     }
     // Checked before anything is kept, so that forgeries take up no room.
-    Packet.open(bytes, Side.RELAY, zoneKeys.get().forSource(source, Packet.claimedSalt(bytes)));
+    Packet.open(bytes, Side.RELAY, zoneKeys.get().forSource(source, Packet.claimedSalt(bytes)), ofStrangers);
     return addChannel(source).receive(from, bytes);
   }
 

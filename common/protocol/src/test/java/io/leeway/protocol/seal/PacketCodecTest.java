@@ -3,6 +3,7 @@ package io.leeway.protocol.seal;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.protocol.seal.Packet.Encryption;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
@@ -75,8 +76,8 @@ class PacketCodecTest {
 
   @Test
   void clonesThatRepeatANumberDoNotShareAKeystream() {
-    byte[] one = sealed(1, 2, 3, report(4), true);
-    byte[] other = sealed(1, 2, 3, report(5), true);
+    byte[] one = sealed(1, 2, 3, report(4), Encryption.KEY_PER_SOURCE);
+    byte[] other = sealed(1, 2, 3, report(5), Encryption.KEY_PER_SOURCE);
 
     long differing = IntStream.range(0, one.length - 16).filter(i -> one[i] != other[i]).count();
     assertThat(differing).isGreaterThan(5);
@@ -86,15 +87,15 @@ class PacketCodecTest {
   void anAgentThatDoesNotEncryptIsHeardAndIsAnsweredInTheClear() {
     KeyRing key = zone.forSource("s1");
     InetSocketAddress old = Site.address(20);
-    site.deliver(new Flight(old, relay.address, sealed(1, 0, 1, report(1), false)));
+    site.deliver(new Flight(old, relay.address, sealed(1, 0, 1, report(1), Encryption.NONE)));
     Packet challenge =
-        Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key);
+        Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key, new PacketCipher());
 
     site.deliver(
-        new Flight(old, relay.address, sealed(2, challenge.senderNonce(), 1, report(1), false)));
+        new Flight(old, relay.address, sealed(2, challenge.senderNonce(), 1, report(1), Encryption.NONE)));
     relay.codec.send(old, ask(2));
 
-    assertThat(challenge.isEncrypted()).isFalse();
+    assertThat(challenge.encryption()).isEqualTo(Encryption.NONE);
     assertThat(relay.delivered).containsExactly(report(1));
     assertThat(site.inFlight.remove().bytes())
         .startsWith(0x81)
@@ -102,24 +103,44 @@ class PacketCodecTest {
   }
 
   @Test
+  void anAgentOfVersion12IsHeardAndIsAnsweredInItsOwnWay() {
+    KeyRing key = zone.forSource("s1");
+    InetSocketAddress old = Site.address(20);
+    Encryption its = Encryption.KEY_PER_PACKET;
+    site.deliver(new Flight(old, relay.address, sealed(1, 0, 1, report(1), its)));
+    Packet challenge =
+        Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key, new PacketCipher());
+
+    site.deliver(
+        new Flight(old, relay.address, sealed(2, challenge.senderNonce(), 1, report(1), its)));
+    relay.codec.send(old, ask(2));
+    Packet answer =
+        Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key, new PacketCipher());
+
+    assertThat(relay.delivered).containsExactly(report(1));
+    assertThat(List.of(challenge.encryption(), answer.encryption())).containsOnly(its);
+    assertThat(Datagram.WIRE.decode(answer.body())).isEqualTo(ask(2));
+  }
+
+  @Test
   void theCloneOfARunningMachineIsHeardAtOnce() {
     converse(relay, agent, 3);
     KeyRing key = zone.forSource("s1");
     Flight next = heldBack(agent, relay, report(3));
-    Packet original = Packet.open(ByteBuffer.wrap(next.bytes()), Side.RELAY, key);
+    Packet original = Packet.open(ByteBuffer.wrap(next.bytes()), Side.RELAY, key, new PacketCipher());
     site.inject(List.of(next));
     relay.delivered.clear();
     InetSocketAddress clone = Site.address(20);
 
     byte[] sameNumber =
         sealed(
-            original.senderNonce(), original.receiverNonce(), original.number(), report(4), true);
+            original.senderNonce(), original.receiverNonce(), original.number(), report(4), Encryption.KEY_PER_SOURCE);
     site.deliver(new Flight(clone, relay.address, sameNumber));
     assertThat(site.inFlight).as("a challenge").hasSize(1);
     Packet challenge =
-        Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key);
+        Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key, new PacketCipher());
     site.deliver(
-        new Flight(clone, relay.address, sealed(7, challenge.senderNonce(), 1, report(4), true)));
+        new Flight(clone, relay.address, sealed(7, challenge.senderNonce(), 1, report(4), Encryption.KEY_PER_SOURCE)));
     agent.tell(relay, report(5));
 
     assertThat(relay.delivered).containsExactly(report(4), report(5));
@@ -128,8 +149,8 @@ class PacketCodecTest {
   @Test
   void theLargestDatagramFitsAnIpv6Packet() {
     Packet largest = new Packet(1, 2, 3, ByteBuffer.allocate(Datagram.MAX_BYTES));
-    assertThat(40 + 8 + largest.seal(Side.SOURCE, zone).length).isLessThanOrEqualTo(1_500);
-    assertThat(40 + 8 + largest.seal(Side.SOURCE, zone.forSource("s1", 7)).length)
+    assertThat(40 + 8 + largest.seal(Side.SOURCE, zone, new PacketCipher()).length).isLessThanOrEqualTo(1_500);
+    assertThat(40 + 8 + largest.seal(Side.SOURCE, zone.forSource("s1", 7), new PacketCipher()).length)
         .isLessThanOrEqualTo(1_500);
   }
 
@@ -161,9 +182,9 @@ class PacketCodecTest {
     Host rogue = site.agent(11, "s2", () -> key);
     Flight greeting = heldBack(rogue, relay, new ReportRequest("s2", 0, false));
     Flight challenge = site.inject(List.of(greeting.from(ATTACKER))).get(0);
-    long offer = Packet.open(ByteBuffer.wrap(challenge.bytes()), Side.SOURCE, key).senderNonce();
+    long offer = Packet.open(ByteBuffer.wrap(challenge.bytes()), Side.SOURCE, key, new PacketCipher()).senderNonce();
     byte[] body = Datagram.WIRE.encode(new ReportRequest("s2", 0, false));
-    byte[] first = new Packet(1, offer, number, ByteBuffer.wrap(body)).seal(Side.SOURCE, key);
+    byte[] first = new Packet(1, offer, number, ByteBuffer.wrap(body)).seal(Side.SOURCE, key, new PacketCipher());
 
     site.inject(List.of(new Flight(ATTACKER, relay.address, first)));
     agent.tell(relay, report(2));
@@ -424,10 +445,10 @@ class PacketCodecTest {
   }
 
   private byte[] sealed(
-      long senderNonce, long receiverNonce, long number, Datagram datagram, boolean isEncrypted) {
+      long senderNonce, long receiverNonce, long number, Datagram datagram, Encryption encryption) {
     ByteBuffer body = ByteBuffer.wrap(Datagram.WIRE.encode(datagram));
-    return new Packet(senderNonce, receiverNonce, number, body, Packet.KEY_IN_USE, isEncrypted)
-        .seal(Side.SOURCE, zone.forSource("s1"));
+    return new Packet(senderNonce, receiverNonce, number, body, Packet.KEY_IN_USE, encryption)
+        .seal(Side.SOURCE, zone.forSource("s1"), new PacketCipher());
   }
 
   private static int bytesOf(List<Flight> flights) {

@@ -113,11 +113,11 @@ public final class RelayPortTarget implements Target {
       agent.setSoTimeout(PATIENCE_MS);
       send(
           agent,
-          new Packet(1, 0, 1, Packet.challenge(1, 0, SOURCE, Packet.KEY_IN_USE, true).body()));
+          new Packet(1, 0, 1, Packet.challenge(1, 0, SOURCE, Packet.KEY_IN_USE, Packet.Encryption.KEY_PER_SOURCE).body()));
       DatagramPacket reply = new DatagramPacket(new byte[Datagram.MAX_BYTES], Datagram.MAX_BYTES);
       agent.receive(reply);
       ByteBuffer challenge = ByteBuffer.wrap(reply.getData(), 0, reply.getLength());
-      long offer = Packet.open(challenge, Side.SOURCE, keys).senderNonce();
+      long offer = Packet.open(challenge, Side.SOURCE, keys, new PacketCipher()).senderNonce();
       for (Sent sent : script) {
         send(agent, new Packet(1, offer, sent.number(), ByteBuffer.wrap(sent.body())));
       }
@@ -131,7 +131,7 @@ public final class RelayPortTarget implements Target {
   }
 
   private void send(DatagramSocket agent, Packet packet) throws IOException {
-    byte[] bytes = packet.seal(Side.SOURCE, keys);
+    byte[] bytes = packet.seal(Side.SOURCE, keys, new PacketCipher());
     agent.send(new DatagramPacket(bytes, bytes.length));
   }
 
