@@ -92,7 +92,7 @@ record PeerFrameRouter(
         rounds.onConfirmation(confirmation, now);
       }
     } else if (frame instanceof Feedback feedback) {
-      rounds.onFeedback(feedback);
+      rounds.onFeedback(sharing.subscribers().decode(peer, feedback));
     } else if (frame instanceof Subscription subscription) {
       sharing.subscribers().onSubscription(peer, subscription, rounds::ownPartials);
       estimator.onSubscribed(subscription.added());

@@ -3,8 +3,9 @@ package io.leeway.coordinator.evaluation;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.PartialMerger;
+import io.leeway.coordinator.evidence.Summaries;
 import io.leeway.coordinator.frame.Feedback;
-import io.leeway.coordinator.frame.Feedback.Merged;
+import io.leeway.coordinator.frame.Feedback.Fit;
 import io.leeway.coordinator.frame.Feedback.Pass;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -35,6 +36,8 @@ final class FeedbackSender {
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final int FEW_BINS = 4;
+
+  private record Merged(TermSummary summary, float othersDemand, Fit fit) {}
 
   private static final class Batch {
     final Map<LiveTerm, Merged> terms = new LinkedHashMap<>();
@@ -73,16 +76,9 @@ final class FeedbackSender {
     TermSummary summary = essentialsOf(term, result);
     List<String> ids = tooWide.stream().map(query -> query.standing().id()).toList();
     long dueAtUs = ids.isEmpty() ? nowUs + SharingTimes.FEEDBACK_BATCH_US : nowUs;
+    Fit fit = new Fit(width.fitted(), (float) width.shareOfAllowed(), untold, ids);
     for (String peer : peers) {
-      Merged merged =
-          new Merged(
-              term.key(),
-              summary,
-              (float) merger.demandOfOthers(peer, term),
-              width.fitted(),
-              (float) width.shareOfAllowed(),
-              untold,
-              ids);
+      Merged merged = new Merged(summary, (float) merger.demandOfOthers(peer, term), fit);
       batchFor(peer, dueAtUs).terms.put(term, merged);
     }
   }
@@ -101,10 +97,12 @@ final class FeedbackSender {
     for (Map.Entry<String, Batch> peer : byPeer.entrySet()) {
       Batch batch = peer.getValue();
       if (batch.dueAtUs <= nowUs) {
-        List<Merged> terms = List.copyOf(batch.terms.values());
+        Summaries results = new Summaries();
+        batch.terms.forEach((term, one) -> results.add(term.key(), one.summary, one.othersDemand));
+        List<Fit> fits = batch.terms.values().stream().map(Merged::fit).toList();
         context
             .subscribers()
-            .send(peer.getKey(), new Feedback(instantUs, roster.version(), terms, batch.passes));
+            .send(peer.getKey(), new Feedback(instantUs, roster.version(), results, fits, batch.passes));
       } else {
         nextUs = Math.min(nextUs, batch.dueAtUs);
       }

@@ -105,10 +105,11 @@ final class TermTuner {
 
   /** The batch must be of the feedback's roster. */
   void onFeedback(Feedback received, Certifier.Batch batch, Pacing pacing) {
-    for (Feedback.Merged merged : received.terms()) {
-      LiveTerm term = termWithKey(merged.term());
+    for (int row = 0; row < received.fits().size(); row++) {
+      LiveTerm term = termWithKey(received.results().term(row));
+      int itsRow = row;
       if (term != null) {
-        isolate(term, () -> learn(term, merged, batch));
+        isolate(term, () -> learn(term, received, itsRow, batch));
       }
     }
 
@@ -135,27 +136,28 @@ final class TermTuner {
     }
   }
 
-  private void learn(LiveTerm term, Feedback.Merged merged, Certifier.Batch batch) {
+  private void learn(LiveTerm term, Feedback received, int row, Certifier.Batch batch) {
+    Feedback.Fit fit = received.fits().get(row);
     TermResult own = term.statistics().latest();
     boolean isKnown =
         own != null && own.instantUs() == queries.instantUs() && !term.statistics().isOnlyTold();
-    TermResult result = isKnown ? own : batch.resultOf(term, merged.summary());
+    TermResult result = isKnown ? own : batch.resultOf(term, received.results().get(row));
     if (result == null && term.statistics().needsPlan()) {
       // A term without a plan has every group reported, which would keep a late cluster late.
-      result = batch.guessAt(term, merged.summary());
+      result = batch.guessAt(term, received.results().get(row));
     } else if (result == null) {
       return;
     }
-    term.statistics().onUntold(queries.instantUs(), merged.untold());
+    term.statistics().onUntold(queries.instantUs(), fit.untold());
     term.remember(result);
     term.statistics().onToldByHome(context.answered().needs(term.key()));
-    term.statistics().onOthersDemand(merged.othersDemand());
-    term.statistics().onWidth(queries.instantUs(), merged.fitted(), merged.shareOfAllowed());
+    term.statistics().onOthersDemand(received.results().demand(row));
+    term.statistics().onWidth(queries.instantUs(), fit.fitted(), fit.shareOfAllowed());
 
     maybeRetry(
         term,
         result,
-        merged.tooWide().stream().map(registry::query).filter(Objects::nonNull).toList());
+        fit.tooWide().stream().map(registry::query).filter(Objects::nonNull).toList());
     context.progress().onStep();
   }
 

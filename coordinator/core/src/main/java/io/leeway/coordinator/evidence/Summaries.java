@@ -115,10 +115,14 @@ public final class Summaries {
   }
 
   public Summaries add(long term, TermSummary summary) {
+    return add(term, summary, 0);
+  }
+
+  public Summaries add(long term, TermSummary summary, float demand) {
     summary.values().copyTo(values, size);
     Remarks said =
         Remarks.of(summary.absences(), summary.extraSeries(), summary.peak(), summary.sharpWidth());
-    add(term, summary.combination(), summary.reporting(), summary.isSharp(), said, 0);
+    add(term, summary.combination(), summary.reporting(), summary.isSharp(), said, demand);
     return this;
   }
 
@@ -176,7 +180,7 @@ public final class Summaries {
     return (flags[row] & IS_SHARP) != 0;
   }
 
-  float demand(int row) {
+  public float demand(int row) {
     return demands[row];
   }
 

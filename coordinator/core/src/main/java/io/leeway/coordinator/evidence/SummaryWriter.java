@@ -31,9 +31,13 @@ public final class SummaryWriter {
   /** It starts afresh once it has numbered so many more terms than twice the most in a message. */
   private static final int SPARE_TERMS = 1_000;
 
+  /** It also does once a table of its own takes so many bytes. */
+  private static final long MAX_KEY_BYTES = 16 << 20;
+
   /** All the writers on a thread work in the same memory. */
   private static final ThreadLocal<StepWriter> STEPS = ThreadLocal.withInitial(StepWriter::new);
 
+  private final boolean hasOwnKeys;
   private final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap();
   private LastSummaries last = new LastSummaries(new KeyTable());
 
@@ -44,6 +48,20 @@ public final class SummaryWriter {
   private long serial;
   private int mostRows;
 
+  /** Takes messages that mostly share one table of keys. It starts afresh with each new table. */
+  public SummaryWriter() {
+    this(false);
+  }
+
+  private SummaryWriter(boolean hasOwnKeys) {
+    this.hasOwnKeys = hasOwnKeys;
+  }
+
+  /** Returns one that has a table of its own, for messages that each have another. */
+  public static SummaryWriter withOwnKeys() {
+    return new SummaryWriter(true);
+  }
+
   /** Returns some rows as the next message that the reader must be sent. */
   public Summaries write(Summaries all, IntPredicate wanted) {
     return Summaries.encodedAs(encode(all, wanted));
@@ -51,12 +69,13 @@ public final class SummaryWriter {
 
   Bytes encode(Summaries all, IntPredicate wanted) {
     KeyTable keys = all.values().keys();
-    if ((keys != last.values.keys() && all.size() > 0) || last.size > SPARE_TERMS + 2L * mostRows) {
-      startAfresh(keys);
+    KeyTable known = last.values.keys();
+    if ((hasOwnKeys ? known.footprint() > MAX_KEY_BYTES : keys != known && all.size() > 0)
+        || last.size > SPARE_TERMS + 2L * mostRows) {
+      startAfresh(hasOwnKeys ? new KeyTable() : keys);
     }
-    names = IntArrays.grow(names, keys.size());
     List<Key> added = new ArrayList<>();
-    IntUnaryOperator nameOf = key -> nameOf(key, added);
+    IntUnaryOperator nameOf = key -> nameOf(last.values.keys().numberOf(keys, key), added);
     StepWriter steps = STEPS.get();
     steps.clear();
     List<Remarks> remarks = new ArrayList<>();
@@ -92,6 +111,7 @@ public final class SummaryWriter {
   }
 
   private int nameOf(int key, List<Key> added) {
+    names = IntArrays.grow(names, key + 1);
     if (names[key] == KeyTable.NONE && key != KeyTable.NONE) {
       names[key] = ++spelt;
       added.add(last.values.keys().key(key));

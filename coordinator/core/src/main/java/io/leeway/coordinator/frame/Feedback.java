@@ -3,6 +3,7 @@ package io.leeway.coordinator.frame;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Summaries;
 import io.leeway.coordinator.evidence.SummaryReader;
+import io.leeway.coordinator.evidence.SummaryWriter;
 import io.leeway.coordinator.terms.TermStatistics.Untold;
 import io.leeway.link.Frame;
 import io.leeway.protocol.time.AnswerTimes;
@@ -14,43 +15,60 @@ import java.util.List;
 /**
  * What a query's home tells a coordinator that has some of its members. It guides that one's probes
  * and plans, and is not evidence.
+ *
+ * @param results some terms' results at a beat, merged from all the partials that the home counted,
+ *     with only the keys that a plan needs. A row's demand is that of all coordinators but the
+ *     receiver
+ * @param fits one for each row of the results
  */
-public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, List<Pass> passes)
+public record Feedback(
+    long instantUs, long rosterVersion, Summaries results, List<Fit> fits, List<Pass> passes)
     implements Frame {
 
   /**
-   * A term's result at a beat.
+   * How a term's result compared with its plan.
    *
-   * @param summary merged from all the partials that the home counted, with only the keys that a
-   *     plan needs
-   * @param othersDemand the claims on its width of all coordinators but the receiver
    * @param fitted whether it was as narrow as was planned, before any probe
    * @param shareOfAllowed its width then, as a share of what was planned
    * @param tooWide the ids of its queries that missed their bounds, and are worth a retry
    */
-  public record Merged(
-      long term,
-      TermSummary summary,
-      float othersDemand,
-      boolean fitted,
-      float shareOfAllowed,
-      Untold untold,
-      List<String> tooWide) {
+  public record Fit(boolean fitted, float shareOfAllowed, Untold untold, List<String> tooWide) {
+    /* These are the flags of its first number, which has the count of untold beats above them. */
+    private static final int FITTED = 1;
+    private static final int HAS_LISTS = 2;
+    private static final int FLAG_BITS = 2;
+
+    /** A share is sent as a whole number of these, plus one, or as zero if it is NaN. */
+    private static final float SHARE_STEP = 0.01f;
+
     void write(WireWriter out) {
-      out.float32(othersDemand).flag(fitted).float32(shareOfAllowed);
-      out.octet(untold.beats()).float32(untold.widest());
-      out.list(untold.pivots(), (pivot, to) -> to.range(pivot)).texts(tooWide);
+      boolean hasLists = !untold.pivots().isEmpty() || !tooWide.isEmpty();
+      out.octet(untold.beats() << FLAG_BITS | (fitted ? FITTED : 0) | (hasLists ? HAS_LISTS : 0));
+      writeShare(shareOfAllowed, out);
+      writeShare(untold.widest(), out);
+      if (hasLists) {
+        out.list(untold.pivots(), (pivot, to) -> to.range(pivot)).texts(tooWide);
+      }
     }
 
-    static Merged read(Summaries summaries, int row, WireReader in) {
-      return new Merged(
-          summaries.term(row),
-          summaries.get(row),
-          in.float32(),
-          in.flag(),
-          in.float32(),
-          new Untold(in.octet(), in.float32(), in.list(WireReader::range)),
-          in.texts());
+    static Fit read(WireReader in) {
+      int head = in.octet();
+      boolean hasLists = (head & HAS_LISTS) != 0;
+      return new Fit(
+          (head & FITTED) != 0,
+          readShare(in),
+          new Untold(
+              head >> FLAG_BITS, readShare(in), hasLists ? in.list(WireReader::range) : List.of()),
+          hasLists ? in.texts() : List.of());
+    }
+
+    private static void writeShare(float share, WireWriter out) {
+      out.unsigned(Float.isNaN(share) ? 0 : 1L + Math.max(0, Math.round(share / SHARE_STEP)));
+    }
+
+    private static float readShare(WireReader in) {
+      long steps = in.unsigned();
+      return steps == 0 ? Float.NaN : SHARE_STEP * (float) (steps - 1);
     }
   }
 
@@ -71,24 +89,26 @@ public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, L
     }
   }
 
+  /** Returns it as it must next be sent on a link. */
+  public Feedback encodedBy(SummaryWriter link) {
+    return new Feedback(instantUs, rosterVersion, link.write(results, row -> true), fits, passes);
+  }
+
+  /** Returns one whose results can be used. It must be the next that a peer has sent. */
+  public Feedback decodedBy(SummaryReader link) {
+    Summaries decoded = link.read(results);
+    WireReader.require(decoded.size() == fits.size(), "a result has no fit");
+    return new Feedback(instantUs, rosterVersion, decoded, fits, passes);
+  }
+
   @Override
   public void write(WireWriter out) {
-    out.signed(instantUs).unsigned(rosterVersion);
-    Summaries summaries = new Summaries();
-    terms.forEach(merged -> summaries.add(merged.term, merged.summary));
-    summaries.write(out);
-    terms.forEach(merged -> merged.write(out));
-    out.list(passes, Pass::write);
+    results.write(out.signed(instantUs).unsigned(rosterVersion));
+    out.list(fits, Fit::write).list(passes, Pass::write);
   }
 
   static Feedback read(WireReader in) {
-    long instantUs = in.signed();
-    long rosterVersion = in.unsigned();
-    Summaries summaries = new SummaryReader().read(Summaries.read(in));
-    List<Merged> terms = new ArrayList<>(summaries.size());
-    for (int row = 0; row < summaries.size(); row++) {
-      terms.add(Merged.read(summaries, row, in));
-    }
-    return new Feedback(instantUs, rosterVersion, terms, in.list(Pass::read));
+    return new Feedback(
+        in.signed(), in.unsigned(), Summaries.read(in), in.list(Fit::read), in.list(Pass::read));
   }
 }

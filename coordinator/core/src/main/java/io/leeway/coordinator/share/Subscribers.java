@@ -4,6 +4,7 @@ import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.SummaryReader;
 import io.leeway.coordinator.evidence.SummaryWriter;
+import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.Subscription;
 import io.leeway.link.Frame;
 import io.leeway.protocol.keyed.KeyTable;
@@ -26,6 +27,10 @@ public final class Subscribers {
   /* These are the keys and values that each peer has been told on its link, and that it has told. */
   private final Map<String, SummaryWriter> sentByPeer = new HashMap<>();
   private final Map<String, SummaryReader> toldByPeer = new HashMap<>();
+
+  /* These are the same for feedback, which has a stream of its own. */
+  private final Map<String, SummaryWriter> feedbackSent = new HashMap<>();
+  private final Map<String, SummaryReader> feedbackTold = new HashMap<>();
 
   private int changesOfSharers;
 
@@ -62,7 +67,7 @@ public final class Subscribers {
       }
     }
     missed.forEach(partial -> sendUnlessEmpty(peer, partial.asAmendment()));
-    List.of(termsByPeer, sentByPeer, toldByPeer)
+    List.of(termsByPeer, sentByPeer, toldByPeer, feedbackSent, feedbackTold)
         .forEach(byPeer -> byPeer.keySet().retainAll(peers.ids()));
   }
 
@@ -79,12 +84,18 @@ public final class Subscribers {
   /** Returns the partials that are the first to be sent to a peer on a new link. */
   List<Partial> onNewLink(String peer, List<Partial> published) {
     sentByPeer.remove(peer);
+    feedbackSent.remove(peer);
     return published.stream().map(partial -> select(peer, partial)).toList();
   }
 
   /** Returns a partial decoded. It must be given every one that a peer sends, in order. */
   public Partial decode(String peer, Partial partial) {
     return partial.decodedBy(toldByPeer.computeIfAbsent(peer, first -> new SummaryReader()));
+  }
+
+  /** Does the same for feedback. */
+  public Feedback decode(String peer, Feedback feedback) {
+    return feedback.decodedBy(feedbackTold.computeIfAbsent(peer, first -> new SummaryReader()));
   }
 
   private Partial select(String peer, Partial partial) {
@@ -117,7 +128,11 @@ public final class Subscribers {
   }
 
   public void send(String peer, Frame frame) {
-    peers.send(peer, frame);
+    peers.send(
+        peer,
+        frame instanceof Feedback feedback
+            ? feedback.encodedBy(feedbackSent.computeIfAbsent(peer, first -> SummaryWriter.withOwnKeys()))
+            : frame);
   }
 
   private void sendUnlessEmpty(String peer, Partial partial) {

@@ -36,6 +36,7 @@ import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -181,7 +182,7 @@ final class StandInPeers {
         peers.send(
             real,
             new Feedback(
-                feedback.instantUs(), feedback.rosterVersion(), List.of(), feedback.passes()));
+                feedback.instantUs(), feedback.rosterVersion(), new Summaries(), List.of(), feedback.passes()));
       } else if (frame instanceof PeerMoves moves && !rest.isSilenced(id) && summaries.size() > 0) {
         peers.send(
             real,
@@ -261,7 +262,7 @@ final class StandInPeers {
       all.set(0, roster.zones().size());
       boolean areSumsDue =
           PlanningTimes.isFullyPlanned(beatUs + Timetable.DEFAULT.beatUs(), Timetable.DEFAULT);
-      List<Feedback.Merged> results = new ArrayList<>();
+      Summaries results = new Summaries();
       for (ResolvedTerm term : atHome) {
         MemberSet members = term.resolveMembers(roster);
         int there = members.membersIn(realZones);
@@ -270,18 +271,11 @@ final class StandInPeers {
                 ? areSumsDue
                 : random.nextInt(BEATS_PER_NEWS) == 0;
         if (there > 0 && there < members.members() && (told.add(term) || isDue)) {
-          results.add(
-              new Feedback.Merged(
-                  term.key(),
-                  rest.summarise(term.term(), members.members(), all),
-                  Float.NaN,
-                  true,
-                  1,
-                  new TermStatistics.Untold(0, 0, List.of()),
-                  List.of()));
+          results.add(term.key(), rest.summarise(term.term(), members.members(), all), Float.NaN);
         }
       }
-      Feedback feedback = new Feedback(beatUs, roster.version(), results, List.of());
+      Feedback.Fit fit = new Feedback.Fit(true, 1, new TermStatistics.Untold(0, 0, List.of()), List.of());
+      Feedback feedback = new Feedback(beatUs, roster.version(), results, Collections.nCopies(results.size(), fit), List.of());
       timeline.after(SharingTimes.FEEDBACK_BATCH_US, () -> peers.send(real, feedback));
     }
 
