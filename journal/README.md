@@ -198,6 +198,7 @@ These explain today's design.
 
 | entry | decision |
 | --- | --- |
+| [cheap-seal](cheap-seal.md) | A source keeps one AES key, and a packet's tag is its counter. |
 | [datagram-seal](datagram-seal.md) | Nonces and challenges stop replays, with no clock or disk. |
 | [join-tokens](join-tokens.md) | A join token may state how many servers it admits, and is revoked alone by a number in its keys' salts. |
 | [relays-as-witnesses](relays-as-witnesses.md) | Relays keep a signed position of the catalog, and show a rollback of every disk. |

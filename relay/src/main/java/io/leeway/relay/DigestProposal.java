@@ -36,9 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class DigestProposal implements DigestChecker.Proposal {
   /** Rounding may take one part in two to this power of a cell's slack. */
-  private static final int SPARE_BITS = Integer.getInteger("ds", 4);
+  private static final int SPARE_BITS = 4;
 
-  private static final int FEWEST_BITS = Integer.getInteger("dl", 6);
+  /** However wide its slack is, a value is rounded by at most one part in two to this power. */
+  private static final int FEWEST_BITS = 6;
 
   /** Values that no probe could narrow are rounded less, since they will not be probed. */
   private static final int SPARE_BITS_IF_SHARP = 6;

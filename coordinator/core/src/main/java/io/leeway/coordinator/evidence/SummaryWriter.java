@@ -23,10 +23,10 @@ import java.util.function.IntUnaryOperator;
  */
 public final class SummaryWriter {
   /** Rounding adds about one part in two to this power to the width of a sum that is not sharp. */
-  private static final int SPARE_BITS = Integer.getInteger("ps", 6);
+  private static final int SPARE_BITS = 6;
 
   /** No end of such a sum is moved by more than one part in two to this power. */
-  private static final int FEWEST_BITS = Integer.getInteger("pl", 9);
+  private static final int FEWEST_BITS = 9;
 
   /** It starts afresh once it has numbered so many more terms than twice the most in a message. */
   private static final int SPARE_TERMS = 1_000;
