@@ -214,7 +214,9 @@ final class DigestProposal implements DigestChecker.Proposal {
     for (int cell = rows.start(number); same && cell < rows.end(number); cell++) {
       int centre = index.find(rows.key(cell));
       same =
-          centre >= 0 && rows.contains(cell, centres, centre) && centres.contains(centre, rows, cell);
+          centre >= 0
+              && rows.contains(cell, centres, centre)
+              && centres.contains(centre, rows, cell);
     }
     return same;
   }

@@ -57,7 +57,9 @@ public final class Updates {
   private static final int NUMBER = 0;
   private static final int LEAN = 1;
 
-  /** The rest of a row that is rounded coarsely is rounded by at most one part in two to this power. */
+  /**
+   * The rest of a row that is rounded coarsely is rounded by at most one part in two to this power.
+   */
   private static final int COARSEST_REST_BITS = 10;
 
   /** A lean is sent as a whole number of these shares. */

@@ -57,7 +57,10 @@ public record Update(
     return flat.encode(new KeyNames(), new Rows(new KeyTable()));
   }
 
-  /** Decodes one digest that takes no steps from centres. A key that an earlier digest spelt is replaced by its number. */
+  /**
+   * Decodes one digest that takes no steps from centres. A key that an earlier digest spelt is
+   * replaced by its number.
+   */
   public static List<Update> decode(Bytes encoded) {
     Updates flat = new Updates(new KeyTable());
     List<Key> earlier =

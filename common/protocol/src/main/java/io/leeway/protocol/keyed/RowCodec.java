@@ -8,9 +8,8 @@ import java.util.function.IntUnaryOperator;
 
 /**
  * Writes a row's cells by themselves, in about three bytes each, as an agent's report has them.
- * Whole numbers are exact, and at the finest
- * precision so is a value that is alone in its row. Any other is rounded outwards to a {@link
- * FloatGrid}, and written as a step from the value before it.
+ * Whole numbers are exact, and at the finest precision so is a value that is alone in its row. Any
+ * other is rounded outwards to a {@link FloatGrid}, and written as a step from the value before it.
  *
  * <pre>
  * count | runs of keys | the grid's bits | for each cell: head | what its form needs | holders if they differ

@@ -22,7 +22,9 @@ public final class StepWriter extends Steps {
     out.clear();
   }
 
-  /** Returns where the message's other numbers go, in the {@linkplain #FREE_CONTEXTS free contexts}. */
+  /**
+   * Returns where the message's other numbers go, in the {@linkplain #FREE_CONTEXTS free contexts}.
+   */
   public BitWriter bits() {
     return out;
   }

@@ -219,6 +219,7 @@ final class AuthenticatedChannel implements PacketCodec {
 
   private void transmit(Session session, SentDatagram sent) {
     socket.send(
-        session.peer(), session.next(sent, encryption).seal(side, keysBySalt.apply(session.salt()), cipher));
+        session.peer(),
+        session.next(sent, encryption).seal(side, keysBySalt.apply(session.salt()), cipher));
   }
 }

@@ -10,8 +10,9 @@ import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Encrypts part of a request to join, or of an older agent's packet, with AES-256-CTR, under a key that is derived for that message alone. It
- * adds no bytes and authenticates nothing, so the packet needs a tag too.
+ * Encrypts part of a request to join, or of an older agent's packet, with AES-256-CTR, under a key
+ * that is derived for that message alone. It adds no bytes and authenticates nothing, so the packet
+ * needs a tag too.
  */
 public final class Keystream {
   private static final String ALGORITHM = "AES/CTR/NoPadding";

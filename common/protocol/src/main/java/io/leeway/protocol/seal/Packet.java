@@ -24,8 +24,8 @@ import java.util.Arrays;
  * header and then its source's id. A challenge has the number 0, and a body of a zeroed header and
  * the id, so it is never longer than the packet that it answers.
  *
- * <p>The first byte also has the bits of its {@link Encryption}, which covers what follows the id in
- * the body. The tag is of the plain bytes, and chooses the keystream, as in SIV (RFC 5297). The
+ * <p>The first byte also has the bits of its {@link Encryption}, which covers what follows the id
+ * in the body. The tag is of the plain bytes, and chooses the keystream, as in SIV (RFC 5297). The
  * nonces and the number would not do for that, since the clone of a running machine repeats them.
  *
  * @param number counts the sender's packets in this session, from 1
@@ -79,15 +79,20 @@ record Packet(
     this(senderNonce, receiverNonce, number, body, KEY_IN_USE, Encryption.KEY_PER_SOURCE);
   }
 
-  Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body, int generation, Encryption encryption) {
+  Packet(
+      long senderNonce,
+      long receiverNonce,
+      long number,
+      ByteBuffer body,
+      int generation,
+      Encryption encryption) {
     this(senderNonce, receiverNonce, number, body, generation, encryption, (short) 0);
   }
 
   static Packet challenge(
       long senderNonce, long receiverNonce, String source, int generation, Encryption encryption) {
     byte[] body = new WireWriter().octet(0).octet(0).octet(0).text(source).toBytes();
-    return new Packet(
-        senderNonce, receiverNonce, 0, ByteBuffer.wrap(body), generation, encryption);
+    return new Packet(senderNonce, receiverNonce, 0, ByteBuffer.wrap(body), generation, encryption);
   }
 
   boolean isChallenge() {
@@ -110,7 +115,13 @@ record Packet(
   }
 
   /** The id stays readable, since it tells a relay which key to try. */
-  private static void applyKeystream(Encryption encryption, PacketCipher cipher, KeyRing.Key key, byte[] tag, byte[] packet, int bodyEnd) {
+  private static void applyKeystream(
+      Encryption encryption,
+      PacketCipher cipher,
+      KeyRing.Key key,
+      byte[] tag,
+      byte[] packet,
+      int bodyEnd) {
     int lengthAt = HEADER_BYTES + BYTES_BEFORE_ID;
     int idEnd = lengthAt + 1 + Byte.toUnsignedInt(packet[lengthAt]);
     if (idEnd < bodyEnd && encryption == Encryption.KEY_PER_SOURCE) {
@@ -178,7 +189,7 @@ record Packet(
                 fields.slice(),
                 key.generation(),
                 encryption,
- bytes.getShort(tagAt));
+                bytes.getShort(tagAt));
         require(packet.number >= 0, "its number is negative");
         return packet;
       }

@@ -62,7 +62,11 @@ final class ZonePacketCodec implements PacketCodec {
       return known.receive(from, bytes);
     }
     // Checked before anything is kept, so that forgeries take up no room.
-    Packet.open(bytes, Side.RELAY, zoneKeys.get().forSource(source, Packet.claimedSalt(bytes)), ofStrangers);
+    Packet.open(
+        bytes,
+        Side.RELAY,
+        zoneKeys.get().forSource(source, Packet.claimedSalt(bytes)),
+        ofStrangers);
     return addChannel(source).receive(from, bytes);
   }
 

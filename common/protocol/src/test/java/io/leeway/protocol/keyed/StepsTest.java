@@ -20,8 +20,18 @@ import org.junit.jupiter.api.Test;
 class StepsTest {
   private static final int KEYS = 6;
   private static final double[] ENDS = {
-    0, 1, -1, 0.1, 1e-310, 0x1p53, -0x1p53, 1e300, Double.MAX_VALUE, -Double.MAX_VALUE,
-    Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY
+    0,
+    1,
+    -1,
+    0.1,
+    1e-310,
+    0x1p53,
+    -0x1p53,
+    1e300,
+    Double.MAX_VALUE,
+    -Double.MAX_VALUE,
+    Double.POSITIVE_INFINITY,
+    Double.NEGATIVE_INFINITY
   };
 
   @Property(tries = 2_000)

@@ -3,11 +3,11 @@ package io.leeway.protocol.seal;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.protocol.seal.Packet.Encryption;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
+import io.leeway.protocol.seal.Packet.Encryption;
 import io.leeway.protocol.seal.Site.Flight;
 import io.leeway.protocol.seal.Site.Host;
 import java.net.InetSocketAddress;
@@ -89,10 +89,12 @@ class PacketCodecTest {
     InetSocketAddress old = Site.address(20);
     site.deliver(new Flight(old, relay.address, sealed(1, 0, 1, report(1), Encryption.NONE)));
     Packet challenge =
-        Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key, new PacketCipher());
+        Packet.open(
+            ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key, new PacketCipher());
 
     site.deliver(
-        new Flight(old, relay.address, sealed(2, challenge.senderNonce(), 1, report(1), Encryption.NONE)));
+        new Flight(
+            old, relay.address, sealed(2, challenge.senderNonce(), 1, report(1), Encryption.NONE)));
     relay.codec.send(old, ask(2));
 
     assertThat(challenge.encryption()).isEqualTo(Encryption.NONE);
@@ -109,13 +111,15 @@ class PacketCodecTest {
     Encryption its = Encryption.KEY_PER_PACKET;
     site.deliver(new Flight(old, relay.address, sealed(1, 0, 1, report(1), its)));
     Packet challenge =
-        Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key, new PacketCipher());
+        Packet.open(
+            ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key, new PacketCipher());
 
     site.deliver(
         new Flight(old, relay.address, sealed(2, challenge.senderNonce(), 1, report(1), its)));
     relay.codec.send(old, ask(2));
     Packet answer =
-        Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key, new PacketCipher());
+        Packet.open(
+            ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key, new PacketCipher());
 
     assertThat(relay.delivered).containsExactly(report(1));
     assertThat(List.of(challenge.encryption(), answer.encryption())).containsOnly(its);
@@ -127,20 +131,29 @@ class PacketCodecTest {
     converse(relay, agent, 3);
     KeyRing key = zone.forSource("s1");
     Flight next = heldBack(agent, relay, report(3));
-    Packet original = Packet.open(ByteBuffer.wrap(next.bytes()), Side.RELAY, key, new PacketCipher());
+    Packet original =
+        Packet.open(ByteBuffer.wrap(next.bytes()), Side.RELAY, key, new PacketCipher());
     site.inject(List.of(next));
     relay.delivered.clear();
     InetSocketAddress clone = Site.address(20);
 
     byte[] sameNumber =
         sealed(
-            original.senderNonce(), original.receiverNonce(), original.number(), report(4), Encryption.KEY_PER_SOURCE);
+            original.senderNonce(),
+            original.receiverNonce(),
+            original.number(),
+            report(4),
+            Encryption.KEY_PER_SOURCE);
     site.deliver(new Flight(clone, relay.address, sameNumber));
     assertThat(site.inFlight).as("a challenge").hasSize(1);
     Packet challenge =
-        Packet.open(ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key, new PacketCipher());
+        Packet.open(
+            ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key, new PacketCipher());
     site.deliver(
-        new Flight(clone, relay.address, sealed(7, challenge.senderNonce(), 1, report(4), Encryption.KEY_PER_SOURCE)));
+        new Flight(
+            clone,
+            relay.address,
+            sealed(7, challenge.senderNonce(), 1, report(4), Encryption.KEY_PER_SOURCE)));
     agent.tell(relay, report(5));
 
     assertThat(relay.delivered).containsExactly(report(4), report(5));
@@ -149,8 +162,10 @@ class PacketCodecTest {
   @Test
   void theLargestDatagramFitsAnIpv6Packet() {
     Packet largest = new Packet(1, 2, 3, ByteBuffer.allocate(Datagram.MAX_BYTES));
-    assertThat(40 + 8 + largest.seal(Side.SOURCE, zone, new PacketCipher()).length).isLessThanOrEqualTo(1_500);
-    assertThat(40 + 8 + largest.seal(Side.SOURCE, zone.forSource("s1", 7), new PacketCipher()).length)
+    assertThat(40 + 8 + largest.seal(Side.SOURCE, zone, new PacketCipher()).length)
+        .isLessThanOrEqualTo(1_500);
+    assertThat(
+            40 + 8 + largest.seal(Side.SOURCE, zone.forSource("s1", 7), new PacketCipher()).length)
         .isLessThanOrEqualTo(1_500);
   }
 
@@ -182,9 +197,13 @@ class PacketCodecTest {
     Host rogue = site.agent(11, "s2", () -> key);
     Flight greeting = heldBack(rogue, relay, new ReportRequest("s2", 0, false));
     Flight challenge = site.inject(List.of(greeting.from(ATTACKER))).get(0);
-    long offer = Packet.open(ByteBuffer.wrap(challenge.bytes()), Side.SOURCE, key, new PacketCipher()).senderNonce();
+    long offer =
+        Packet.open(ByteBuffer.wrap(challenge.bytes()), Side.SOURCE, key, new PacketCipher())
+            .senderNonce();
     byte[] body = Datagram.WIRE.encode(new ReportRequest("s2", 0, false));
-    byte[] first = new Packet(1, offer, number, ByteBuffer.wrap(body)).seal(Side.SOURCE, key, new PacketCipher());
+    byte[] first =
+        new Packet(1, offer, number, ByteBuffer.wrap(body))
+            .seal(Side.SOURCE, key, new PacketCipher());
 
     site.inject(List.of(new Flight(ATTACKER, relay.address, first)));
     agent.tell(relay, report(2));

@@ -17,19 +17,30 @@ import org.junit.jupiter.api.Test;
 /** Packets have the bytes that other programs give them. */
 class PacketTest {
   private static final KeyRing KEY =
-      KeyRing.parse("1 " + Base64.getEncoder().encodeToString("0123456789abcdef0123456789abcdef".getBytes(UTF_8)));
+      KeyRing.parse(
+          "1 "
+              + Base64.getEncoder()
+                  .encodeToString("0123456789abcdef0123456789abcdef".getBytes(UTF_8)));
   private static final byte[] BODY =
-      new WireWriter().octet(5).octet(12).octet(2).text("s1").text("what follows the id takes over two blocks").toBytes();
+      new WireWriter()
+          .octet(5)
+          .octet(12)
+          .octet(2)
+          .text("s1")
+          .text("what follows the id takes over two blocks")
+          .toBytes();
 
   /** A build of version 12 sealed this. */
-  private static final String OF_VERSION_12 = "84000000000000000100000000000000020000000000000003050c0202733143501649094fcd6421"
- + "c328d86da5aa2e56b7762f76368a20a91a6f135da5270e6deb4aaf2eff300745a4078622adb78644"
- + "19e8b2d11d7611a331";
+  private static final String OF_VERSION_12 =
+      "84000000000000000100000000000000020000000000000003050c0202733143501649094fcd6421"
+          + "c328d86da5aa2e56b7762f76368a20a91a6f135da5270e6deb4aaf2eff300745a4078622adb78644"
+          + "19e8b2d11d7611a331";
 
   /** Python's hmac and {@code openssl enc -aes-256-ctr} made this. */
-  private static final String OF_VERSION_13 = "88000000000000000100000000000000020000000000000003050c020273316ce5cd7d92faca7634"
- + "07905b9d8875a263a81e35607061020339ca5d9788035850baf2d7947ffe71ea7214041b2ac7c35e"
- + "3824452939d422e131";
+  private static final String OF_VERSION_13 =
+      "88000000000000000100000000000000020000000000000003050c020273316ce5cd7d92faca7634"
+          + "07905b9d8875a263a81e35607061020339ca5d9788035850baf2d7947ffe71ea7214041b2ac7c35e"
+          + "3824452939d422e131";
 
   private static final Map<Encryption, String> KNOWN =
       Map.of(Encryption.KEY_PER_PACKET, OF_VERSION_12, Encryption.KEY_PER_SOURCE, OF_VERSION_13);
@@ -43,7 +54,9 @@ class PacketTest {
           Packet packet = new Packet(1, 2, 3, ByteBuffer.wrap(BODY), Packet.KEY_IN_USE, encryption);
           Packet opened = open(HexFormat.of().parseHex(known), KEY);
 
-          assertThat(packet.seal(Side.SOURCE, KEY, cipher)).asHexString().isEqualToIgnoringCase(known);
+          assertThat(packet.seal(Side.SOURCE, KEY, cipher))
+              .asHexString()
+              .isEqualToIgnoringCase(known);
           assertThat(opened.body()).isEqualTo(packet.body());
           assertThat(opened.encryption()).isEqualTo(encryption);
         });

@@ -102,7 +102,9 @@ final class FeedbackSender {
         List<Fit> fits = batch.terms.values().stream().map(Merged::fit).toList();
         context
             .subscribers()
-            .send(peer.getKey(), new Feedback(instantUs, roster.version(), results, fits, batch.passes));
+            .send(
+                peer.getKey(),
+                new Feedback(instantUs, roster.version(), results, fits, batch.passes));
       } else {
         nextUs = Math.min(nextUs, batch.dueAtUs);
       }

@@ -6,9 +6,7 @@ import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
@@ -17,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,5 +247,4 @@ public final class Summaries {
     demands = Arrays.copyOf(demands, room);
     remarks = Arrays.copyOf(remarks, room);
   }
-
 }

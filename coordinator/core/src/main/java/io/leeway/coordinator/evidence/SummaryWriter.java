@@ -131,7 +131,8 @@ public final class SummaryWriter {
     return number;
   }
 
-  private void writeFields(Summaries all, int row, int number, BitWriter out, List<Remarks> remarks) {
+  private void writeFields(
+      Summaries all, int row, int number, BitWriter out, List<Remarks> remarks) {
     int kind = 2 * all.combination(row).ordinal() + (all.isSharp(row) ? 1 : 0);
     boolean hasNewRemarks = !all.remarks(row).equals(last.remarks[number]);
     if (!out.flag(

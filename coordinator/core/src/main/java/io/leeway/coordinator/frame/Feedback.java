@@ -1,6 +1,5 @@
 package io.leeway.coordinator.frame;
 
-import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Summaries;
 import io.leeway.coordinator.evidence.SummaryReader;
 import io.leeway.coordinator.evidence.SummaryWriter;
@@ -9,7 +8,6 @@ import io.leeway.link.Frame;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.List;
 
 /**

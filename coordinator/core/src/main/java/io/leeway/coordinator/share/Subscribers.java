@@ -7,7 +7,6 @@ import io.leeway.coordinator.evidence.SummaryWriter;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.Subscription;
 import io.leeway.link.Frame;
-import io.leeway.protocol.keyed.KeyTable;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
@@ -131,7 +130,8 @@ public final class Subscribers {
     peers.send(
         peer,
         frame instanceof Feedback feedback
-            ? feedback.encodedBy(feedbackSent.computeIfAbsent(peer, first -> SummaryWriter.withOwnKeys()))
+            ? feedback.encodedBy(
+                feedbackSent.computeIfAbsent(peer, first -> SummaryWriter.withOwnKeys()))
             : frame);
   }
 

@@ -184,7 +184,8 @@ class HostileDigestTest {
 
     assertThatThrownBy(() -> relay.say(0, true, update(number, large)))
         .hasMessage("a summary lists too much");
-    assertThatThrownBy(() -> new SummaryReader().read(Bytes.of(partial.toBytes()).decode(Summaries::read)))
+    assertThatThrownBy(
+            () -> new SummaryReader().read(Bytes.of(partial.toBytes()).decode(Summaries::read)))
         .hasMessage("a summary lists too much");
   }
 

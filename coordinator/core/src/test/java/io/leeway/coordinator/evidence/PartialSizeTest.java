@@ -58,7 +58,9 @@ class PartialSizeTest {
     byte[] bytes = CoordinatorFrames.WIRE.encode(partial);
 
     assertThat(bytes.length).isLessThan(20_000);
-    Partial received = ((Partial) CoordinatorFrames.WIRE.decode(ByteBuffer.wrap(bytes))).decodedBy(new SummaryReader());
+    Partial received =
+        ((Partial) CoordinatorFrames.WIRE.decode(ByteBuffer.wrap(bytes)))
+            .decodedBy(new SummaryReader());
     assertThat(received.summaries().get(499).absences())
         .isEqualTo(partial.summaries().get(499).absences())
         .extracting(absence -> absence.sources().size())

@@ -55,7 +55,8 @@ class PartialsOnALinkTest {
     byte[] third = write("/login", "/search");
 
     assertThatThrownBy(() -> read(third)).isInstanceOf(MalformedMessageException.class);
-    assertThatThrownBy(() -> new SummaryReader().read(decode(third))).isInstanceOf(MalformedMessageException.class);
+    assertThatThrownBy(() -> new SummaryReader().read(decode(third)))
+        .isInstanceOf(MalformedMessageException.class);
   }
 
   @Test
@@ -78,7 +79,8 @@ class PartialsOnALinkTest {
       writer.write(new Summaries(ofSender, 0, 0).add(passing, summary), row -> true).write(out);
 
       assertThat(read(out.toBytes())).containsExactly("/basket");
-      speltAgain += new String(out.toBytes(), StandardCharsets.ISO_8859_1).contains("basket") ? 1 : 0;
+      speltAgain +=
+          new String(out.toBytes(), StandardCharsets.ISO_8859_1).contains("basket") ? 1 : 0;
     }
     assertThat(speltAgain).as("each time the stream starts afresh").isEqualTo(3);
   }

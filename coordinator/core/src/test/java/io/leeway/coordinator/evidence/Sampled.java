@@ -138,7 +138,10 @@ final class Sampled {
                   .get(sender)
                   .amend(requests, outliers, FailureListener.RETHROW, Progress.IGNORED))
           .write(out);
-      merger.add("c" + sender, WireReader.decode(ByteBuffer.wrap(out.toBytes()), Partial::read).decodedBy(new SummaryReader()));
+      merger.add(
+          "c" + sender,
+          WireReader.decode(ByteBuffer.wrap(out.toBytes()), Partial::read)
+              .decodedBy(new SummaryReader()));
     }
     merger.choose(roster.version(), (coordinator, zone) -> true, null);
     return new TermResults(

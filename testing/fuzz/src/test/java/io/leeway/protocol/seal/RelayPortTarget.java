@@ -113,7 +113,12 @@ public final class RelayPortTarget implements Target {
       agent.setSoTimeout(PATIENCE_MS);
       send(
           agent,
-          new Packet(1, 0, 1, Packet.challenge(1, 0, SOURCE, Packet.KEY_IN_USE, Packet.Encryption.KEY_PER_SOURCE).body()));
+          new Packet(
+              1,
+              0,
+              1,
+              Packet.challenge(1, 0, SOURCE, Packet.KEY_IN_USE, Packet.Encryption.KEY_PER_SOURCE)
+                  .body()));
       DatagramPacket reply = new DatagramPacket(new byte[Datagram.MAX_BYTES], Datagram.MAX_BYTES);
       agent.receive(reply);
       ByteBuffer challenge = ByteBuffer.wrap(reply.getData(), 0, reply.getLength());

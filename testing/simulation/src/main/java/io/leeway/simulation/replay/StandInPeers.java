@@ -182,7 +182,11 @@ final class StandInPeers {
         peers.send(
             real,
             new Feedback(
-                feedback.instantUs(), feedback.rosterVersion(), new Summaries(), List.of(), feedback.passes()));
+                feedback.instantUs(),
+                feedback.rosterVersion(),
+                new Summaries(),
+                List.of(),
+                feedback.passes()));
       } else if (frame instanceof PeerMoves moves && !rest.isSilenced(id) && summaries.size() > 0) {
         peers.send(
             real,
@@ -274,8 +278,15 @@ final class StandInPeers {
           results.add(term.key(), rest.summarise(term.term(), members.members(), all), Float.NaN);
         }
       }
-      Feedback.Fit fit = new Feedback.Fit(true, 1, new TermStatistics.Untold(0, 0, List.of()), List.of());
-      Feedback feedback = new Feedback(beatUs, roster.version(), results, Collections.nCopies(results.size(), fit), List.of());
+      Feedback.Fit fit =
+          new Feedback.Fit(true, 1, new TermStatistics.Untold(0, 0, List.of()), List.of());
+      Feedback feedback =
+          new Feedback(
+              beatUs,
+              roster.version(),
+              results,
+              Collections.nCopies(results.size(), fit),
+              List.of());
       timeline.after(SharingTimes.FEEDBACK_BATCH_US, () -> peers.send(real, feedback));
     }
 

@@ -94,7 +94,8 @@ public final class RenewedKeys implements Runnable {
             true,
             new Presence(zone.occupied(), new BitSet(), new BitSet(), new BitSet(), true),
             List.of(),
-            new Digest.Changes(1, List.of(), updates.encode(new KeyNames(), new Rows(new KeyTable())), true, 1),
+            new Digest.Changes(
+                1, List.of(), updates.encode(new KeyNames(), new Rows(new KeyTable())), true, 1),
             BitSet.valueOf(new long[] {1})));
   }
 }

@@ -2,7 +2,6 @@ package io.leeway.simulation.scenario;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
@@ -15,7 +14,6 @@ import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.RetirementLimits;
 import io.leeway.simulation.world.CoordinatorHost;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /** Scripts of what few random trials have. Each catches a planted bug whatever the seeds do. */
