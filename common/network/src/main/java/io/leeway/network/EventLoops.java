@@ -58,6 +58,11 @@ public final class EventLoops implements AutoCloseable {
     return new MachineRunner(group.next(), onBug);
   }
 
+  /** Starts further loops, whose machines' bugs have the same effect as those of these. */
+  public EventLoops more(String name, int threads) {
+    return new EventLoops(name, threads, onBug);
+  }
+
   public MalformedInput malformedInput() {
     return malformedInput;
   }

@@ -12,64 +12,45 @@ import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.RecordProfiles;
 import io.leeway.catalog.state.RecordRead;
-import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
-import io.leeway.coordinator.admission.Capacity;
-import io.leeway.coordinator.admission.QueryBudget;
-import io.leeway.coordinator.alert.Alerts;
-import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.cluster.Failover;
 import io.leeway.coordinator.cluster.Peers;
-import io.leeway.coordinator.delivery.LatestAnswers;
-import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.Sharing;
-import io.leeway.coordinator.terms.LiveQuery;
-import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.RelayManager;
-import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Clock;
 import java.util.Iterator;
-import java.util.List;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Brings the coordinator's parts up to date with each change of the catalog. */
 record CatalogChangeRouter(
     CatalogReplica replica,
     Clock clock,
-    Supplier<Capacity> capacity,
-    QueryBudget budget,
-    TermRegistry registry,
-    Rounds rounds,
-    LatestAnswers latestAnswers,
-    Alerts alerts,
-    PageKeeper pages,
+    QueryChangeRouter queries,
     Sharing sharing,
     Peers peers,
     Failover failover,
     RelayManager relayManager) {
-  void onApplied(Command command) {
-    replica.catalog().lastCompiled().forEach(this::syncQuery);
-    if (command instanceof PutQuery put) {
-      syncQuery(put.id());
-    } else if (command instanceof RestoreQueries backup) {
-      backup.queries().forEach(query -> syncQuery(query.id()));
-    } else if (command instanceof DeleteQuery delete) {
-      syncQuery(delete.id());
-    } else if (command instanceof TimeChange.RescheduleQueries) {
-      syncChangedQueries();
-    } else if (command instanceof PageChange.Write write) {
-      pages.onWritten(write);
-      write.rows().forEach(row -> sharing.answered().onPageWritten(row.query()));
-    } else if (!(command instanceof Refuse
+
+  /** Returns false for the commands that are frequent, and leave the coordinators as they are. */
+  static boolean mayChangePlacement(Command command) {
+    return !(command instanceof PutQuery
+        || command instanceof RestoreQueries
+        || command instanceof DeleteQuery
+        || command instanceof TimeChange.RescheduleQueries
+        || command instanceof Refuse
         || command instanceof PageChange
         || command instanceof RecordRead
         || command instanceof RecordProfiles
         || command instanceof Retire
         || command instanceof FleetChange.RecordRuns
         || command instanceof FleetChange.MarkOutliers
-        || command instanceof TimeChange.SettleRoster)) {
-      budget.setCapacity(capacity.get());
+        || command instanceof TimeChange.SettleRoster);
+  }
+
+  void onApplied(Command command) {
+    queries.onApplied(command);
+    if (command instanceof PageChange.Write write) {
+      write.rows().forEach(row -> sharing.answered().onPageWritten(row.query()));
+    } else if (mayChangePlacement(command)) {
       syncPlacement();
     }
     if (command instanceof Announce announce) {
@@ -84,63 +65,15 @@ record CatalogChangeRouter(
       relayManager.onRestored(restore);
     } else if (command instanceof FleetChange.RestoreSources || command instanceof Command.Enrol) {
       relayManager.onRecordsReplaced();
-    } else if (command instanceof Command.ForgetRelay gone) {
-      forgetListIfAbandoned(gone.zone());
     }
   }
 
   /** Follows a replacement of the whole catalog, and returns the steps that add its new queries. */
   Iterator<Runnable> onReplaced() {
     relayManager.onRecordsReplaced();
-    budget.setCapacity(capacity.get());
-    registry.admit(replica.catalog().rosters().latest());
-    syncChangedQueries();
-    pages.onReplaced();
+    Iterator<Runnable> steps = queries.onReplaced();
     syncPlacement();
-    // In the order in which they were put, since a server at its limit keeps the older expressions.
-    Stream<String> queries = replica.catalog().queryIdsByAge().stream();
-    return Stream.concat(queries, replica.catalog().questions().keySet().stream())
-        .<Runnable>map(id -> () -> addIfNew(id))
-        .iterator();
-  }
-
-  /** A zone's last list would stay in force for ever once all its relays are gone for good. */
-  private void forgetListIfAbandoned(String name) {
-    Zone zone = replica.catalog().rosters().zoneNamed(name);
-    if (zone != null && replica.catalog().knownRelays().of(name).isEmpty()) {
-      rounds.zoneLists().forget(zone.number());
-    }
-  }
-
-  private void addIfNew(String id) {
-    if (registry.query(id) == null) {
-      syncQuery(id);
-    }
-  }
-
-  private void syncChangedQueries() {
-    List.copyOf(registry.queries()).stream()
-        .map(LiveQuery::standing)
-        .filter(known -> !known.equals(replica.catalog().queryOrQuestion(known.id())))
-        .forEach(known -> syncQuery(known.id()));
-  }
-
-  private void syncQuery(String id) {
-    StandingQuery query = replica.catalog().queryOrQuestion(id);
-    LiveQuery known = registry.query(id);
-    alerts.onQueryChanged(id);
-    if (query != null) {
-      if (known != null && !known.standing().query().meansTheSameAs(query.query())) {
-        latestAnswers.withdraw(query);
-      }
-      latestAnswers.onPut(query);
-      LiveQuery live = registry.put(query);
-      registry.findMembers(live);
-      rounds.onQueryChanged(live, clock.monotonicUs());
-    } else if (registry.remove(id)) {
-      latestAnswers.delete(id);
-      pages.forget(id);
-    }
+    return steps;
   }
 
   private void syncPlacement() {

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.function.Consumer;
 
 /**
  * Takes in a snapshot's queries a few at a time, so that a large one does not hold the thread.
@@ -17,11 +18,15 @@ final class CatalogLoader implements CatalogLog.Listener {
   private static final int STEPS_PER_TURN = 200;
 
   private final CatalogLog.Listener replica;
+  private final Consumer<Consumer<CatalogLog.Listener>> copies;
   private final Clock clock;
   private final Deque<Runnable> fromLog = new ArrayDeque<>();
   private Iterator<Runnable> steps = Collections.emptyIterator();
 
-  CatalogLoader(CatalogLog.Listener replica, Clock clock) {
+  /** Takes the coordinator's replica, and what tells the other threads' replicas the same. */
+  CatalogLoader(
+      CatalogLog.Listener replica, Consumer<Consumer<CatalogLog.Listener>> copies, Clock clock) {
+    this.copies = copies;
     this.replica = replica;
     this.clock = clock;
   }
@@ -47,7 +52,7 @@ final class CatalogLoader implements CatalogLog.Listener {
 
   @Override
   public void onHistory(HistoryId history) {
-    inOrder(() -> replica.onHistory(history));
+    tellAll(reader -> reader.onHistory(history));
   }
 
   @Override
@@ -58,17 +63,30 @@ final class CatalogLoader implements CatalogLog.Listener {
   @Override
   public Runnable prepare(long index, byte[] snapshot) {
     Runnable rest = replica.prepare(index, snapshot);
-    return () -> inOrder(rest);
+    return () ->
+        inOrder(
+            () -> {
+              copies.accept(copy -> copy.onSnapshot(index, snapshot));
+              rest.run();
+            });
   }
 
   @Override
   public void onEntry(long index, byte[] entry) {
-    inOrder(() -> replica.onEntry(index, entry));
+    tellAll(reader -> reader.onEntry(index, entry));
   }
 
   @Override
   public void onCurrent(long token) {
     inOrder(() -> replica.onCurrent(token));
+  }
+
+  private void tellAll(Consumer<CatalogLog.Listener> news) {
+    inOrder(
+        () -> {
+          copies.accept(news);
+          news.accept(replica);
+        });
   }
 
   private void inOrder(Runnable event) {

@@ -7,6 +7,7 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Announce;
 import io.leeway.catalog.state.Command.DeclareHeap;
 import io.leeway.catalog.state.Placement;
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Admission;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.PutPacer;
@@ -19,6 +20,7 @@ import io.leeway.coordinator.allocation.MovePlanner;
 import io.leeway.coordinator.allocation.Planner;
 import io.leeway.coordinator.allocation.ZonePlan;
 import io.leeway.coordinator.allocation.ZonePlans;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Failover;
@@ -31,11 +33,15 @@ import io.leeway.coordinator.evaluation.Retries;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.evidence.OutlierRegistry;
+import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RecordedOutliers;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.frame.Confirmation;
+import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.RecordedZones;
+import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.load.Shedding;
 import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.notice.CatalogConfirmations;
@@ -45,11 +51,12 @@ import io.leeway.coordinator.profile.ProfileKeeper;
 import io.leeway.coordinator.round.RoundContext;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.AnsweredQueries;
+import io.leeway.coordinator.share.EvaluatedQueries;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.share.Subscribers;
 import io.leeway.coordinator.survey.Surveyor;
 import io.leeway.coordinator.terms.TermRegistry;
-import io.leeway.coordinator.thread.Workers;
+import io.leeway.coordinator.thread.Threads;
 import io.leeway.coordinator.zone.DigestBatch;
 import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.coordinator.zone.RosterUpdater;
@@ -108,6 +115,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final ProfileKeeper profiles;
   private final BusyHeartbeats busyHeartbeats;
   private final Sharing sharing;
+  private final Evaluators evaluators;
+  private final Delegation delegation;
+  private final Briefing briefing;
   private final Shedding shedding;
   private final Rounds rounds;
   private final PageKeeper pages;
@@ -152,7 +162,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
         answerListener,
         failures,
         Progress.IGNORED,
-        Workers.NONE);
+        Threads.NONE);
   }
 
   /** Creates one that has more threads, and tells {@code steps} of each step of its own work. */
@@ -165,7 +175,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
       AnswerListener answerListener,
       FailureListener failures,
       Progress steps,
-      Workers workers) {
+      Threads threads) {
     Wiring wiring = new Wiring();
     Announce announcement = new Announce(config.id(), config.address(), config.httpAddress());
     this.config = config;
@@ -173,10 +183,12 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.failures = failures;
     this.wallClock = new WallClock(clock, config.clockError());
     this.replica = new CatalogReplica(log, clock, random, wiring);
-    this.loader = new CatalogLoader(replica, clock);
+    this.evaluators = new Evaluators(config, clock, random, threads, new EvaluatorWiring(log));
+    this.loader = new CatalogLoader(replica, evaluators.logReaders(), clock);
     this.recordedOutliers = new RecordedOutliers(config.id(), replica, clock.monotonicUs());
     this.outliers = new OutlierRegistry(recordedOutliers);
     this.peers = new Peers(config.id(), dialer);
+    peers.setListenerOfBroadcasts(evaluators::onBroadcast);
     this.lastReports = new LastReportStore(config.id(), peers::broadcast);
     this.health = new Health(clock, replica, peers, wallClock);
     this.decisions = new Decisions(config.id(), replica);
@@ -193,7 +205,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             decisions,
             new RosterUpdater(replica, clock.monotonicUs()),
             wiring);
-    this.digests = new DigestBatch(relayManager, workers, wallClock);
+    this.digests = new DigestBatch(relayManager, threads.workers(), wallClock);
     this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager, steps);
     QueryBudget budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
     this.timeBudget = budget.time();
@@ -212,11 +224,15 @@ public final class Coordinator implements StateMachine, Link.Listener {
             registry,
             latestAnswers,
             answerListener,
-            pages,
+            wiring,
             wiring::answerTimes);
+    this.delegation =
+        new Delegation(evaluators, threads.fewQueries(), registry, sharing.answered());
     PutPacer pacer = new PutPacer(budget);
     this.shedding = new Shedding(clock, peers, registry, sharing.answered(), pacer);
+    shedding.countEvaluators(delegation::takeBusiestUs);
     latestAnswers.setObserver(shedding::onAnswers);
+    this.briefing = new Briefing(evaluators, health, shedding, sharing.subscribers(), wiring);
     this.retries = new Retries(latestAnswers);
     this.rounds = new Rounds(wiring, registry, latestAnswers);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
@@ -249,19 +265,24 @@ public final class Coordinator implements StateMachine, Link.Listener {
             statisticsRequests,
             surveyor,
             pages,
-            outliers,
-            lastReports);
+            new EvidenceRouter(rounds, outliers, lastReports),
+            evaluators,
+            delegation);
     this.catalogChanges =
         new CatalogChangeRouter(
             replica,
             clock,
-            this::capacity,
-            budget,
-            registry,
-            rounds,
-            latestAnswers,
-            alerts,
-            pages,
+            new QueryChangeRouter(
+                replica,
+                clock,
+                this::capacity,
+                query -> true,
+                budget,
+                registry,
+                rounds,
+                latestAnswers,
+                alerts,
+                pages),
             sharing,
             peers,
             failover,
@@ -357,6 +378,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs =
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));
     updateSubscription(now);
+    updateEvaluators(now);
 
     pages.reconsider(latestAnswers);
     nextUs = Math.min(nextUs, rounds.poll(now));
@@ -371,7 +393,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, relayManager.poll(now, roster));
     nextUs = Math.min(nextUs, plans.poll(now.monotonicUs()));
-    nextUs = Math.min(nextUs, planner.poll(now, replica.catalog().settings(), roster));
+    long planAtUs = planner.poll(now, replica.catalog().settings(), roster);
+    if (planAtUs == Long.MAX_VALUE) {
+      delegation.onPlanned(maintainedBeatUs);
+    }
+    nextUs = Math.min(nextUs, planAtUs);
     nextUs = Math.min(nextUs, estimator.poll(now));
     nextUs = Math.min(nextUs, leaseChangeTimer.poll(now));
     nextUs = Math.min(nextUs, timekeeper.poll(now));
@@ -409,6 +435,15 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
   }
 
+  private void updateEvaluators(TimeFix now) {
+    long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
+    briefing.update(beatUs);
+    BitSet takenBack = delegation.update(beatUs, query -> pages.forget(query.id()));
+    if (!takenBack.isEmpty()) {
+      rounds.onSubscribed(takenBack);
+    }
+  }
+
   /** Once a beat, when it has closed. */
   private void maybeDoMaintenance(TimeFix now) {
     long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
@@ -418,10 +453,12 @@ public final class Coordinator implements StateMachine, Link.Listener {
     maintainedBeatUs = beatUs;
 
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
-    if (!shedding.isBehind() || PlanningTimes.isFullyPlanned(beatUs, timetable())) {
+    boolean isPlanned = !shedding.isBehind() || PlanningTimes.isFullyPlanned(beatUs, timetable());
+    if (isPlanned) {
       planner.onBeatClosed(beatUs);
     }
     lastReports.onBeatClosed(beatUs, replica.catalog().placement());
+    briefing.onBeatClosed(beatUs, isPlanned, latestAnswers::watchedQueries);
     sharing.onBeatClosed(beatUs, replica.catalog(), now);
     if (health.isHealthy()) {
       profiles.onBeatClosed(beatUs, relayManager::isPresent, now.monotonicUs());
@@ -455,6 +492,78 @@ public final class Coordinator implements StateMachine, Link.Listener {
     return replica.catalog().settings().timetable();
   }
 
+  /** Acts for the evaluators, on the coordinator's own thread. */
+  private final class EvaluatorWiring implements EvaluatorHandle.Listener {
+    private final CatalogLog log;
+
+    EvaluatorWiring(CatalogLog log) {
+      this.log = log;
+    }
+
+    @Override
+    public CatalogLog log() {
+      return log;
+    }
+
+    @Override
+    public void whenCurrent(Consumer<Boolean> done) {
+      replica.whenCurrent(done);
+    }
+
+    /** An answer is taken only while this thread could have given one itself. */
+    @Override
+    public void onAnswers(EvaluatorHandle from, List<Answer> answers) {
+      TimeFix now = wallClock.read();
+      if (health.trustsClock() && catalog().leaseChange() == null) {
+        answers.stream()
+            .filter(one -> delegation.accepts(from, one))
+            .forEach(alerts::offerReviewed);
+        latestAnswers.flush(now);
+      }
+    }
+
+    @Override
+    public void sendToZone(int zone, Frame frame) {
+      RelaySession relaySession = relayManager.relaySessions().get(zone);
+      if (relaySession != null) {
+        relayManager.send(relaySession, frame, wallClock.read());
+      }
+    }
+
+    @Override
+    public void sendToPeer(String peer, Frame frame) {
+      peers.send(peer, frame);
+    }
+
+    @Override
+    public void sendFeedback(String coordinator, Feedback feedback) {
+      if (coordinator.equals(config.id())) {
+        rounds.onFeedback(feedback);
+      } else {
+        sharing.subscribers().send(coordinator, feedback);
+      }
+    }
+
+    /** An evaluator owns no zone, so it has nothing else to tell everyone. */
+    @Override
+    public void broadcast(Frame frame) {
+      if (frame instanceof Refresh refresh) {
+        peers.broadcast(refresh);
+        rounds.onRefresh(refresh, wallClock.read());
+      }
+    }
+
+    @Override
+    public void onFailure(String work, RuntimeException failure) {
+      failures.onFailure(work, failure);
+    }
+
+    @Override
+    public void onWork() {
+      shedding.onWork();
+    }
+  }
+
   /**
    * Implements the parts' listeners and contexts, so that the parts need not refer to each other.
    */
@@ -464,7 +573,38 @@ public final class Coordinator implements StateMachine, Link.Listener {
           RoundContext,
           EstimateContext,
           ZonePlans.Context,
+          AnsweredQueries.Pages,
           Links {
+    @Override
+    public boolean mustFollow(StandingQuery alert) {
+      return pages.mustFollow(alert) || delegation.mustFollow(alert);
+    }
+
+    @Override
+    public void forget(String query) {
+      pages.forget(query);
+    }
+
+    @Override
+    public void publish(Partial partial) {
+      evaluators.onPartial(config.id(), partial, delegation::lotsOfTerm);
+      if (partial.first() || !partial.zones().isEmpty()) {
+        sharing.subscribers().sendToAll(partial);
+      } else {
+        sharing.subscribers().sendToSubscribers(partial);
+      }
+    }
+
+    @Override
+    public void onConfirmed(long instantUs) {
+      evaluators.onConfirmed(new Confirmation(instantUs, catalog().revision()));
+    }
+
+    @Override
+    public boolean isStillAnsweredElsewhere(long beatUs) {
+      return delegation.isOpen(beatUs);
+    }
+
     @Override
     public void onApplied(Command command) {
       coordinatorApi.onCatalogChanged();
@@ -525,16 +665,19 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public void onSeriesTold(int zone, SeriesTold reply) {
       pages.onSeriesTold(zone, reply);
+      evaluators.onReply(zone, reply);
     }
 
     @Override
     public void onStreakTold(StreakTold reply) {
       pages.onStreakTold(reply);
+      evaluators.onReply(reply);
     }
 
     @Override
     public void onReplaysTold(ReplaysTold replies) {
       pages.onReplaysTold(replies);
+      evaluators.onReply(replies);
     }
 
     @Override
@@ -626,8 +769,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
-    public AnsweredQueries answered() {
-      return sharing.answered();
+    public EvaluatedQueries answered() {
+      return delegation;
     }
 
     @Override

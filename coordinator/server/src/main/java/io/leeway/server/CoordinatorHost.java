@@ -34,9 +34,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** A running coordinator: its thread, its links, its view of the catalog, and its HTTP API. */
 public final class CoordinatorHost implements AutoCloseable {
-  /** With more, the part of a beat that they share is too short to gain from them. */
-  private static final int MOST_WORKERS = 7;
-
   /** What undoes each step of starting, the latest first. */
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
@@ -112,9 +109,8 @@ public final class CoordinatorHost implements AutoCloseable {
     Credentials forCatalog = options.externalZooKeeper() ? null : options.credentials();
     ZooKeeperLog log = new ZooKeeperLog(options.catalog(), forCatalog, options.stateDir(), runner);
     closers.push(log::close);
-    WorkerPool workers =
-        new WorkerPool(Math.min(MOST_WORKERS, Runtime.getRuntime().availableProcessors() - 1));
-    closers.push(workers::close);
+    HostThreads threads = new HostThreads(runner, loops);
+    closers.push(threads::close);
     TcpLinks links =
         new TcpLinks(
             CoordinatorFrames.WIRE, loops, runner, meter.atCoordinator(), options.credentials());
@@ -139,7 +135,7 @@ public final class CoordinatorHost implements AutoCloseable {
                       api.answerListener(),
                       new FailureLog(),
                       Progress.IGNORED,
-                      workers);
+                      threads.forCoordinator());
               log.start(made.logListener());
               Witnesses witnesses = new Witnesses(made, runner, log, options.credentials());
               closers.push(witnesses::close);

@@ -88,6 +88,14 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Also ask so many new questions a second, after a warm-up of over a minute.")
   int questions;
 
+  // There are none by default, so that one figure of --costs is all of a coordinator's work. Add
+  // some to see how that work is shared, and what that costs. See journal/threads.md.
+  @Option(
+      names = "--evaluators",
+      paramLabel = "N",
+      description = "Give each coordinator so many threads that answer the queries of series.")
+  int evaluators;
+
   // Costs are off by default, since they differ from run to run and no other figure does. Turn them
   // on to see what a change does to a coordinator's thread. See journal/folding.md.
   @Option(
@@ -114,7 +122,8 @@ public final class ReplayCommand implements Callable<Integer> {
             MICROSECONDS.convert(roundTrip),
             coordinators);
     Workload workload = asSeries.applyTo(workloadOption.read());
-    Replay.Extras extras = new Replay.Extras(questions, costs ? System.err::println : null);
+    Replay.Extras extras =
+        new Replay.Extras(questions, evaluators, costs ? System.err::println : null);
     Replay.Result result =
         recordDir == null
             ? Replay.run(workload, setup, extras)

@@ -45,6 +45,11 @@ public final class Alerts {
     delivery.offer(answer.result().alert() == null ? answer : pages.review(answer));
   }
 
+  /** Delivers an answer that another thread has decided, and has held against its pages. */
+  public void offerReviewed(Answer answer) {
+    delivery.offer(answer);
+  }
+
   /** Returns whether an answer's list is cut, and the series beyond it get pages all the same. */
   public static boolean readsTheRestInTurns(Query query, Answer answer) {
     Term term = UnlistedSeries.isCut(answer) ? UnlistedSeries.termOf(query) : null;

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class Peers {
   private final Link.Dialer dialer;
   private final SortedMap<String, Peer> peers = new TreeMap<>();
   private final Map<Link, String> senders = new IdentityHashMap<>();
+  private Consumer<Frame> broadcasts = frame -> {};
   private List<String> silent = List.of();
   private HistoryId history = HistoryId.UNKNOWN;
   private LoadReport load = LoadReport.IDLE;
@@ -163,7 +165,13 @@ public final class Peers {
     return Collections.unmodifiableSet(peers.keySet());
   }
 
+  /** Sets who is shown each frame that is broadcast, whether or not there is a peer. */
+  public void setListenerOfBroadcasts(Consumer<Frame> listener) {
+    broadcasts = listener;
+  }
+
   public void broadcast(Frame frame) {
+    broadcasts.accept(frame);
     peers.values().forEach(peer -> peer.send(frame));
   }
 

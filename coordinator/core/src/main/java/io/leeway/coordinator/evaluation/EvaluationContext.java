@@ -6,8 +6,8 @@ import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.probe.SubjectNumbers;
-import io.leeway.coordinator.share.AnsweredQueries;
-import io.leeway.coordinator.share.Subscribers;
+import io.leeway.coordinator.share.EvaluatedQueries;
+import io.leeway.coordinator.share.FeedbackReaders;
 import io.leeway.link.Frame;
 import io.leeway.model.roster.Progress;
 
@@ -33,9 +33,9 @@ public interface EvaluationContext extends FailureListener, Certifier.CatalogVie
 
   Retries retries();
 
-  AnsweredQueries answered();
+  EvaluatedQueries answered();
 
-  Subscribers subscribers();
+  FeedbackReaders subscribers();
 
   /** Does nothing if the session has ended. */
   void sendToRelay(RelaySession relaySession, Frame frame);

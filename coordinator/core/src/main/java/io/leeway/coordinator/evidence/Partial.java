@@ -89,12 +89,13 @@ public record Partial(
     return with(link.read(summaries));
   }
 
-  private Partial with(Summaries others) {
-    return new Partial(instantUs, rosterVersion, first, zonesInAll, zones, others);
-  }
-
   public boolean hasAny(LongPredicate terms) {
     return IntStream.range(0, summaries.size()).mapToLong(summaries::term).anyMatch(terms);
+  }
+
+  /** Returns one that says the same of its zones, and has other summaries. */
+  public Partial with(Summaries others) {
+    return new Partial(instantUs, rosterVersion, first, zonesInAll, zones, others);
   }
 
   /** Says nothing, in place of all that the sender has said of this instant. */

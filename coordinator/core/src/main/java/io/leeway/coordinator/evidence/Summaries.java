@@ -215,6 +215,15 @@ public final class Summaries {
 
   /** Returns a copy of some of the rows. */
   Summaries only(IntPredicate wanted) {
+    return copy(wanted, values.keys());
+  }
+
+  /** Returns such a copy with a table of keys of its own, which may so go to another thread. */
+  public Summaries detach(IntPredicate wanted) {
+    return copy(wanted, new KeyTable());
+  }
+
+  private Summaries copy(IntPredicate wanted, KeyTable keys) {
     int[] rows = new int[size];
     int count = 0;
     int cells = 0;
@@ -224,7 +233,7 @@ public final class Summaries {
         cells += values.size(row) + (values.rest(row) == Rows.ABSENT ? 0 : 1);
       }
     }
-    Summaries some = new Summaries(values.keys(), count, cells);
+    Summaries some = new Summaries(keys, count, cells);
     for (int index = 0; index < count; index++) {
       some.add(this, rows[index]);
     }

@@ -9,6 +9,9 @@ import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /**
  * What a query's home tells a coordinator that has some of its members. It guides that one's probes
@@ -85,6 +88,17 @@ public record Feedback(
       WireReader.require(pass.number <= AnswerTimes.PROBE_PASSES, "too many passes of probes");
       return pass;
     }
+  }
+
+  /** Returns a copy that tells only of the terms with some keys. */
+  public Feedback only(LongPredicate terms) {
+    IntPredicate isKept = row -> terms.test(results.term(row));
+    return new Feedback(
+        instantUs,
+        rosterVersion,
+        results.detach(isKept),
+        IntStream.range(0, fits.size()).filter(isKept).mapToObj(fits::get).toList(),
+        passes.stream().filter(pass -> terms.test(pass.term())).toList());
   }
 
   /** Returns it as it must next be sent on a link. */

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.load;
 
 import io.leeway.coordinator.frame.LoadReport;
+import io.leeway.protocol.time.Timetable;
 
 /**
  * What one beat cost a coordinator.
@@ -12,6 +13,18 @@ import io.leeway.coordinator.frame.LoadReport;
  */
 record BeatLoad(double busyShare, double answeringShare, boolean isLate) {
   private static final double SATURATED_SHARE = 0.95;
+
+  /**
+   * Returns the load of the whole coordinator, given for how long its busiest evaluator worked. If
+   * answers were late, they are taken to have waited for both threads in turn.
+   */
+  BeatLoad besides(long evaluatorUs, long beatUs) {
+    double answering = (double) evaluatorUs / Timetable.PREVIOUS_EXPIRY_US;
+    return new BeatLoad(
+        Math.max(busyShare, (double) evaluatorUs / beatUs),
+        isLate ? answeringShare + answering : Math.max(answeringShare, answering),
+        isLate);
+  }
 
   /** Returns the share of the scarcer of the two times. */
   double share() {

@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +47,7 @@ public final class Shedding {
   private final LoadMeter meter;
   private final ShedLevel level = new ShedLevel();
   private List<ShedOrder.Entry> shed = List.of();
+  private LongSupplier busiestEvaluatorUs = () -> 0;
   private LoadReport own = LoadReport.IDLE;
   private LoadReport worst = LoadReport.IDLE;
   private long levelInForce = NO_SHEDDING;
@@ -67,6 +69,11 @@ public final class Shedding {
     this.answered = answered;
     this.ranks = new Ranks(registry, peers, answered::isWantedByClients);
     this.meter = new LoadMeter(clock.monotonicUs());
+  }
+
+  /** Sets what tells for how long the busiest evaluator has worked since it was last asked. */
+  public void countEvaluators(LongSupplier busiestUs) {
+    busiestEvaluatorUs = busiestUs;
   }
 
   public LoadStatus status() {
@@ -166,7 +173,10 @@ public final class Shedding {
     if (nowUs - meter.measuredAtUs() > timetable.beatUs() + LivenessTimes.LONGEST_TURN_US) {
       level.onPause();
     }
-    BeatLoad load = meter.measure(expectedAnswers, nowUs);
+    BeatLoad load =
+        meter
+            .measure(expectedAnswers, nowUs)
+            .besides(busiestEvaluatorUs.getAsLong(), timetable.beatUs());
     if (warmBeats == WARM_UP_BEATS) {
       level.onBeat(load, levelInForce, ranks::order);
     } else if (isLoaded) {

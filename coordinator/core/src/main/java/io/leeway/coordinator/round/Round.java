@@ -315,7 +315,11 @@ final class Round {
     if (!isBeat()) {
       return nextUs;
     }
-    deadline.maybeClose(() -> evaluator.isWaiting() || zoneTimeouts.isWaiting());
+    deadline.maybeClose(
+        () ->
+            evaluator.isWaiting()
+                || zoneTimeouts.isWaiting()
+                || context.isStillAnsweredElsewhere(instantUs));
     return Math.min(nextUs, Math.min(zoneTimeouts.checkAtUs(), deadline.nextStageAtUs(now, times)));
   }
 
@@ -325,11 +329,7 @@ final class Round {
     if (partial == null) {
       return;
     }
-    if (partial.first() || !partial.zones().isEmpty()) {
-      context.subscribers().sendToAll(partial);
-    } else {
-      context.subscribers().sendToSubscribers(partial);
-    }
+    context.publish(partial);
     onPartial(context.self(), partial);
     if (partial.first()) {
       firstPartialTookUs = context.monotonicUs() - begunAtUs;
@@ -422,6 +422,7 @@ final class Round {
   }
 
   private void onConfirmed(Roster latest) {
+    context.onConfirmed(instantUs);
     if (latest.version() != roster().version()) {
       registry.admit(latest);
       LocalAggregator before = own;

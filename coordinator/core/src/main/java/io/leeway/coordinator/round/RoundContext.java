@@ -2,6 +2,7 @@ package io.leeway.coordinator.round;
 
 import io.leeway.coordinator.evaluation.EvaluationContext;
 import io.leeway.coordinator.evidence.LastReportStore;
+import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.link.Frame;
 import io.leeway.model.roster.RosterScanner;
@@ -25,6 +26,15 @@ public interface RoundContext extends EvaluationContext {
   LastReportStore lastReports();
 
   void sendToPeers(Frame frame);
+
+  /** Sends this coordinator's partial to all who merge it elsewhere. */
+  void publish(Partial partial);
+
+  /** Says that the catalog as it now stands has been confirmed for an instant. */
+  void onConfirmed(long instantUs);
+
+  /** Returns whether another thread of this coordinator still waits to answer for a beat. */
+  boolean isStillAnsweredElsewhere(long beatUs);
 
   /** Over how long after a beat its zones report. */
   long spreadUs();

@@ -65,6 +65,7 @@ public final class AnsweredQueries {
   private boolean placementChanged;
   private long homesRegistryVersion = -1;
   private long homesRosterVersion = -1;
+  private long changesOfHomes;
   private long subscribedVersion = -1;
   private long mayReviewAtUs = Long.MIN_VALUE;
 
@@ -172,6 +173,7 @@ public final class AnsweredQueries {
       homesRegistryVersion = registry.version();
       homesRosterVersion = roster.version();
       unreviewed.or(homes.update(roster, placement));
+      changesOfHomes++;
       reviewDue |=
           !homes.numbers().equals(homesBefore) || subscribedVersion != registry.groupChanges();
     }
@@ -212,6 +214,16 @@ public final class AnsweredQueries {
 
   public List<LiveQuery> atHome() {
     return homes.queries();
+  }
+
+  /** Returns a number that rises whenever {@link #atHome} may have changed. */
+  public long changesOfHomes() {
+    return changesOfHomes;
+  }
+
+  /** Returns whether it plans and probes by all its answers, and not only by those at home. */
+  public boolean tunesAll() {
+    return areAll() || probesForItself();
   }
 
   /** With many queries, nearly all have members here, and answering them costs more than a hop. */

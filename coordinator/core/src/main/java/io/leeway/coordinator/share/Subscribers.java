@@ -5,19 +5,20 @@ import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.SummaryReader;
 import io.leeway.coordinator.evidence.SummaryWriter;
 import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.frame.PeerMoves;
 import io.leeway.coordinator.frame.Subscription;
-import io.leeway.link.Frame;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 
 /** Sends each peer the summaries that it has subscribed to, or all of them until it subscribes. */
-public final class Subscribers {
+public final class Subscribers implements FeedbackReaders {
   private final Peers peers;
 
   /** Only for the peers that do not want every term. */
@@ -112,27 +113,34 @@ public final class Subscribers {
     peers.ids().forEach(peer -> action.accept(peer, wantedBy(peer)));
   }
 
-  /** Whether some peer answers only a share of the queries, and so needs feedback. */
+  /** Returns the peers that answer only a share of the queries, and so need feedback. */
+  public Set<String> sharers() {
+    return Set.copyOf(termsByPeer.keySet());
+  }
+
+  @Override
   public boolean doesAnyShare() {
     return !termsByPeer.isEmpty();
   }
 
-  /** Returns how often a peer has subscribed afresh, as one does that has restarted. */
+  @Override
   public int changesOfSharers() {
     return changesOfSharers;
   }
 
+  @Override
   public boolean shares(String peer) {
     return termsByPeer.containsKey(peer);
   }
 
-  public void send(String peer, Frame frame) {
-    peers.send(
-        peer,
-        frame instanceof Feedback feedback
-            ? feedback.encodedBy(
-                feedbackSent.computeIfAbsent(peer, first -> SummaryWriter.withOwnKeys()))
-            : frame);
+  @Override
+  public void send(String peer, Feedback feedback) {
+    SummaryWriter link = feedbackSent.computeIfAbsent(peer, first -> SummaryWriter.withOwnKeys());
+    peers.send(peer, feedback.encodedBy(link));
+  }
+
+  public void send(String peer, PeerMoves moves) {
+    peers.send(peer, moves);
   }
 
   private void sendUnlessEmpty(String peer, Partial partial) {

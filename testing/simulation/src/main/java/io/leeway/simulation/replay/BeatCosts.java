@@ -5,6 +5,7 @@ import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Effort;
 import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SimulatedThread;
 import io.leeway.simulation.world.Wiretap;
 import io.leeway.simulation.world.World;
 import java.util.List;
@@ -21,6 +22,7 @@ final class BeatCosts implements Wiretap {
   private final Consumer<String> lines;
   private final Map<String, Long> bytesByKind = new TreeMap<>();
   private List<Effort> efforts;
+  private List<Effort> evaluators = List.of();
   private int beats;
 
   private BeatCosts(World world, Consumer<String> lines) {
@@ -57,6 +59,11 @@ final class BeatCosts implements Wiretap {
             of(Effort::longestNanos).getMax() / 1e6,
             of(Effort::allocatedBytes).getAverage() / 1e6,
             bytesByKind));
+    if (!evaluators.isEmpty()) {
+      lines.accept(
+          "          evaluators, ms: "
+              + evaluators.stream().map(one -> one.nanos() / 1_000_000).toList());
+    }
     bytesByKind.clear();
     efforts = measureAnew();
   }
@@ -66,6 +73,11 @@ final class BeatCosts implements Wiretap {
   }
 
   private List<Effort> measureAnew() {
+    evaluators =
+        world.coordinators().stream()
+            .flatMap(host -> host.evaluators().stream())
+            .map(SimulatedThread::measureAnew)
+            .toList();
     return world.coordinators().stream().map(Host::measureAnew).toList();
   }
 }

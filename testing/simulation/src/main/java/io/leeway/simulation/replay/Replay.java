@@ -74,10 +74,11 @@ public final class Replay {
    * What is done besides the workload.
    *
    * @param questions how many {@link Askers} ask in a second
+   * @param evaluators how many threads each coordinator has for the queries of series
    * @param costs is told what each beat has cost the coordinators
    */
-  public record Extras(int questions, @Nullable Consumer<String> costs) {
-    public static final Extras NONE = new Extras(0, null);
+  public record Extras(int questions, int evaluators, @Nullable Consumer<String> costs) {
+    public static final Extras NONE = new Extras(0, 0, null);
   }
 
   private final World world = new World(1);
@@ -131,6 +132,7 @@ public final class Replay {
           "questions need a workload of gauges, which may be handed over as series");
     }
     Replay replay = new Replay(workload, setup);
+    replay.world.setEvaluators(extras::evaluators);
     replay.enrolFleet(setup.settings());
     Askers askers = new Askers(replay.world, workload);
     askers.schedule(replay.deployment, replay.timeline.nowUs(), extras.questions());

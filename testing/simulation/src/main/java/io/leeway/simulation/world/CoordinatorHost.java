@@ -7,8 +7,11 @@ import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.thread.Threads;
 import io.leeway.link.Link;
 import io.leeway.protocol.time.StateMachine;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,6 +27,7 @@ public final class CoordinatorHost extends Host {
   private final Function<CoordinatorHost, AnswerListener> answerListenerOfEachLife;
   private @Nullable Coordinator coordinator;
   private @Nullable StandIn standIn;
+  private List<SimulatedThread> evaluators = List.of();
 
   CoordinatorHost(
       World world,
@@ -59,6 +63,11 @@ public final class CoordinatorHost extends Host {
     program().handle(() -> request.accept(coordinatorApi()));
   }
 
+  /** Returns the threads that answer queries in its latest life. */
+  public List<SimulatedThread> evaluators() {
+    return evaluators;
+  }
+
   /** Opens a link for its present life. */
   public Link dial(String address) {
     return world.network().dialer(program(), this::listener).dial(address);
@@ -87,8 +96,24 @@ public final class CoordinatorHost extends Host {
             answerListenerOfEachLife.apply(this),
             FailureListener.RETHROW,
             processor(),
-            world.workers());
+            threadsOf(life));
     return coordinator;
+  }
+
+  /** Its evaluators answer all the queries of series, however few there are. */
+  private Threads threadsOf(SimulatedProcess life) {
+    evaluators = new ArrayList<>();
+    Pipe home = new Pipe(world, () -> SimulatedThread.HANDOVER);
+    return new Threads(
+        world.workers(),
+        world.drawEvaluators(),
+        0,
+        maker -> {
+          SimulatedThread thread = new SimulatedThread(life, maker);
+          evaluators.add(thread);
+          return thread;
+        },
+        event -> home.send(() -> life.handle(event)));
   }
 
   Coordinator coordinator() {

@@ -13,11 +13,23 @@ public final class Processor implements Progress {
   private static final int BYTES_PER_STEP = 100;
 
   private final Timeline timeline;
+  private final Processor first;
   private long stepUs;
   private long workedUs;
 
   Processor(Timeline timeline) {
     this.timeline = timeline;
+    this.first = this;
+  }
+
+  private Processor(Processor first) {
+    this.timeline = first.timeline;
+    this.first = first;
+  }
+
+  /** Returns a further core of the host, which is always as fast as this one. */
+  Processor another() {
+    return new Processor(this);
   }
 
   /** Sets how long each step takes from now on. Three times as long is a third of a core. */
@@ -32,15 +44,15 @@ public final class Processor implements Progress {
 
   @Override
   public void onStep() {
-    charge(stepUs);
+    charge(first.stepUs);
   }
 
   boolean isCharged() {
-    return stepUs > 0;
+    return first.stepUs > 0;
   }
 
   void onBytes(int bytes) {
-    charge(stepUs * bytes / BYTES_PER_STEP);
+    charge(first.stepUs * bytes / BYTES_PER_STEP);
   }
 
   private void charge(long us) {

@@ -2,10 +2,12 @@ package io.leeway.simulation.world;
 
 import io.leeway.protocol.time.StateMachine;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * One life of a process: it hands a state machine its events, and polls it as {@link StateMachine}
@@ -41,9 +43,41 @@ final class SimulatedProcess {
   private boolean isPollQueued;
   private long arrivedAtUs = NEVER;
 
+  /** The process's further threads, which are run as it is. */
+  private final List<SimulatedProcess> threads = new ArrayList<>(0);
+
+  private final Processor processor;
+  private Consumer<Runnable> runner;
+
   SimulatedProcess(Host host, Timeline timeline) {
+    this(host, timeline, host.processor(), host::run);
+  }
+
+  private SimulatedProcess(
+      Host host, Timeline timeline, Processor processor, Consumer<Runnable> runner) {
     this.host = host;
     this.timeline = timeline;
+    this.processor = processor;
+    this.runner = runner;
+  }
+
+  /** Returns a further thread, with a core of its own. It is paused and killed with this one. */
+  SimulatedProcess newThread() {
+    SimulatedProcess thread =
+        new SimulatedProcess(host, timeline, processor.another(), Runnable::run);
+    threads.add(thread);
+    return thread;
+  }
+
+  Processor processor() {
+    return processor;
+  }
+
+  /** Starts to measure a further thread's work. */
+  Effort measureAnew() {
+    Effort effort = new Effort();
+    runner = effort::measure;
+    return effort;
   }
 
   Host host() {
@@ -92,7 +126,7 @@ final class SimulatedProcess {
             queuePoll();
           });
     } else if (isRunning()) {
-      host.run(event);
+      runner.accept(event);
       wake();
     } else if (alive) {
       backlog.add(event);
@@ -112,6 +146,7 @@ final class SimulatedProcess {
   }
 
   void pause() {
+    threads.forEach(SimulatedProcess::pause);
     if (pauses++ == 0) {
       pausedAtUs = timeline.nowUs();
     }
@@ -119,6 +154,7 @@ final class SimulatedProcess {
 
   /** A process may wake to its timers or to its sockets, and must be right either way. */
   void resume(boolean timersFirst) {
+    threads.forEach(thread -> thread.resume(timersFirst));
     if (--pauses > 0) {
       return;
     }
@@ -136,6 +172,7 @@ final class SimulatedProcess {
   }
 
   void kill(boolean closeSockets) {
+    threads.forEach(thread -> thread.kill(false));
     alive = false;
     endedUs = Math.min(endedUs, timeline.nowUs());
     if (closeSockets) {
@@ -147,12 +184,12 @@ final class SimulatedProcess {
     if (isRunning() && takesTurns()) {
       queuePoll();
     } else if (isRunning()) {
-      host.run(this::pollMachine);
+      runner.accept(this::pollMachine);
     }
   }
 
   private boolean takesTurns() {
-    return host.processor().isCharged() || !turns.isEmpty();
+    return processor.isCharged() || !turns.isEmpty();
   }
 
   /** As on an event loop, the poll follows all the events that are waiting now. */
@@ -184,7 +221,7 @@ final class SimulatedProcess {
   private void takeTurn() {
     isWorking = isRunning() && !turns.isEmpty();
     if (isWorking) {
-      timeline.at(timeline.runTurn(() -> host.run(turns.remove())), this::takeTurn);
+      timeline.at(timeline.runTurn(() -> runner.accept(turns.remove())), this::takeTurn);
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 
 /** Everything that one simulation consists of. A host that is added waits to be started. */
 public final class World {
@@ -34,6 +35,7 @@ public final class World {
   private final List<RelayHost> relays = new ArrayList<>();
 
   private Workers workers = Workers.NONE;
+  private IntSupplier evaluators = () -> 0;
 
   public World(long seed) {
     this.random = new SplittableRandom(seed);
@@ -43,6 +45,15 @@ public final class World {
   /** Lends these workers to every coordinator that starts from now on. */
   public void setWorkers(Workers workers) {
     this.workers = workers;
+  }
+
+  /** Has each coordinator that starts from now on ask this how many evaluators it has. */
+  public void setEvaluators(IntSupplier count) {
+    evaluators = count;
+  }
+
+  int drawEvaluators() {
+    return evaluators.getAsInt();
   }
 
   Workers workers() {

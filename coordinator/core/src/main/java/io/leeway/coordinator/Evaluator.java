@@ -1,0 +1,544 @@
+package io.leeway.coordinator;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.CatalogLog;
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.admission.Capacity;
+import io.leeway.coordinator.admission.QueryBudget;
+import io.leeway.coordinator.alert.Alerts;
+import io.leeway.coordinator.alert.Links;
+import io.leeway.coordinator.alert.PageKeeper;
+import io.leeway.coordinator.allocation.MovePlanner;
+import io.leeway.coordinator.allocation.Planner;
+import io.leeway.coordinator.allocation.ZonePlans;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Notice;
+import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.evaluation.Retries;
+import io.leeway.coordinator.evidence.LastReportStore;
+import io.leeway.coordinator.evidence.OutlierRegistry;
+import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.evidence.RecordedOutliers;
+import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.frame.Confirmation;
+import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.load.BusyTime;
+import io.leeway.coordinator.membership.ZoneLists;
+import io.leeway.coordinator.probe.SubjectNumbers;
+import io.leeway.coordinator.round.RoundContext;
+import io.leeway.coordinator.round.Rounds;
+import io.leeway.coordinator.share.EvaluatedQueries;
+import io.leeway.coordinator.share.FeedbackReaders;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.link.Frame;
+import io.leeway.link.evidence.ReplaysTold;
+import io.leeway.link.evidence.SeriesTold;
+import io.leeway.link.evidence.StreakTold;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.profile.ProfileView;
+import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.AnswerTimes;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.StateMachine;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.time.WallClock;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Answers one {@linkplain Lots lot} of a coordinator's queries, on a thread of its own.
+ *
+ * <p>It works as a coordinator would that owned no zone. It has its own copy of the catalog, and is
+ * told in order all that the coordinator hears from its peers or tells them. It shares nothing that
+ * changes with any other thread. It confirms no instant by itself, and its answers reach clients
+ * only through the coordinator, which keeps them in order.
+ */
+final class Evaluator implements StateMachine {
+  /** The coordinator, as an evaluator sees it. Each call takes effect later, on that thread. */
+  interface Front {
+    CatalogLog log();
+
+    void onAnswers(List<Answer> answers, long busyUs);
+
+    /**
+     * Says that no answer of a beat is waited for any longer.
+     *
+     * @param followed the alerts that must go on being answered, for the sake of their pages
+     */
+    void onClosed(long beatUs, Set<String> followed, long busyUs);
+
+    void sendToZone(int zone, Frame frame);
+
+    void sendToPeer(String peer, Frame frame);
+
+    /** Sends feedback, which the caller gives up, to any coordinator. That may be this one. */
+    void sendFeedback(String coordinator, Feedback feedback);
+
+    /** Sends a frame to every coordinator, this one included. */
+    void broadcast(Frame frame);
+
+    void onFailure(String work, RuntimeException failure);
+  }
+
+  /**
+   * What only the coordinator can know.
+   *
+   * @param inTouchAtUs the latest beat since which it has not been cut off
+   * @param sharers the peers that need feedback
+   */
+  record Outlook(
+      boolean trustsClock,
+      boolean isShedding,
+      long inTouchAtUs,
+      AnswerTimes times,
+      Set<String> sharers,
+      int changesOfSharers) {
+    static final Outlook NONE =
+        new Outlook(false, false, Long.MIN_VALUE, new AnswerTimes(0, 0, 0, 0), Set.of(), 0);
+  }
+
+  private final CoordinatorConfig config;
+  private final Clock clock;
+  private final WallClock wallClock;
+  private final Front front;
+  private final Progress steps;
+  private final BusyTime busy = new BusyTime();
+  private final CatalogReplica replica;
+  private final RecordedOutliers recordedOutliers;
+  private final OutlierRegistry outliers;
+  private final ZoneLists zoneLists = new ZoneLists();
+  private final LastReportStore lastReports;
+  private final TermRegistry registry;
+  private final EvaluatorShare share;
+  private final PageKeeper pages;
+  private final LatestAnswers latestAnswers;
+  private final Alerts alerts;
+  private final Retries retries;
+  private final Rounds rounds;
+  private final ZonePlans plans;
+  private final Planner planner;
+  private final EvidenceRouter evidence;
+  private final QueryChangeRouter queryChanges;
+  private Outlook outlook = Outlook.NONE;
+  private List<String> watched = List.of();
+  private long closedBeatUs = Long.MIN_VALUE;
+
+  Evaluator(
+      CoordinatorConfig config,
+      Clock clock,
+      RandomGenerator random,
+      Predicate<StandingQuery> isOfLot,
+      Front front,
+      Progress steps) {
+    Wiring wiring = new Wiring();
+    this.config = config;
+    this.clock = clock;
+    this.front = front;
+    this.steps = steps;
+    this.wallClock = new WallClock(clock, config.clockError());
+    this.replica = new CatalogReplica(front.log(), clock, random, wiring);
+    this.recordedOutliers = new RecordedOutliers(config.id(), replica, clock.monotonicUs());
+    this.outliers = new OutlierRegistry(recordedOutliers);
+    this.lastReports = new LastReportStore(config.id(), frame -> {});
+
+    QueryBudget budget = new QueryBudget(capacity(), replica.scanner(), steps);
+    this.registry = new TermRegistry(budget, replica.scanner());
+    this.share = new EvaluatorShare(registry);
+    this.pages =
+        new PageKeeper(replica, config.id(), wiring, lastReports, wiring::latestTimeUs, wiring);
+    this.latestAnswers = new LatestAnswers(wiring, clock, wallClock::steps);
+    this.alerts = new Alerts(replica, pages, latestAnswers);
+    this.retries = new Retries(latestAnswers);
+    this.rounds = new Rounds(wiring, registry, latestAnswers);
+    // With no zones it plans no filter, but the planner also says when a term's feedback is due.
+    this.plans = new ZonePlans(registry, wiring);
+    this.planner =
+        new Planner(
+            config.allocator(),
+            registry,
+            plans,
+            new MovePlanner(registry, plans, () -> {}),
+            wiring);
+    this.evidence = new EvidenceRouter(rounds, outliers, lastReports);
+    this.queryChanges =
+        new QueryChangeRouter(
+            replica,
+            clock,
+            this::capacity,
+            isOfLot,
+            budget,
+            registry,
+            rounds,
+            latestAnswers,
+            alerts,
+            pages);
+  }
+
+  /** Notes that an event has come, and returns for how long it has been busy in all. */
+  long onWork() {
+    return busy.onWork(clock.monotonicUs());
+  }
+
+  CatalogLog.Listener logListener() {
+    return replica;
+  }
+
+  void onOutlook(Outlook next) {
+    outlook = next;
+  }
+
+  void onOrders(EvaluatorShare.Orders orders) {
+    BitSet before = share.numbers();
+    share.follow(orders);
+    BitSet added = (BitSet) share.numbers().clone();
+    added.andNot(before);
+    before.andNot(share.numbers());
+    queries(before)
+        .forEach(
+            dropped -> {
+              registry.time().forget(dropped.standing());
+              pages.forget(dropped.standing().id());
+            });
+    if (!added.isEmpty()) {
+      rounds.onSubscribed(added);
+    }
+  }
+
+  void onPartial(String sender, Partial partial) {
+    rounds.onPartial(sender, partial, wallClock.read());
+  }
+
+  void onEvidence(String sender, Frame frame, boolean sharesHistory) {
+    evidence.onFrame(sender, frame, sharesHistory, wallClock.read());
+  }
+
+  /** Takes the coordinator's word, which follows every entry of the log that it rests on. */
+  void onConfirmation(Confirmation confirmation) {
+    rounds.onConfirmation(confirmation, wallClock.read());
+  }
+
+  /** Takes a relay's reply to this coordinator. Some other thread may have asked for it. */
+  void onReply(int zone, Frame reply) {
+    if (reply instanceof SeriesTold series) {
+      pages.onSeriesTold(zone, series);
+    } else if (reply instanceof StreakTold streak) {
+      pages.onStreakTold(streak);
+    } else if (reply instanceof ReplaysTold replays) {
+      pages.onReplaysTold(replays);
+    }
+  }
+
+  /** Follows the coordinator, which has closed a beat and names the queries that clients watch. */
+  void onBeatClosed(long beatUs, boolean isPlanned, List<String> nowWatched) {
+    watched = nowWatched;
+    registry.time().onBeatClosed(beatUs / timetable().beatUs());
+    if (isPlanned) {
+      planner.onBeatClosed(beatUs);
+    }
+    lastReports.onBeatClosed(beatUs, replica.catalog().placement());
+  }
+
+  /** Takes what the coordinator's new plans list of some terms, which feedback has to follow. */
+  void onPlanned(Map<Long, Listing> listings) {
+    listings.forEach(
+        (key, listing) -> {
+          LiveTerm term = registry.withKey(key);
+          if (term != null) {
+            term.statistics().onListingChosen(listing);
+            if (term.isCoarse() && term.combination() == Combination.SUM) {
+              term.measureOnly(listing.wanted());
+            }
+          }
+        });
+  }
+
+  @Override
+  public long poll() {
+    onWork();
+    TimeFix now = wallClock.read();
+    registry.setSettings(replica.catalog().settings());
+    pages.reconsider(latestAnswers);
+    long nextUs = rounds.poll(now);
+    pages.flush();
+    maybeReportClosing(now);
+    recordedOutliers.poll(now.monotonicUs());
+    nextUs = Math.min(nextUs, plans.poll(now.monotonicUs()));
+    nextUs =
+        Math.min(
+            nextUs, planner.poll(now, replica.catalog().settings(), rounds.rosterInFocus(now)));
+    nextUs = Math.min(nextUs, replica.poll(now.time().earliestUs()));
+    busy.onPolled(clock.monotonicUs(), nextUs);
+    return nextUs;
+  }
+
+  private void maybeReportClosing(TimeFix now) {
+    long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
+    if (beatUs != closedBeatUs && rounds.hasBeatClosed(now)) {
+      closedBeatUs = beatUs;
+      Set<String> followed =
+          queries(share.numbers())
+              .map(LiveQuery::standing)
+              .filter(pages::mustFollow)
+              .map(StandingQuery::id)
+              .collect(Collectors.toUnmodifiableSet());
+      front.onClosed(beatUs, followed, onWork());
+    }
+  }
+
+  private Stream<LiveQuery> queries(BitSet numbers) {
+    return numbers.stream().mapToObj(registry::withNumber).filter(Objects::nonNull);
+  }
+
+  private Capacity capacity() {
+    return Capacity.of(replica.catalog().placement(), config.heapBytes());
+  }
+
+  private Timetable timetable() {
+    return replica.catalog().settings().timetable();
+  }
+
+  /** Implements the parts' listeners and contexts, as they are for a coordinator with no zone. */
+  private final class Wiring
+      implements CatalogReplica.Observer,
+          RoundContext,
+          ZonePlans.Context,
+          Links,
+          AnswerListener,
+          FeedbackReaders {
+    @Override
+    public void onApplied(Command command) {
+      queryChanges.onApplied(command);
+    }
+
+    @Override
+    public void onReplaced() {
+      queryChanges.onReplaced().forEachRemaining(Runnable::run);
+    }
+
+    @Override
+    public void onProgress() {
+      steps.onStep();
+    }
+
+    @Override
+    public void onAnswers(List<Answer> answers) {
+      front.onAnswers(answers, onWork());
+    }
+
+    @Override
+    public Stream<String> watchedQueries() {
+      return watched.stream();
+    }
+
+    @Override
+    public void onNotice(Notice notice) {
+      throw new IllegalStateException("only gauges have notices");
+    }
+
+    @Override
+    public void onDeleted(String query) {
+      share.forgetDeleted();
+    }
+
+    @Override
+    public void onFailure(String work, RuntimeException failure) {
+      front.onFailure(work, failure);
+    }
+
+    /** The coordinator is one more sender of partials here, so this name must not be its id. */
+    @Override
+    public String self() {
+      return config.id() + "/evaluator";
+    }
+
+    @Override
+    public Catalog catalog() {
+      return replica.catalog();
+    }
+
+    /** The coordinator confirms each instant anyway, and {@link #onConfirmation} follows. */
+    @Override
+    public void whenCurrent(Consumer<Boolean> done) {}
+
+    @Override
+    public void onConfirmed(long instantUs) {}
+
+    @Override
+    public boolean isStillAnsweredElsewhere(long beatUs) {
+      return false;
+    }
+
+    @Override
+    public ProfileView profiles() {
+      return zone -> replica.catalog().profiles().of(zone);
+    }
+
+    @Override
+    public void sendToZone(int zone, Frame frame) {
+      front.sendToZone(zone, frame);
+    }
+
+    @Override
+    public void sendToPeer(String peer, Frame frame) {
+      front.sendToPeer(peer, frame);
+    }
+
+    @Override
+    public void sendToPeers(Frame frame) {
+      front.broadcast(frame);
+    }
+
+    @Override
+    public void publish(Partial partial) {}
+
+    @Override
+    public boolean doesAnyShare() {
+      return true;
+    }
+
+    @Override
+    public boolean shares(String coordinator) {
+      return coordinator.equals(config.id()) || outlook.sharers().contains(coordinator);
+    }
+
+    @Override
+    public int changesOfSharers() {
+      return outlook.changesOfSharers();
+    }
+
+    @Override
+    public void send(String coordinator, Feedback feedback) {
+      boolean isWhole = !share.areAll() || coordinator.equals(config.id());
+      Feedback sent = isWhole ? feedback : feedback.only(share::tellsPeersOf);
+      if (!sent.fits().isEmpty() || !sent.passes().isEmpty()) {
+        front.sendFeedback(coordinator, sent);
+      }
+    }
+
+    @Override
+    public boolean isShedding() {
+      return outlook.isShedding();
+    }
+
+    @Override
+    public boolean trustsClock() {
+      return outlook.trustsClock();
+    }
+
+    @Override
+    public boolean isCutOffSince(long instantUs) {
+      return timetable().beatAtOrBefore(instantUs) > outlook.inTouchAtUs();
+    }
+
+    @Override
+    public AnswerTimes answerTimes() {
+      return outlook.times();
+    }
+
+    @Override
+    public long latestTimeUs() {
+      return wallClock.read().time().latestUs();
+    }
+
+    @Override
+    public long monotonicUs() {
+      return clock.monotonicUs();
+    }
+
+    @Override
+    public LastReportStore lastReports() {
+      return lastReports;
+    }
+
+    @Override
+    public ZoneLists zoneLists() {
+      return zoneLists;
+    }
+
+    @Override
+    public RosterScanner scanner() {
+      return replica.scanner();
+    }
+
+    @Override
+    public Progress progress() {
+      return steps;
+    }
+
+    @Override
+    public OutlierRegistry outliers() {
+      return outliers;
+    }
+
+    @Override
+    public Alerts alerts() {
+      return alerts;
+    }
+
+    @Override
+    public Retries retries() {
+      return retries;
+    }
+
+    @Override
+    public EvaluatedQueries answered() {
+      return share;
+    }
+
+    @Override
+    public FeedbackReaders subscribers() {
+      return this;
+    }
+
+    @Override
+    public Map<Integer, RelaySession> relaySessions() {
+      return Map.of();
+    }
+
+    @Override
+    public long roundTripUs(RelaySession relaySession) {
+      return 0;
+    }
+
+    @Override
+    public void sendToRelay(RelaySession relaySession, Frame frame) {}
+
+    @Override
+    public long spreadUs() {
+      return config.spreadUs();
+    }
+
+    @Override
+    public SubjectNumbers subjectNumbers() {
+      return plans;
+    }
+
+    @Override
+    public boolean isUntrusted(Zone zone) {
+      return true;
+    }
+
+    @Override
+    public Roster rosterInFocus() {
+      return rounds.rosterInFocus(wallClock.read());
+    }
+  }
+}

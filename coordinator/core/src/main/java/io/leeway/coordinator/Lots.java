@@ -1,0 +1,101 @@
+package io.leeway.coordinator;
+
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.model.query.Term;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deals the queries of series out to a coordinator's evaluators. Each one's queries are its
+ * <i>lot</i>. Queries that select the same servers are in the same lot, so that a term which they
+ * share is merged once, and is measured against all their bounds.
+ *
+ * <p>A query of gauges is in no lot. It is cheap to answer, and its estimates and notices need its
+ * results beside the plans.
+ */
+final class Lots {
+  /** The lot of a query that the coordinator's own thread always answers. */
+  static final int NONE = -1;
+
+  /** In a set of lots, this bit stands for the queries that are in none. */
+  private static final int OF_NONE = Integer.MIN_VALUE;
+
+  private final TermRegistry registry;
+  private final BitSet[] numbers;
+  private final Long2IntMap ofTerms = new Long2IntOpenHashMap();
+
+  /* These are by the numbers of the queries. */
+  private @Nullable LiveQuery[] dealt = {};
+  private int[] lots = {};
+
+  private long dealtVersion = -1;
+  private long termsVersion = -1;
+
+  Lots(TermRegistry registry, int count) {
+    this.registry = registry;
+    this.numbers = new BitSet[count];
+    Arrays.setAll(numbers, lot -> new BitSet());
+    ofTerms.defaultReturnValue(-1);
+  }
+
+  /** Returns a query's lot among so many, or {@link #NONE}. It depends on its expression alone. */
+  static int of(StandingQuery query, int count) {
+    List<Term> terms = query.query().expression().sharedTerms();
+    if (terms.isEmpty() || terms.stream().anyMatch(Term::isOfGauge)) {
+      return NONE;
+    }
+    return Math.floorMod(
+        HashCommon.murmurHash3(terms.get(0).selector().toString().hashCode()), count);
+  }
+
+  /** Returns the numbers of a lot's queries, but for suspended ones. It is not to be changed. */
+  BitSet numbersOf(int lot) {
+    deal();
+    return numbers[lot];
+  }
+
+  /** Returns a bit for each lot that has the term with this key. An unknown term may be in any. */
+  int ofTerm(long key) {
+    deal();
+    if (termsVersion != registry.version() + registry.groupChanges()) {
+      termsVersion = registry.version() + registry.groupChanges();
+      ofTerms.clear();
+      for (LiveQuery query : registry.queries()) {
+        int lot = lots[query.number()];
+        for (LiveTerm term : query.terms()) {
+          ofTerms.mergeInt(
+              term.key(), lot == NONE ? OF_NONE : 1 << lot, (one, other) -> one | other);
+        }
+      }
+    }
+    return ofTerms.get(key);
+  }
+
+  private void deal() {
+    if (dealtVersion == registry.version()) {
+      return;
+    }
+    dealtVersion = registry.version();
+    dealt = Arrays.copyOf(dealt, registry.numbers().length());
+    lots = Arrays.copyOf(lots, dealt.length);
+    Arrays.stream(numbers).forEach(BitSet::clear);
+    for (int number = 0; number < dealt.length; number++) {
+      LiveQuery query = registry.withNumber(number);
+      if (query != null && query != dealt[number]) {
+        lots[number] = of(query.standing(), numbers.length);
+      }
+      dealt[number] = query;
+      if (query != null && lots[number] != NONE && !query.isSuspended()) {
+        numbers[lots[number]].set(number);
+      }
+    }
+  }
+}

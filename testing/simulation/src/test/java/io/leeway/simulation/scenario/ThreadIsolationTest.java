@@ -1,0 +1,156 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.terms.TermStatistics;
+import io.leeway.coordinator.thread.Workers;
+import io.leeway.simulation.world.CoordinatorHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The simulation has one thread, so no seed can show a race. These tests look for what a race needs
+ * instead: an object that one thread writes and another can reach.
+ */
+class ThreadIsolationTest {
+  /** From one zone's state, these lead back to that of all the others. */
+  private static final Set<String> WAYS_TO_OTHER_ZONES =
+      Set.of("TermSubjects", "CatalogReplica", "Wiring", "OwnedZone", "RelayManager");
+
+  /** Threads may race to fill this cache of values, as its comment says. */
+  private static final String HARMLESS = "Slack > Slack[]";
+
+  /** Runs each task alone, and notes what it writes that the task of another zone could reach. */
+  private static final class WatchedWorkers implements Workers {
+    final Set<String> races = new TreeSet<>();
+    List<Object> roots = List.of();
+    Consumer<ObjectGraph> plantedWrite = all -> {};
+    int objectsWritten;
+
+    @Override
+    public int count() {
+      return 1;
+    }
+
+    @Override
+    public long[] runAll(List<Runnable> tasks, int helpers) {
+      tasks.forEach(roots.isEmpty() ? Runnable::run : this::watch);
+      return new long[tasks.size()];
+    }
+
+    private void watch(Runnable task) {
+      ObjectGraph instances = new ObjectGraph(roots, object -> false);
+      ObjectGraph statics = new ObjectGraph(instances.classes(), object -> false);
+      List<Object> ofTask = ownedBy(task).all(RelaySession.class::isInstance);
+      List<ObjectGraph> ofOthers =
+          instances.all(RelaySession.class::isInstance).stream()
+              .filter(session -> !ofTask.contains(session))
+              .map(WatchedWorkers::ownedBy)
+              .toList();
+
+      task.run();
+      plantedWrite.accept(instances);
+      for (Object written : instances.changed()) {
+        objectsWritten++;
+        ofOthers.stream()
+            .filter(other -> other.has(written))
+            .forEach(other -> races.add(other.pathTo(written)));
+      }
+      statics.changed().forEach(written -> races.add(statics.pathTo(written)));
+      races.remove(HARMLESS);
+    }
+
+    private static ObjectGraph ownedBy(Object root) {
+      return new ObjectGraph(
+          List.of(root), object -> WAYS_TO_OTHER_ZONES.contains(object.getClass().getSimpleName()));
+    }
+  }
+
+  private final WatchedWorkers workers = new WatchedWorkers();
+
+  @Test
+  void aZonesTaskWritesNothingThatAnotherZonesCanReach() {
+    watchOneOwnerOfAllZones().run(3 * BEAT_US);
+
+    assertThat(workers.objectsWritten).isGreaterThan(100);
+    assertThat(workers.races).isEmpty();
+  }
+
+  @Test
+  void aTaskThatWritesToATermIsCaught() {
+    ScenarioCluster cluster = watchOneOwnerOfAllZones();
+    workers.plantedWrite =
+        all ->
+            all.all(TermStatistics.class::isInstance).stream()
+                .map(TermStatistics.class::cast)
+                .forEach(term -> term.demand(term.ownDemand() + 1));
+    cluster.run(BEAT_US);
+
+    assertThat(workers.races).anyMatch(path -> path.endsWith("TermStatistics"));
+  }
+
+  /** An answer is left out, since the threads of the API read it too, and it is made for that. */
+  @Test
+  void whatTwoThreadsCanReachNeverChanges() {
+    ScenarioCluster cluster = new SeriesCluster(2, Workers.NONE).cluster;
+    cluster.put("many", "sum(sessions) > 5 for 3s");
+    cluster.source("a1").kill();
+    CoordinatorHost host = cluster.world.coordinators().get(0);
+    List<Object> threads = new ArrayList<>(List.of(host.coordinatorApi()));
+    threads.addAll(
+        new ObjectGraph(threads, object -> false).all(object -> isNamed(object, "Evaluator")));
+    assertThat(threads).hasSize(3);
+
+    Set<String> races = new TreeSet<>();
+    int shared = 0;
+    for (int look = 0; look < 4; look++) {
+      cluster.runPastBeat(look * BEAT_US / 8);
+      List<ObjectGraph> graphs = threads.stream().map(ThreadIsolationTest::ofOneThread).toList();
+      ObjectGraph statics = new ObjectGraph(graphs.get(1).classes(), object -> false);
+      cluster.run(BEAT_US);
+
+      for (ObjectGraph graph : graphs) {
+        List<ObjectGraph> others = graphs.stream().filter(other -> other != graph).toList();
+        List<Object> common = graph.all(one -> others.stream().anyMatch(other -> other.has(one)));
+        shared += common.size();
+        Stream.concat(
+                common.stream().filter(one -> ObjectGraph.hasVariables(one) && !statics.has(one)),
+                graph.changed().stream()
+                    .filter(one -> others.stream().anyMatch(other -> other.has(one))))
+            .forEach(one -> races.add(graph.pathTo(one)));
+      }
+    }
+    assertThat(shared).isPositive();
+    assertThat(races).isEmpty();
+  }
+
+  private static ObjectGraph ofOneThread(Object root) {
+    return new ObjectGraph(
+        List.of(root),
+        object ->
+            object instanceof Answer
+                || isNamed(object, "Shell")
+                || isNamed(object, "ToCoordinator"));
+  }
+
+  private static boolean isNamed(Object object, String name) {
+    return object.getClass().getSimpleName().equals(name);
+  }
+
+  private ScenarioCluster watchOneOwnerOfAllZones() {
+    ScenarioCluster cluster = new SeriesCluster(0, workers).cluster;
+    cluster.world.coordinators().stream().skip(1).forEach(CoordinatorHost::kill);
+    cluster.run(6 * BEAT_US);
+    cluster.source("a1").kill();
+    workers.roots = List.of(cluster.world.coordinators().get(0).coordinatorApi());
+    return cluster;
+  }
+}
