@@ -40,3 +40,8 @@ An agent of version 11 or 12 sets the bit 0x04, and is opened and answered as be
 | AES-ECB over counters, as in the prototype | It is counter mode written by hand. The JDK's own skips the key's expansion when it is given the same key again. |
 
 A relay also hashed each packet's body, a byte at a time, to tell a clone from a replay. It now uses two bytes of the tag.
+
+## The review
+
+Someone who wrote none of it read the six points against `Packet`, `PacketCipher` and `AuthenticatedChannel`, and found no fault. A packet with both bits of encryption set is refused,
+since its first byte then matches no mark. This was a reading, and no proof was checked by machine.
