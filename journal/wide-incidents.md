@@ -31,6 +31,24 @@ A firing that is read a beat late must not excuse its own server, which may have
 
 `leeway_source_up == 0` named 200 servers. Coordinators know them all without asking, so they now judge up to 6,000, which is about an alert's room. With 6,300 of 7,000 silent in the simulation, all 6,000 pages opened at the beat at which their wait had run.
 
+## More than one report can list
+
+With 600 origins down on one HAProxy, the agent gave up the whole expression ([bug 3301](bugs/bug-3301-over-500-at-fault-on-one-server.md)). These were weighed by argument.
+
+| option | result |
+| --- | --- |
+| Raise the limits of a report. | Origins fail for a whole site at once. 200 proxies would send their relay 8 MB in one beat, and lose every other query's values with it. |
+| Report the first 500, and mark the list as cut. | Rankings, quantiles, last reports and replays read the same row, and each would be wrong until it knew the mark. |
+| **Stay missing, and have the agent give the list when it is asked.** | No reader of a report changes. The cost is bounded by the same 16 turns a beat, and is nothing in calm. |
+
+The agent already kept a streak for each series of a condition, so that is the list, and each part says since when its series have held. No `StreakRequest` is needed, of which a relay passes only 100 a second.
+A report says only that the list certainly has series, which is evidence enough for an alert without a `for` to fire.
+
+Two traps were seen before they were tested. A server's last report is from before it overflowed, so if it then died, a tolerance would have ended all its pages. And several coordinators ask one agent before the alert has a row,
+so they could use up its relay's allowance together at every beat. A read now goes on from the piece that it had reached.
+
+A rule that tests nothing, such as `failed_unit for 5m`, has no streaks until a coordinator asks for one. Keeping them for every list would have charged each ranking for it.
+
 ## What each change gains
 
 `WideIncidentsTest` has 1,500 series on 60 servers in two zones, and 320 silent servers of 700. Each row needs only its own change.

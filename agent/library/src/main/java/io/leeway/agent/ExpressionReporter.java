@@ -1,6 +1,7 @@
 package io.leeway.agent;
 
 import io.leeway.agent.series.ClockSlips;
+import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
 import io.leeway.agent.series.Sheet;
@@ -8,12 +9,14 @@ import io.leeway.agent.series.Streaks;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.protocol.datagram.ForgottenValues;
+import io.leeway.protocol.datagram.ListedSeries;
 import io.leeway.protocol.datagram.ReplayPiece;
 import io.leeway.protocol.datagram.ReplayRequest;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.Streak;
 import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.Readings;
@@ -70,9 +73,10 @@ final class ExpressionReporter {
   private final DroppedWindows droppedWindows = new DroppedWindows();
   private final DroppedWindows droppedOfQuestions = new DroppedWindows();
 
-  // The last reply about forgotten senders is kept, so that its pieces fit together.
-  private @Nullable ReplayRequest askedOfSenders;
-  private byte[] toldOfSenders = {};
+  private final RecentReplies replies = new RecentReplies();
+
+  /** What remains to be remembered of the last beat, which must not delay its report. */
+  private final List<Runnable> afterReport = new ArrayList<>(0);
 
   ExpressionReporter(SeriesStore store, GaugeSeries gauges) {
     this.store = store;
@@ -177,7 +181,8 @@ final class ExpressionReporter {
               store.charge(expression, ordered.token());
               gauges.atInstant().charge(expression, ordered.token());
             });
-    if (decoded.expression().filter(Streak::isKeptOf).isPresent()) {
+    if (conditions.containsKey(decoded.encoded().id())
+        || decoded.expression().filter(Streak::isKeptOf).isPresent()) {
       conditions.compute(
           decoded.encoded().id(),
           (id, known) -> new Condition(row, known == null ? new Streaks() : known.streaks()));
@@ -210,23 +215,43 @@ final class ExpressionReporter {
   }
 
   Streak replyTo(StreakRequest request, long incarnation) {
-    Condition condition = conditions.get(request.expression());
-    return condition == null
-        ? Streak.unknown(request, incarnation)
-        : condition.streaks().replyTo(request, incarnation);
+    return streaksOf(request.expression()).replyTo(request, incarnation);
+  }
+
+  /** Answers a request of {@link ListedSeries}. It returns null until it has a beat's list. */
+  @Nullable ReplayPiece replyOfSeries(ReplayRequest request, long incarnation) {
+    return replies.pieceOf(
+        request,
+        incarnation,
+        () -> {
+          ListedSeries part = streaksOf(request.expression()).listFrom(request.fromUs());
+          return part == null ? null : part.toBytes();
+        });
   }
 
   /** Answers a request of {@link ForgottenValues}. It returns null if it cannot at this moment. */
   @Nullable ReplayPiece replyOfSenders(ReplayRequest request, TimeFix now, long incarnation) {
-    if (request.offset() == 0 || !request.withOffset(0).equals(askedOfSenders)) {
-      ForgottenValues values = readForgotten(request, now);
-      if (values == null) {
-        return null;
-      }
-      askedOfSenders = request.withOffset(0);
-      toldOfSenders = values.toBytes();
+    return replies.pieceOf(
+        request,
+        incarnation,
+        () -> {
+          ForgottenValues values = readForgotten(request, now);
+          return values == null ? null : values.toBytes();
+        });
+  }
+
+  /** Only a question shows that a list which tests nothing is an alert's, and needs streaks. */
+  private Streaks streaksOf(long expression) {
+    Condition condition = conditions.get(expression);
+    Ordered ordered = byId.get(expression);
+    if (condition != null) {
+      return condition.streaks();
+    } else if (ordered != null
+        && ordered.decoded().expression().filter(Streak::mayBeKeptOf).isPresent()) {
+      conditions.put(expression, new Condition(0, new Streaks()));
+      evaluateAll();
     }
-    return ReplayPiece.of(request, incarnation, toldOfSenders);
+    return new Streaks();
   }
 
   private @Nullable ForgottenValues readForgotten(ReplayRequest request, TimeFix now) {
@@ -266,13 +291,34 @@ final class ExpressionReporter {
   /** Reads the first report of a beat, and remembers of which series each condition held. */
   @Nullable EncodedReadings readBeat(long fromUs, long untilUs, long beatUs, Timetable timetable) {
     EncodedReadings encoded = read(fromUs, untilUs);
-    for (Condition condition : conditions.values()) {
-      Readings readings = READINGS.get();
-      if (readings.reason(condition.row()) == null) {
-        condition.streaks().note(readings.values(), condition.row(), beatUs, timetable);
-      }
-    }
+    Readings readings = READINGS.get();
+    conditions.forEach(
+        (id, condition) -> {
+          Unknown reason = readings.reason(condition.row());
+          if (reason == null) {
+            condition.streaks().note(readings.values(), condition.row(), beatUs, timetable);
+          } else if (reason == Unknown.LIST_OVERFLOWS) {
+            afterReport.add(
+                () -> noteOverflow(id, condition.streaks(), fromUs, untilUs, beatUs, timetable));
+          }
+        });
     return encoded;
+  }
+
+  /** Remembers the series of the conditions that the report which was just sent had no room for. */
+  void onReportSent() {
+    afterReport.forEach(Runnable::run);
+    afterReport.clear();
+  }
+
+  private void noteOverflow(
+      long id, Streaks streaks, long fromUs, long untilUs, long beatUs, Timetable timetable) {
+    int taken = conditions.values().stream().mapToInt(it -> it.streaks().size()).sum();
+    int room = SeriesLimits.SERIES_AT_FAULT - taken + streaks.size();
+    Optional.ofNullable(byId.get(id))
+        .flatMap(ordered -> ordered.decoded().expression())
+        .map(expression -> store.readOverflow(expression, fromUs, untilUs, room))
+        .ifPresent(all -> streaks.note(all, 0, beatUs, timetable));
   }
 
   private static Decoded decode(EncodedExpression encoded) {

@@ -11,6 +11,7 @@ import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.KinshipReply;
+import io.leeway.protocol.datagram.ListedSeries;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;
@@ -377,12 +378,15 @@ public final class Source implements StateMachine {
   }
 
   private void onReplayRequest(InetSocketAddress from, ReplayRequest request) {
-    if (!ForgottenValues.areAskedBy(request)) {
-      port.send(from, pastReports.replyTo(request, incarnation));
-      return;
+    Datagram reply;
+    if (ListedSeries.areAskedBy(request)) {
+      reply = expressions.replyOfSeries(request, incarnation);
+    } else if (ForgottenValues.areAskedBy(request)) {
+      TimeFix now = time.read();
+      reply = now == null ? null : expressions.replyOfSenders(request, now, incarnation);
+    } else {
+      reply = pastReports.replyTo(request, incarnation);
     }
-    TimeFix now = time.read();
-    Datagram reply = now == null ? null : expressions.replyOfSenders(request, now, incarnation);
     if (reply != null) {
       port.send(from, reply);
     }
@@ -601,6 +605,7 @@ public final class Source implements StateMachine {
             expressions.questionIds());
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
     pastReports.note(report, isNewBeat);
+    expressions.onReportSent();
   }
 
   /** The filters are polled first, so that a spike which has just happened is in this report. */

@@ -89,6 +89,7 @@ final class ZoneReadings {
   static boolean overflows(int reading) {
     Unknown reason = reasonOf(reading);
     return reason == Unknown.TOO_MANY_KEYS
+        || reason == Unknown.LIST_OVERFLOWS
         || reason == Unknown.KEY_TOO_LARGE
         || reason == Unknown.TOO_MANY_SERIES;
   }

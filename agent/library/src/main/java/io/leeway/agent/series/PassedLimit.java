@@ -32,7 +32,7 @@ public enum PassedLimit {
     return switch (reason) {
       case TOO_MANY_SERIES -> Optional.of(lacksRoom ? WINDOWS : SERIES);
       case TOO_MUCH_WORK -> Optional.of(WORK);
-      case TOO_MANY_KEYS -> Optional.of(GROUPS);
+      case TOO_MANY_KEYS, LIST_OVERFLOWS -> Optional.of(GROUPS);
       case KEY_TOO_LARGE -> Optional.of(LABELS);
       default -> Optional.empty();
     };

@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
@@ -10,9 +12,12 @@ import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +57,22 @@ final class ResultLog {
       Key[] keys,
       double[] ends,
       @Nullable Operands operands,
-      Tape.@Nullable Part tape) {}
+      Tape.@Nullable Part tape,
+      @Nullable Overflow overflow) {
+    Result(
+        long sinceUs,
+        long freshUntilUs,
+        @Nullable Unknown problem,
+        Key[] keys,
+        double[] ends,
+        @Nullable Operands operands,
+        Tape.@Nullable Part tape) {
+      this(sinceUs, freshUntilUs, problem, keys, ends, operands, tape, null);
+    }
+  }
+
+  /** A result that no report has room for. Its keys are made only if it is read. */
+  record Overflow(int size, Supplier<Key[]> keys) {}
 
   private final Clock clock;
   private final ReportedNaN nan;
@@ -83,6 +103,56 @@ final class ResultLog {
   synchronized void addUnknown(Unknown problem) {
     leaveTape();
     append(new Result(clock.monotonicUs(), Long.MAX_VALUE, problem, NO_KEYS, NO_ENDS, null, null));
+  }
+
+  synchronized void addOverflow(Overflow overflow, double[] ends, long freshUntilUs) {
+    leaveTape();
+    long nowUs = clock.monotonicUs();
+    append(
+        new Result(
+            nowUs, freshUntilUs, Unknown.LIST_OVERFLOWS, NO_KEYS, ends, null, null, overflow));
+  }
+
+  /**
+   * Returns one row with all the series of an instant whose reading overflowed. It returns null if
+   * it did not, if there are more than so many, or if two have one key.
+   */
+  @Nullable Rows readOverflow(long fromUs, long untilUs, int most) {
+    List<Result> standing = overflowsDuring(fromUs, untilUs);
+    Rows rows = new Rows(new KeyTable());
+    int start = rows.nextCell();
+    for (Result result : standing) {
+      Overflow overflow = requireNonNull(result.overflow);
+      Key[] keys = overflow.size() > most ? NO_KEYS : overflow.keys().get();
+      if (new HashSet<>(Arrays.asList(keys)).size() < overflow.size()) {
+        return null;
+      }
+      Result whole = new Result(0, 0, null, keys, result.ends, null, null);
+      synchronized (this) {
+        if (rows.nextCell() == start) {
+          addCells(whole, rows);
+        } else {
+          widen(rows, start, whole);
+        }
+        numberedKeys = NO_KEYS;
+        table = null;
+      }
+    }
+    rows.close(0);
+    return standing.isEmpty() ? null : rows;
+  }
+
+  /** Returns the results that stood during an instant, or none unless they all overflowed. */
+  private synchronized List<Result> overflowsDuring(long fromUs, long untilUs) {
+    List<Result> standing = standingDuring(fromUs, untilUs);
+    long stoodUntilUs = untilUs;
+    for (Result result : standing) {
+      if (result.overflow == null || result.freshUntilUs < stoodUntilUs) {
+        return List.of();
+      }
+      stoodUntilUs = result.sinceUs;
+    }
+    return stoodUntilUs < fromUs ? standing : List.of();
   }
 
   /** Returns why its newest result is unknown, or null if it is not. */
@@ -121,7 +191,9 @@ final class ResultLog {
               ? null
               : result.operands.evaluate(reading, Math.max(fromUs, result.sinceUs), stoodUntilUs);
       Result held = again == null ? result : again.newest();
-      if (held.problem != null) {
+      if (held.overflow != null && overflowsDuring(fromUs, untilUs).isEmpty()) {
+        return Unknown.TOO_MANY_KEYS;
+      } else if (held.problem != null) {
         return held.problem;
       } else if (isFirst) {
         addCells(held, into);

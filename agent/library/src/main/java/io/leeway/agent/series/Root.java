@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -344,12 +345,14 @@ final class Root {
     int[] indexes = values.presentIndexes();
     if (all != series || !Arrays.equals(indexes, present)) {
       if (indexes.length > ExpressionReading.MAX_KEYS) {
-        log.addUnknown(Unknown.TOO_MANY_KEYS);
+        logOverflow(all, indexes, values);
         return;
       }
       findKeys(all, indexes, graph.nowUs());
     }
-    if (problemWithKeys != null) {
+    if (problemWithKeys == Unknown.TOO_MANY_KEYS) {
+      logOverflow(all, indexes, values);
+    } else if (problemWithKeys != null) {
       log.addUnknown(problemWithKeys);
     } else {
       Operands operands = top.readsGauge() ? new Operands(expression, top, graph.nowUs()) : null;
@@ -363,6 +366,24 @@ final class Root {
       log.add(keys, ends, top.freshUntilUs, operands);
       hasHadAValue = true;
     }
+  }
+
+  /** A list that no report has room for is kept, since an alert may ask for it part by part. */
+  private void logOverflow(Labels[] all, int[] indexes, Values values) {
+    Node top = top();
+    if (!Streak.mayBeKeptOf(expression)
+        || top.readsGauge()
+        || Arrays.stream(indexes).allMatch(i -> Arithmetic.isUnknown(values.get(i)))) {
+      log.addUnknown(Unknown.TOO_MANY_KEYS);
+      return;
+    }
+    double[] allEnds = new double[2 * indexes.length];
+    for (int i = 0; i < indexes.length; i++) {
+      allEnds[2 * i] = values.lo(indexes[i]);
+      allEnds[2 * i + 1] = values.hi(indexes[i]);
+    }
+    Supplier<Key[]> allKeys = () -> at(indexes, all).stream().map(this::keyOf).toArray(Key[]::new);
+    log.addOverflow(new ResultLog.Overflow(indexes.length, allKeys), allEnds, top.freshUntilUs);
   }
 
   /** A series that stays keeps its key, which the log and the reports' dictionary also hold. */

@@ -31,6 +31,9 @@ public final class SeriesLimits {
   /** What one series costs in each part of an expression, in its value and its indexes. */
   static final int CELLS_PER_PART = 8;
 
+  /** A list that overflows a report is remembered if all conditions then have no more series. */
+  public static final int SERIES_AT_FAULT = 20_000;
+
   private SeriesLimits() {}
 
   /**

@@ -392,6 +392,16 @@ public final class SeriesStore {
     return readerOfLog(expression, null);
   }
 
+  /**
+   * Returns one row with all the series of an expression whose reading overflowed, given the very
+   * object that was set. It returns null if they are more than so many, or cannot be told apart.
+   */
+  public @Nullable Rows readOverflow(
+      ServerExpression expression, long fromUs, long untilUs, int most) {
+    Demand demand = demands.get(expression);
+    return demand == null ? null : demand.log().readOverflow(fromUs, untilUs, most);
+  }
+
   /** Renews the small allowance of work that readers share, since a report waits for them. */
   public void beginReport() {
     readingBudget.beginEvaluation(true);

@@ -1,12 +1,19 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.datagram.ListedSeries;
 import io.leeway.protocol.datagram.Streak;
 import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers since when one condition has held of each series, and when it last failed. A "for" asks
@@ -15,12 +22,17 @@ import java.util.Map;
 public final class Streaks {
   private static final long NEVER = Long.MIN_VALUE;
 
+  /** A part of a list takes about 19 datagrams, so that five coordinators may ask in one second. */
+  private static final int BYTES_PER_PART = 22_000;
+
   private static final class OfSeries {
     final long id;
     final long failedAtUs;
     long heldFromUs;
     long heldAtUs = NEVER;
     long listedAtUs;
+    double lo;
+    double hi;
 
     OfSeries(Key key, long failedAtUs) {
       this.id = StreakRequest.idOf(key);
@@ -43,6 +55,8 @@ public final class Streaks {
     for (int cell = rows.start(row); cell < rows.end(row); cell++) {
       OfSeries series = byKey.computeIfAbsent(rows.keyOf(cell), key -> new OfSeries(key, readAtUs));
       series.listedAtUs = beatUs;
+      series.lo = rows.lo(cell);
+      series.hi = rows.hi(cell);
       if (rows.surely(cell) > 0) {
         boolean goesOn = series.heldAtUs == beatUs - timetable.beatUs();
         series.heldFromUs = goesOn ? series.heldFromUs : beatUs;
@@ -58,6 +72,35 @@ public final class Streaks {
   /** Vouches for no beat so far, since the clock that timed them was wrong. */
   public void interrupt() {
     byKey.values().forEach(series -> series.heldAtUs = NEVER);
+  }
+
+  /** Returns the series of the latest beat from an id on, or null if no beat has been read. */
+  public @Nullable ListedSeries listFrom(long firstId) {
+    if (readAtUs == NEVER) {
+      return null;
+    }
+    List<Map.Entry<Key, OfSeries>> rest =
+        byKey.entrySet().stream()
+            .filter(it -> it.getValue().id >= firstId && it.getKey().isReportable())
+            .sorted(Comparator.comparingLong(it -> it.getValue().id))
+            .toList();
+    List<ListedSeries.Series> part = new ArrayList<>();
+    WireWriter written = new WireWriter();
+    for (Map.Entry<Key, OfSeries> next : rest) {
+      OfSeries one = next.getValue();
+      if (written.size() > BYTES_PER_PART) {
+        return new ListedSeries(readAtUs, part, one.id);
+      }
+      long heldFromUs = one.heldAtUs == readAtUs ? one.heldFromUs : Long.MAX_VALUE;
+      part.add(new ListedSeries.Series(next.getKey(), new Range(one.lo, one.hi), heldFromUs));
+      part.get(part.size() - 1).write(written);
+    }
+    return new ListedSeries(readAtUs, part, ListedSeries.FIRST_ID);
+  }
+
+  /** Counts the series that it remembers. */
+  public int size() {
+    return byKey.size();
   }
 
   public Streak replyTo(StreakRequest request, long incarnation) {

@@ -7,6 +7,7 @@ import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.function.Predicate;
 
 /**
  * The reply to a {@link StreakRequest}: what an agent saw at the beats up to that of the request,
@@ -24,12 +25,19 @@ public record Streak(StreakRequest request, long incarnation, long failedAtUs, l
 
   /** Returns whether an expression lists each series of which some condition holds. */
   public static boolean isKeptOf(ServerExpression expression) {
+    return isList(expression, root -> root.parts().stream().anyMatch(Streak::dropsSeries));
+  }
+
+  /** Returns whether an expression lists series. Agents keep their streaks once they are asked. */
+  public static boolean mayBeKeptOf(ServerExpression expression) {
+    return isList(expression, root -> true);
+  }
+
+  private static boolean isList(ServerExpression expression, Predicate<Aggregation> test) {
     return expression instanceof Aggregation root
         && (root.function() == Aggregation.Function.MAX
             || root.function() == Aggregation.Function.MIN)
-        && (root.by().equals(LabelChoice.ALL)
-            ? root.parts().stream().anyMatch(Streak::dropsSeries)
-            : isKeptOf(root.operand()));
+        && (root.by().equals(LabelChoice.ALL) ? test.test(root) : isList(root.operand(), test));
   }
 
   private static boolean dropsSeries(ServerExpression part) {

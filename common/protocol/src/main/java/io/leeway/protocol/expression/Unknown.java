@@ -21,7 +21,9 @@ public enum Unknown {
   /**
    * None of the server's inputs has shown the metrics, but one that was never read may have any.
    */
-  INPUT_UNREAD("an input has never been read");
+  INPUT_UNREAD("an input has never been read"),
+  /** The expression lists series, and certainly has some. The agent gives them when it is asked. */
+  LIST_OVERFLOWS("the expression has more series than a report can list");
 
   private final String explanation;
 

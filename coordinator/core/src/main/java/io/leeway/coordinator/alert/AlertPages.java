@@ -12,6 +12,7 @@ import io.leeway.coordinator.alert.UnlistedSeries.Offender;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.link.evidence.SeriesTold;
@@ -205,9 +206,12 @@ final class AlertPages {
           answer.withAlerts(
               group -> decisions.getOrDefault(Labels.of(group.labels()), AlertDecision.UNKNOWN),
               unlisted ->
-                  areAllSeen
-                      ? tell(sightings.of(unlisted), underOverflow(sightings.ofUnlisted(unlisted)))
-                      : AlertDecision.UNKNOWN);
+                  ownServers.firesUnlisted(unlisted)
+                      ? fireUnlisted()
+                      : areAllSeen
+                          ? tell(
+                              sightings.of(unlisted), underOverflow(sightings.ofUnlisted(unlisted)))
+                          : AlertDecision.UNKNOWN);
       long instantUs = answer.timestampUs();
       for (Page row : pages.of(query.id()).values()) {
         if (row.equals(overflow) && !sightings.hidesGroups()) {
@@ -250,9 +254,17 @@ final class AlertPages {
       roomlessSinceUs = roomless;
     }
 
+    private AlertDecision fireUnlisted() {
+      isOverflowClear = false;
+      return new AlertDecision(AlertState.FIRING, Basis.ALL);
+    }
+
     private AlertDecision decide(Answer.Group group) {
       Page row = pages.rowOf(query.id(), group.labels());
-      Sighting seen = sightings.of(group.result());
+      Sighting seen =
+          ownServers.outlastsLastReport(row) && group.result().alert() != AlertState.FIRING
+              ? sightings.undecided()
+              : sightings.of(group.result());
       OptionalLong endUs = endOf(row, seen);
       boolean mayEnd =
           endUs.isPresent() || (seen.finding().holds() == Truth.FALSE && !seen.fires());

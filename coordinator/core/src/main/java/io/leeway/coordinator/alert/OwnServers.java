@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Result;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class OwnServers {
   private final Expression expression;
   private final boolean listsMissingServers;
+  private final boolean hasAWait;
   private final Answer answer;
   private final Catalog catalog;
   private final @Nullable UnlistedSeries series;
@@ -33,6 +36,7 @@ final class OwnServers {
   OwnServers(Query query, Answer answer, Catalog catalog, @Nullable UnlistedSeries series) {
     this.expression = query.expression();
     this.listsMissingServers = requireNonNull(query.alert()).countsSilence();
+    this.hasAWait = query.alert().forUs() > 0;
     this.answer = answer;
     this.catalog = catalog;
     this.series = series;
@@ -51,9 +55,10 @@ final class OwnServers {
     if (roster == null) {
       return OptionalLong.empty();
     } else if (answer.result().coverage().missing().sources().contains(server)) {
-      return (listsMissingServers || isUnlisted(row)) && isOnlyExpected(server, roster)
-          ? now
-          : OptionalLong.empty();
+      if ((listsMissingServers || isUnlisted(row)) && isOnlyExpected(server, roster)) {
+        return now;
+      }
+      return series == null ? OptionalLong.empty() : series.recoveryOfMissing(row, server);
     } else if (!isUnlisted(row)) {
       return OptionalLong.empty();
     }
@@ -62,6 +67,33 @@ final class OwnServers {
       return now;
     }
     return series == null ? OptionalLong.empty() : series.recoveryOf(row, zone, answer, catalog);
+  }
+
+  /**
+   * Returns whether a page was opened by a turn, and its server is missing. That server's last
+   * report may be from before its series overflowed, so it is no evidence that the page may end.
+   */
+  boolean outlastsLastReport(Page row) {
+    return row.isActive()
+        && row.value() != null
+        && answer
+            .result()
+            .coverage()
+            .missing()
+            .sources()
+            .contains(row.labels().get(Schema.INSTANCE));
+  }
+
+  /**
+   * Returns whether an alert without a wait fires of series that no report could list, as it does
+   * once some page stands for them.
+   */
+  boolean firesUnlisted(Result rest) {
+    return series != null
+        && !hasAWait
+        && rest.coverage().missing().living().stream().anyMatch(MissingMembers.Part::overflow)
+        && catalog.pages().of(answer.query()).values().stream()
+            .anyMatch(row -> row.phase() == Page.Phase.OPEN);
   }
 
   /** A server that has had a page, and is now known only from the inventory, has been retired. */

@@ -90,8 +90,8 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     this.self = self;
     this.lastReports = lastReports;
     this.gaps = new GapInquiries(self, links);
-    this.turns = new SeriesTurns(self, links);
     this.replays = new ReplayInquiries(self, links, failures);
+    this.turns = new SeriesTurns(self, links, replays);
     this.latestTimeUs = latestTimeUs;
     this.failures = failures;
   }

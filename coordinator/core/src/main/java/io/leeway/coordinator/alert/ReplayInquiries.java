@@ -21,7 +21,6 @@ import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
-import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -67,7 +66,7 @@ final class ReplayInquiries {
   /** One agent's values as they come, piece by piece, for all that want them. */
   private static final class Fetch {
     final Map<Inquiry, Replay.Question> inquiries = new LinkedHashMap<>();
-    final List<Consumer<ForgottenValues>> readers = new ArrayList<>(0);
+    final List<Consumer<Bytes>> readers = new ArrayList<>(0);
     final List<Bytes> pieces = new ArrayList<>();
     int offset;
     int totalBytes;
@@ -128,10 +127,15 @@ final class ReplayInquiries {
       long instantUs,
       Timetable timetable,
       Consumer<ForgottenValues> reader) {
+    ask(request, instantUs, timetable, reply -> reader.accept(ForgottenValues.of(decode(reply))));
+  }
+
+  /** Makes any request. If it is made again at a later beat, it goes on from where it had got. */
+  void ask(ReplayRequest request, long instantUs, Timetable timetable, Consumer<Bytes> reader) {
     advanceTo(instantUs, timetable);
     Fetch fetch = fetches.computeIfAbsent(request, first -> new Fetch());
     fetch.readers.add(reader);
-    if (fetch.readers.size() == 1) {
+    if (fetch.readers.size() == 1 || fetch.askedAtUs != beatUs) {
       request(request, fetch);
     }
   }
@@ -261,16 +265,20 @@ final class ReplayInquiries {
     fetch.pieces.add(piece.bytes());
     if (fits
         && fetch.offset < fetch.totalBytes
-        && piece.bytes().length() >= Datagram.MAX_BYTES / 4
-        && budget.tryTake(elapsedUs)) {
-      request(first, fetch);
-      return;
+        && piece.bytes().length() >= Datagram.MAX_BYTES / 4) {
+      if (budget.tryTake(elapsedUs)) {
+        request(first, fetch);
+        return;
+      } else if (fetch.inquiries.isEmpty()) {
+        return;
+      }
     }
     fetches.remove(first);
     boolean isWhole = fits && fetch.offset == fetch.totalBytes;
-    Map<Long, List<KeyedValue>> byBeat = isWhole ? decode(fetch.pieces) : Map.of();
+    Bytes reply = Bytes.of(isWhole ? Bytes.join(fetch.pieces).array() : new byte[0]);
+    Map<Long, List<KeyedValue>> byBeat = fetch.inquiries.isEmpty() ? Map.of() : decode(reply);
     if (isWhole) {
-      fetch.readers.forEach(reader -> reader.accept(ForgottenValues.of(byBeat)));
+      fetch.readers.forEach(reader -> reader.accept(reply));
     }
     fetch.inquiries.forEach(
         (inquiry, question) -> {
@@ -283,9 +291,9 @@ final class ReplayInquiries {
   }
 
   /** An agent whose reply is malformed has told nothing. */
-  private static Map<Long, List<KeyedValue>> decode(List<Bytes> pieces) {
+  private static Map<Long, List<KeyedValue>> decode(Bytes reply) {
     try {
-      return WireReader.decode(Bytes.join(pieces), BeatValues::read);
+      return reply.decode(BeatValues::read);
     } catch (MalformedMessageException e) {
       return Map.of();
     }

@@ -4,21 +4,28 @@ import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Placement;
 import io.leeway.link.evidence.SeriesAsked;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.ReplayRequest;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Bytes;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Makes alerts take turns at asking the relays of this coordinator's own zones for series. However
- * many incidents there are, a beat then costs only a few small replies.
+ * Makes alerts take turns at asking for series, from the relays of this coordinator's own zones and
+ * from agents. However many incidents there are, a beat then costs only a few small replies.
  */
 final class SeriesTurns {
   static final int PER_BEAT = 16;
 
-  private record Turn(String query, int zone) {}
+  /** The server is empty in a turn that asks the relay. */
+  private record Turn(String query, int zone, String server) {}
 
   private final String self;
   private final Links links;
+  private final ReplayInquiries agents;
 
   /** Those that have had a turn since the last beat at which there was room for all. */
   private final Set<Turn> served = new HashSet<>();
@@ -27,7 +34,8 @@ final class SeriesTurns {
   private int taken;
   private boolean hasTurnedAway;
 
-  SeriesTurns(String self, Links links) {
+  SeriesTurns(String self, Links links, ReplayInquiries agents) {
+    this.agents = agents;
     this.self = self;
     this.links = links;
   }
@@ -39,6 +47,25 @@ final class SeriesTurns {
 
   /** Sends a request if it is the alert's turn in the zone. */
   void ask(String query, int zone, long atUs, Supplier<SeriesAsked> request) {
+    if (take(new Turn(query, zone, ""), atUs)) {
+      links.sendToZone(zone, request.get());
+    }
+  }
+
+  /** Asks an agent if it is the alert's turn there. The request is made from the asker's id. */
+  void askAgent(
+      String query,
+      Function<String, ReplayRequest> ofAsker,
+      long atUs,
+      Timetable timetable,
+      Consumer<Bytes> reader) {
+    ReplayRequest request = ofAsker.apply(self);
+    if (take(new Turn(query, request.zone(), request.source()), atUs)) {
+      agents.ask(request, atUs, timetable, reader);
+    }
+  }
+
+  private boolean take(Turn turn, long atUs) {
     if (atUs != beatUs) {
       if (!hasTurnedAway) {
         served.clear();
@@ -47,12 +74,12 @@ final class SeriesTurns {
       taken = 0;
       hasTurnedAway = false;
     }
-    Turn turn = new Turn(query, zone);
     if (taken == PER_BEAT) {
       hasTurnedAway |= !served.contains(turn);
     } else if (served.add(turn)) {
       taken++;
-      links.sendToZone(zone, request.get());
+      return true;
     }
+    return false;
   }
 }

@@ -40,8 +40,23 @@ import org.jspecify.annotations.Nullable;
  * the zone's servers, a few at a beat, so that every series at fault gets a page and loses it.
  */
 final class UnlistedSeries {
-  /** A series of which the condition held at a beat, as its own server reported. */
-  record Offender(SortedMap<String, String> group, Labels series, Range value, long instantUs) {
+  /**
+   * A series of which the condition held at a beat, as its own server reported.
+   *
+   * @param heldFromUs the beat from which it had held at every one, or {@link #UNTOLD}
+   */
+  record Offender(
+      SortedMap<String, String> group,
+      Labels series,
+      Range value,
+      long instantUs,
+      long heldFromUs) {
+    static final long UNTOLD = Long.MAX_VALUE;
+
+    Offender(SortedMap<String, String> group, Labels series, Range value, long instantUs) {
+      this(group, series, value, instantUs, UNTOLD);
+    }
+
     String server() {
       return series.get(Schema.INSTANCE);
     }
@@ -57,6 +72,7 @@ final class UnlistedSeries {
   private final Term term;
   private final Subjects subjects;
   private final SeriesTurns turns;
+  private final OverflowingServers overflowing;
 
   /* These are by the zone's number. */
   private final Map<Integer, SeriesTold> unread = new TreeMap<>();
@@ -69,6 +85,7 @@ final class UnlistedSeries {
     this.term = term;
     this.subjects = new Subjects(term);
     this.turns = turns;
+    this.overflowing = new OverflowingServers(expression, term, subjects, turns);
   }
 
   /** Returns null unless each of the alert's series is judged by its own agent alone. */
@@ -110,6 +127,7 @@ final class UnlistedSeries {
     long freshUs = answer.timestampUs() - FRESH_BEATS * catalog.settings().timetable().beatUs();
     readings.values().removeIf(reading -> reading.instantUs() < freshUs);
     offenders.removeIf(offender -> offender.instantUs() < freshUs);
+    offenders.addAll(overflowing.follow(answer, catalog));
     Roster roster = isCut(answer) ? catalog.rosters().at(answer.timestampUs()) : null;
     if (roster != null) {
       roster.zones().forEach(zone -> ask(zone, answer, catalog));
@@ -126,6 +144,11 @@ final class UnlistedSeries {
             && !reading.groups().contains(row.labels())
         ? OptionalLong.of(reading.instantUs())
         : OptionalLong.empty();
+  }
+
+  /** The same, for a server that is missing, as it is while its series overflow its reports. */
+  OptionalLong recoveryOfMissing(Page row, String server) {
+    return overflowing.recoveryOf(row, server);
   }
 
   static boolean isCut(Answer answer) {

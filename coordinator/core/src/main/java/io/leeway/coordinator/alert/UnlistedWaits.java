@@ -55,16 +55,23 @@ final class UnlistedWaits {
     if (forUs == 0) {
       return found;
     }
+    Timetable timetable = catalog.settings().timetable();
+    List<Offender> due = new ArrayList<>(0);
     for (Offender offender : found) {
-      Labels group = Labels.of(offender.group());
-      if (byGroup.size() < MAX_WAITS && Gap.isCondition(term)) {
-        byGroup.computeIfAbsent(group, first -> new Wait(offender, query.sinceUs())).offender =
+      if (offender.heldFromUs() != Offender.UNTOLD) {
+        long sinceUs = Math.max(offender.heldFromUs(), query.sinceUs());
+        if (sinceUs <= timetable.beatAtOrBefore(offender.instantUs() - forUs)) {
+          due.add(offender);
+        }
+      } else if (byGroup.size() < MAX_WAITS) {
+        // An agent keeps the streaks of a list that tests nothing only once it has been asked.
+        long sinceUs = Gap.isCondition(term) ? query.sinceUs() : Long.MIN_VALUE;
+        byGroup.computeIfAbsent(Labels.of(offender.group()), first -> new Wait(offender, sinceUs))
+                .offender =
             offender;
       }
     }
-    Timetable timetable = catalog.settings().timetable();
     long beatUs = timetable.beatAtOrBefore(answer.timestampUs());
-    List<Offender> due = new ArrayList<>(0);
     List<GapInquiries.Inquiry> inquiries = new ArrayList<>(0);
     for (Iterator<Wait> waits = byGroup.values().iterator(); waits.hasNext(); ) {
       Wait wait = waits.next();
@@ -79,7 +86,7 @@ final class UnlistedWaits {
       } else if (asked != null && asked.isTold()) {
         long heldAtUs = asked.lastBeatUs() + timetable.beatUs();
         wait.asked = null;
-        wait.sinceUs = Math.max(wait.sinceUs, asked.heldFromUs());
+        wait.sinceUs = Math.max(Math.max(wait.sinceUs, query.sinceUs()), asked.heldFromUs());
         if (wait.sinceUs <= timetable.beatAtOrBefore(heldAtUs - forUs)) {
           due.add(new Offender(offender.group(), offender.series(), offender.value(), heldAtUs));
           waits.remove();

@@ -17,6 +17,7 @@ import java.util.List;
  * @param wereHeard whether they count as silent only because their reports could not be used
  * @param areUnread whether they lack a value only because of inputs that have never been read
  * @param areFilling whether their agents have begun on the term, and wait for its windows to fill
+ * @param overflow whether they certainly have series, and more than their reports can list
  */
 public record Absence(
     int zone,
@@ -25,10 +26,18 @@ public record Absence(
     boolean awaited,
     boolean wereHeard,
     boolean areUnread,
-    boolean areFilling) {
+    boolean areFilling,
+    boolean overflow) {
   public Absence(int zone, Positions sources, Reason reason, boolean awaited, boolean wereHeard) {
     this(
-        zone, sources, reason, awaited, wereHeard, /* areUnread= */ false, /* areFilling= */ false);
+        zone,
+        sources,
+        reason,
+        awaited,
+        wereHeard,
+        /* areUnread= */ false,
+        /* areFilling= */ false,
+        /* overflow= */ false);
   }
 
   /** Of members whose agents gave a reason. */
@@ -40,7 +49,8 @@ public record Absence(
         /* awaited= */ false,
         /* wereHeard= */ false,
         given == Unknown.INPUT_UNREAD,
-        given == Unknown.WINDOW_FILLING);
+        given == Unknown.WINDOW_FILLING,
+        given == Unknown.LIST_OVERFLOWS);
   }
 
   public Absence(int zone, Positions sources, Reason reason, boolean awaited) {
@@ -86,13 +96,25 @@ public record Absence(
   public void write(WireWriter out) {
     out.unsigned(zone);
     out.shared(sources, CompactPositions::write);
-    out.choice(reason).flag(awaited).flag(wereHeard).flag(areUnread).flag(areFilling);
+    out.choice(reason)
+        .flag(awaited)
+        .flag(wereHeard)
+        .flag(areUnread)
+        .flag(areFilling)
+        .flag(overflow);
   }
 
   public static Absence read(WireReader in) {
     int zone = in.index();
     Positions sources = in.shared(Positions.class, CompactPositions::read);
     return new Absence(
-        zone, sources, in.choice(Reason.values()), in.flag(), in.flag(), in.flag(), in.flag());
+        zone,
+        sources,
+        in.choice(Reason.values()),
+        in.flag(),
+        in.flag(),
+        in.flag(),
+        in.flag(),
+        in.flag());
   }
 }

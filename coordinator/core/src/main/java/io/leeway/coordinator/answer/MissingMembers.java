@@ -41,6 +41,7 @@ public final class MissingMembers {
    * @param wereHeard whether they count as silent only because their reports could not be used
    * @param areUnread whether they lack a value only because of inputs that have never been read
    * @param mayHaveAll whether they are unread, and no member that reported has any of the series
+   * @param overflow whether they certainly have series, and more than their reports can list
    */
   public record Part(
       Zone zone,
@@ -50,7 +51,8 @@ public final class MissingMembers {
       boolean awaited,
       boolean wereHeard,
       boolean areUnread,
-      boolean mayHaveAll) {
+      boolean mayHaveAll,
+      boolean overflow) {
     public Part(Zone zone, Positions sources, Reason reason, Assumption assumed) {
       this(
           zone,
@@ -60,7 +62,8 @@ public final class MissingMembers {
           /* awaited= */ false,
           /* wereHeard= */ false,
           /* areUnread= */ false,
-          /* mayHaveAll= */ false);
+          /* mayHaveAll= */ false,
+          /* overflow= */ false);
     }
 
     public String id(int member) {
@@ -96,7 +99,8 @@ public final class MissingMembers {
           awaited,
           wereHeard,
           areUnread,
-          mayHaveAll);
+          mayHaveAll,
+          overflow);
     }
 
     public Stream<String> ids() {

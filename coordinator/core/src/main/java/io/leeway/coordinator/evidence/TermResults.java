@@ -191,7 +191,8 @@ final class TermResults {
               absence.awaited(),
               absence.wereHeard(),
               absence.areUnread(),
-              absence.areUnread() && hasNoSeries(term, overReported)));
+              absence.areUnread() && hasNoSeries(term, overReported),
+              absence.overflow()));
       unlisted -= absence.sources().size();
       givenUp += absence.awaited() ? 0 : absence.sources().size();
     }

@@ -18,7 +18,8 @@ class SeriesTurnsTest implements Links {
 
   @Test
   void everyAlertGetsATurnInEveryZoneAndNoBeatHasMoreThanItsShare() {
-    SeriesTurns turns = new SeriesTurns("c1", this);
+    SeriesTurns turns =
+        new SeriesTurns("c1", this, new ReplayInquiries("c1", this, (work, e) -> {}));
     Subject subject =
         new Subjects(Query.parse("used > 90").expression().terms().get(0))
             .of(Zone.empty(0, "ams"), Positions.NONE);

@@ -206,6 +206,7 @@ class KnownReportsTest {
             awaited,
             false,
             false,
+            false,
             false);
     return new MissingMembers(positions.length, List.of(part));
   }

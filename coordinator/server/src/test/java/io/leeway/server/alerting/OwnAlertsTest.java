@@ -297,7 +297,8 @@ class OwnAlertsTest {
             /* awaited= */ false,
             /* wereHeard= */ false,
             /* areUnread= */ true,
-            /* mayHaveAll= */ true);
+            /* mayHaveAll= */ true,
+            /* overflow= */ false);
     return Result.unavailable(Reason.VALUE_UNKNOWN)
         .withCoverage(new Coverage(3, new MissingMembers(1, List.of(unread)), true, 0))
         .withAlert(new AlertDecision(AlertState.CLEAR, Basis.REPORTED));

@@ -59,8 +59,6 @@ class WideIncidentsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "Bug 3301: an expression with over 500 groups on one server is unknown as a whole")
   void aProxyWith600OriginsDownPages() {
     Map<String, Double> origins = new HashMap<>();
     IntStream.range(0, 600).forEach(origin -> origins.put("origin" + origin, 1.0));
@@ -69,6 +67,73 @@ class WideIncidentsTest {
     fleet.runBeats(8);
 
     assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.FIRING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "is_down == 1",
+        "is_down == 1 tolerate 1 missing",
+        "is_down == 1 for 20s tolerate 1 missing"
+      })
+  void eachOriginOfAProxyHasAPageUntilItRecoversThoughNoReportCanListThem(String rule) {
+    SourceHost proxy = fleet.addServer("proxy", "a");
+    showOrigins(fleet.addServer("well", "b"), 0);
+    showOrigins(proxy, 0);
+    fleet.put("q", rule);
+    fleet.runBeats(4);
+
+    showOrigins(proxy, 1_500);
+    fleet.runBeats(24);
+    assertThat(pages()).hasSize(1_500);
+
+    showOrigins(proxy, 700);
+    fleet.runBeats(14);
+    assertThat(pages()).hasSize(700);
+
+    proxy.kill();
+    fleet.runBeats(20);
+    assertThat(pages()).hasSize(700);
+
+    proxy.start();
+    showOrigins(proxy, 0);
+    fleet.runBeats(10);
+    assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  void anOriginThatNoReportListsWaitsForItsWholeForAfterADip() {
+    SourceHost proxy = fleet.addServer("proxy", "a");
+    showOrigins(proxy, 601);
+    fleet.put("q", "is_down == 1 for 36s");
+    fleet.runBeats(12);
+    showOrigins(proxy, 600);
+    fleet.runBeats(1);
+    showOrigins(proxy, 601);
+
+    fleet.runBeats(6);
+    assertThat(pages()).isEmpty();
+    fleet.runBeats(13);
+    assertThat(pages()).hasSize(600);
+    fleet.runBeats(7);
+    assertThat(pages()).hasSize(601);
+  }
+
+  @Test
+  void manyProxiesTakeTurns() {
+    IntStream.range(0, 7).forEach(n -> showOrigins(fleet.addServer("p" + n, "z" + n % 2), 510));
+    fleet.put("q", "is_down == 1");
+    fleet.runBeats(20);
+
+    assertThat(pages()).hasSize(7 * 510);
+  }
+
+  @Test
+  void everySeriesPagesAfterAWaitThoughTheRuleTestsNothing() {
+    beginIncident("used for 20s");
+    fleet.runBeats(30);
+
+    assertThat(pages()).hasSize(SERVERS * DISKS);
   }
 
   @Test
@@ -135,6 +200,12 @@ class WideIncidentsTest {
     fleet.runBeats(24);
 
     assertThat(pages().size()).isEqualTo(SERVERS * DISKS);
+  }
+
+  private void showOrigins(SourceHost proxy, int down) {
+    Map<String, Double> origins = new HashMap<>();
+    IntStream.range(0, 1_500).forEach(n -> origins.put("origin" + n, n < down ? 1.0 : 0));
+    fleet.show(proxy, "is_down", "origin", origins);
   }
 
   private void beginIncident(String rule) {
