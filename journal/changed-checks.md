@@ -363,3 +363,12 @@ A second reader has accepted these.
 | check | change |
 | --- | --- |
 | `UnreadInputsTest.anUnreadInputOfAnotherJobOnAnotherServerCostsNothing` (3100) | Its unread feed now has a `Claim`, as a daemon's has. What it asserts is the same. |
+## With the values of labels in profiles
+
+These await a second reader.
+
+| check | change |
+| --- | --- |
+| `TrueTolerances` | It is stricter. A missing server counts in its app whether or not a last report of it can have been kept. |
+| `OtlpSendersTest.anotherInstanceOfAJobLeavesTheProfileAsItIs` | Its second instance has another value of a label, which a profile now lists. A third, with the same value, must leave the whole profile as it is, and the second its names. |
+| `PrometheusInputTest.aJobIsUnreadInItsProfileUntilItsPageComesAndKeepsItsNamesThroughAFailure` | It expects the same names, and the values of labels too. |

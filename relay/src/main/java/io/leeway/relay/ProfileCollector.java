@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * profile that another agent has already sent is taken from its first part.
  */
 final class ProfileCollector {
-  private static final int SHARE_OF_HEAP = 32;
+  private static final int SHARE_OF_HEAP = 16;
 
   /** What one run of an agent has sent. */
   private static final class Heard {
@@ -195,7 +195,7 @@ final class ProfileCollector {
     dropParts(heard);
     if (!profile.equals(heard.profile)) {
       known.remove(heard.profile);
-      heard.profile = known.add(profile);
+      heard.profile = known.add(known.fitted(profile, mostBytes));
       heard.isTold = false;
       untold.add(source);
     }

@@ -18,6 +18,9 @@ final class ProfileAnnouncer {
 
   private static final int MOST_CREDIT = 3 * BEATS_PER_LOSS;
 
+  /** Profiles in which only the values of labels have changed are sent at least this far apart. */
+  private static final int BEATS_PER_CHANGE_OF_VALUES = 100;
+
   private final String source;
 
   private @Nullable InetSocketAddress told;
@@ -26,6 +29,7 @@ final class ProfileAnnouncer {
   private long serial;
   private int nextPart;
   private int credit = MOST_CREDIT;
+  private int beatsUntilValues;
   private boolean maySendBetweenBeats;
 
   ProfileAnnouncer(String source) {
@@ -40,6 +44,7 @@ final class ProfileAnnouncer {
   /** Returns the part, if any, to send at this beat. */
   @Nullable ProfilePart onBeat(Profile present, long run, InetSocketAddress relay) {
     credit = Math.min(MOST_CREDIT, credit + 1);
+    beatsUntilValues = Math.max(0, beatsUntilValues - 1);
     if (takeAsNews(present) || !relay.equals(told) || run != incarnation) {
       told = relay;
       incarnation = run;
@@ -84,8 +89,12 @@ final class ProfileAnnouncer {
   private boolean takeAsNews(Profile present) {
     if (profile == null || !profile.includesAll(present)) {
       return true;
+    } else if (present.withoutValues().equals(profile.withoutValues())) {
+      boolean isDue = !present.equals(profile) && beatsUntilValues == 0;
+      beatsUntilValues = isDue ? BEATS_PER_CHANGE_OF_VALUES : beatsUntilValues;
+      return isDue;
     }
-    boolean isDue = !present.equals(profile) && credit >= BEATS_PER_LOSS;
+    boolean isDue = credit >= BEATS_PER_LOSS;
     credit -= isDue ? BEATS_PER_LOSS : 0;
     return isDue;
   }

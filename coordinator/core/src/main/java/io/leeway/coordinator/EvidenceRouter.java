@@ -2,7 +2,6 @@ package io.leeway.coordinator;
 
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.evidence.LastTallies;
-import io.leeway.coordinator.evidence.LostReports;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.ReportChanges;
 import io.leeway.coordinator.frame.DarkZones;
@@ -24,7 +23,6 @@ record EvidenceRouter(Rounds rounds, OutlierRegistry outliers, LastReportStore l
       Set.of(
           ReportChanges.class,
           LastTallies.class,
-          LostReports.class,
           UnservedZones.class,
           ListOfRuns.class,
           RecordedZones.class,
@@ -57,8 +55,6 @@ record EvidenceRouter(Rounds rounds, OutlierRegistry outliers, LastReportStore l
   private void onFrameOfRoster(String sender, Frame frame, TimeFix now) {
     if (frame instanceof LastTallies tallies) {
       lastReports.onTallies(sender, tallies);
-    } else if (frame instanceof LostReports lost) {
-      lastReports.onLost(sender, lost);
     } else if (frame instanceof ListOfRuns list) {
       rounds.onListOfRuns(list, now);
     } else if (frame instanceof RecordedZones recorded) {

@@ -41,6 +41,9 @@ final class LastValues {
   /** A coordinator that has just started may take so long to ask all its questions again. */
   private static final int BEATS_TO_PLAN = 30;
 
+  /** The questions that a new source brings to its zone are asked within so many beats. */
+  private static final int BEATS_TO_ASK = 5;
+
   /* These are the fields of an entry. A gauge has its two ends where series have the last two. */
   private static final int INSTANT = 0;
   private static final int KIND = 1;
@@ -77,13 +80,17 @@ final class LastValues {
     /** Whether the source joined during the session. */
     boolean isNew;
 
+    /** How many beats had been tallied when it joined. */
+    final long joinedAtBeat;
+
     /** The first instant for which it gave any question a value. */
     long firstValueUs = Long.MAX_VALUE;
 
     /** Its latest report, if that was between beats, when only some questions took their values. */
     @Nullable SourceReport betweenBeats;
 
-    OfSource(String id, boolean isNew) {
+    OfSource(String id, boolean isNew, long joinedAtBeat) {
+      this.joinedAtBeat = joinedAtBeat;
       this.id = id;
       this.isNew = isNew;
     }
@@ -101,6 +108,7 @@ final class LastValues {
   final class OfQuestion {
     private final long key;
     private final Combination combination;
+    private final long askedAtBeat = beats;
     private long[][] pages = {};
 
     private OfQuestion(Question question) {
@@ -154,7 +162,9 @@ final class LastValues {
     void keepNothing(int position, long instantUs, boolean hasNoSeries) {
       OfSource source = sources[position];
       if (source.isNew
-          && (hasNoSeries || instantUs <= source.firstValueUs)
+          && (hasNoSeries
+              || (instantUs <= source.firstValueUs
+                  && askedAtBeat <= source.joinedAtBeat + BEATS_TO_ASK))
           && get(position, INSTANT) == NEVER) {
         set(position, NOTHING_YET, NEVER, NEVER);
       }
@@ -303,6 +313,7 @@ final class LastValues {
   private int beatsOfGrace = BEATS_TO_PLAN;
 
   private long talliedBeatUs = NEVER;
+  private long beats;
   private Map<String, Integer> positions = Map.of();
 
   /** By position. A vacant slot has a source too, which gives no value. */
@@ -335,7 +346,7 @@ final class LastValues {
           keepBetweenBeats(sources[position], null);
         }
         if (id != null) {
-          next[position] = new OfSource(id, !positions.containsKey(id));
+          next[position] = new OfSource(id, !positions.containsKey(id), beats);
         }
       }
       if (id != null && !roster.get(position).isVacant()) {
@@ -460,10 +471,13 @@ final class LastValues {
    * read it.
    */
   void onTallied(InstantReports reports, boolean isBeat, Layout layout) {
-    if (isBeat && beatsOfGrace > 0 && reports.instantUs() != talliedBeatUs) {
+    if (isBeat && reports.instantUs() != talliedBeatUs) {
       talliedBeatUs = reports.instantUs();
-      beatsOfGrace--;
-      follow(layout);
+      beats++;
+      if (beatsOfGrace > 0) {
+        beatsOfGrace--;
+        follow(layout);
+      }
     }
     for (int position = 0; position < Math.min(sources.length, reports.slots()); position++) {
       SourceReport held = sources[position].betweenBeats;

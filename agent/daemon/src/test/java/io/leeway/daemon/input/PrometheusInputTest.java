@@ -67,8 +67,12 @@ class PrometheusInputTest {
     reader.next();
     endpoint.fail();
     reader.next();
-    assertThat(clock.store.profile().jobs())
+    assertThat(clock.store.profile().withoutValues().jobs())
         .containsExactly(new Job(labels, NameList.of(List.of("up", "depth")), false));
+    Job job = clock.store.profile().jobs().get(0);
+    assertThat(job.valuesOf("depth", "queue")).containsExactly("a");
+    assertThat(job.valuesOf("depth", "exported_job")).containsExactly("own");
+    assertThat(job.valuesOf("up", "queue")).isEmpty();
   }
 
   @Test

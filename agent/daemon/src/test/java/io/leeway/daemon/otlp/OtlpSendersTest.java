@@ -36,12 +36,16 @@ class OtlpSendersTest extends OtlpFixture {
   void anotherInstanceOfAJobLeavesTheProfileAsItIs() throws IOException {
     begin(5, "a", gauge(100, "q", 1));
     Profile first = probe.store.profile();
+    begin(5, "c", gauge(103, "q", 1));
+    assertThat(probe.store.profile()).isEqualTo(first);
     begin(5, "b", gauge(105, "r", 1));
 
     assertThat(first.jobs())
         .extracting(Job::labels)
         .containsExactly(new TreeMap<>(Map.of("job", "shop")));
-    assertThat(probe.store.profile()).isEqualTo(first);
+    assertThat(probe.store.profile().withoutValues()).isEqualTo(first.withoutValues());
+    assertThat(probe.store.profile().jobs().get(0).valuesOf("depth", "queue"))
+        .containsExactly("q", "r");
   }
 
   /**

@@ -1,15 +1,20 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.profile.Job;
+import io.leeway.protocol.profile.LabelValues;
 import io.leeway.protocol.profile.NameList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +22,25 @@ import org.jspecify.annotations.Nullable;
  * divided by that of its series. Only the thread that reports may use it.
  */
 final class FeedJobs {
-  /** The values of {@code job} in a list of one metric's series. */
-  private record Scan(List<Labels> series, Set<String> jobs) {}
+  /** These labels tell servers apart, so that no two would share a profile that listed them. */
+  private static final Set<String> OF_ONE_SERVER = Set.of("instance", "exported_instance", "pod");
+
+  /** So do many labels of the metrics with this ending, such as names and addresses. */
+  private static final String INFO = "_info";
+
+  /** A label with a longer value is not listed. */
+  private static final int LONGEST_VALUE = 100;
+
+  /**
+   * What a list of one metric's series has.
+   *
+   * @param byJob for each value of {@code job}, the values of each other label. A label has none if
+   *     they are not to be listed
+   */
+  private record Scan(List<Labels> series, Map<String, Map<String, Set<String>>> byJob) {}
+
+  /** One label with its values, which several metrics may have. */
+  private record Listed(String label, SortedSet<String> values) {}
 
   private final Map<String, Scan> scans = new HashMap<>(0);
   private List<Job> jobs = List.of();
@@ -34,8 +56,7 @@ final class FeedJobs {
   List<Job> of(Feed feed, Labels serverLabels) {
     boolean isDivided =
         feed.profileLabels().get(Job.LABEL).isEmpty() && serverLabels.get(Job.LABEL).isEmpty();
-    boolean hasOtherJobs = isDivided && scan(feed);
-    if (hasOtherJobs
+    if (scan(feed, isDivided)
         || server != serverLabels
         || metrics != feed.metrics()
         || gone != feed.goneMetrics()
@@ -44,48 +65,126 @@ final class FeedJobs {
       metrics = feed.metrics();
       gone = feed.goneMetrics();
       awaited = feed.awaitedMetrics();
-      SortedMap<String, String> labels = feed.profileLabels().from(serverLabels).toMap();
+      Labels origin = feed.profileLabels().from(serverLabels);
+      SortedMap<String, String> labels = origin.toMap();
       labels.keySet().removeAll(serverLabels.toMap().keySet());
-      jobs = build(feed, labels, isDivided);
+      jobs = build(feed, labels, serverLabels, isDivided);
     }
     return jobs;
   }
 
-  /** Returns whether any metric's series have other jobs than before. */
+  /** Returns whether any metric's series have other jobs or values of labels than before. */
   @SuppressWarnings("ReferenceEquality") // A recording keeps its list while the series stay.
-  private boolean scan(Feed feed) {
+  private boolean scan(Feed feed, boolean isDivided) {
     Recording recording = feed.recording();
     boolean hasChanged = false;
     for (String metric : recording == null ? Set.<String>of() : feed.metrics()) {
       List<Labels> series = recording == null ? List.of() : recording.seriesOf(metric);
       Scan last = scans.get(metric);
       if (!series.isEmpty() && (last == null || last.series() != series)) {
-        Set<String> found = new HashSet<>();
-        series.forEach(labels -> found.add(labels.get(Job.LABEL)));
-        scans.put(metric, new Scan(series, Set.copyOf(found)));
-        hasChanged |= last == null || !last.jobs().equals(found);
+        Scan found = new Scan(series, valuesIn(series, isDivided, !metric.endsWith(INFO)));
+        scans.put(metric, found);
+        hasChanged |= last == null || !last.byJob().equals(found.byJob());
       }
     }
     return hasChanged;
   }
 
-  private List<Job> build(Feed feed, SortedMap<String, String> labels, boolean isDivided) {
-    Map<SortedMap<String, String>, List<String>> byLabels = new HashMap<>();
+  private static Map<String, Map<String, Set<String>>> valuesIn(
+      List<Labels> series, boolean isDivided, boolean mayList) {
+    Map<String, List<Labels>> byJob =
+        isDivided
+            ? series.stream().collect(Collectors.groupingBy(labels -> labels.get(Job.LABEL)))
+            : Map.of("", series);
+    Map<String, Map<String, Set<String>>> found = new HashMap<>();
+    byJob.forEach(
+        (job, own) -> {
+          Map<String, Set<String>> byLabel = new HashMap<>();
+          for (Labels labels : own) {
+            labels.forEachName(name -> byLabel.putIfAbsent(name, Set.of()));
+          }
+          byLabel.replaceAll(
+              (name, none) ->
+                  mayList && !OF_ONE_SERVER.contains(name) ? valuesOf(name, own) : none);
+          found.put(job, Map.copyOf(byLabel));
+        });
+    return Map.copyOf(found);
+  }
+
+  /** Returns none if they are too many or too long. */
+  private static Set<String> valuesOf(String label, List<Labels> series) {
+    Set<String> values = new HashSet<>();
+    for (Labels labels : series) {
+      String value = labels.get(label);
+      values.add(value);
+      if (values.size() > LabelValues.MAX_VALUES || value.length() > LONGEST_VALUE) {
+        return Set.of();
+      }
+    }
+    return Set.copyOf(values);
+  }
+
+  private List<Job> build(
+      Feed feed, SortedMap<String, String> labels, Labels serverLabels, boolean isDivided) {
+    Map<SortedMap<String, String>, Map<String, Map<String, Set<String>>>> byLabels =
+        new HashMap<>();
     for (String metric : feed.presentMetrics().toList()) {
-      Scan scan = isDivided ? scans.get(metric) : null;
-      List<SortedMap<String, String>> owners =
-          scan == null
-              ? List.of(labels)
-              : scan.jobs().stream().map(job -> withJob(labels, job)).toList();
-      owners.forEach(job -> byLabels.computeIfAbsent(job, first -> new ArrayList<>()).add(metric));
+      Scan scan = scans.get(metric);
+      if (scan == null) {
+        byLabels
+            .computeIfAbsent(labels, first -> new HashMap<>())
+            .put(metric, Map.of(LabelValues.EVERY_LABEL, Set.of()));
+      } else {
+        scan.byJob()
+            .forEach(
+                (job, values) ->
+                    byLabels
+                        .computeIfAbsent(
+                            isDivided ? withJob(labels, job) : labels, first -> new HashMap<>())
+                        .put(metric, values));
+      }
     }
     List<Job> built = new ArrayList<>();
-    byLabels.forEach((job, names) -> built.add(new Job(job, NameList.of(names), awaited != null)));
+    byLabels.forEach(
+        (job, byMetric) ->
+            built.add(
+                new Job(
+                    job,
+                    NameList.of(byMetric.keySet()),
+                    awaited != null,
+                    listed(byMetric, job, serverLabels, isDivided))));
     if (awaited != null) {
       NameList configured = NameList.of(awaited.wholeNames(), awaited.prefixes());
       built.add(new Job(isDivided ? withJob(labels, "") : labels, configured, true));
     }
     return built;
+  }
+
+  /** A label of series that its input or server has too is renamed, as it is for queries. */
+  private static List<LabelValues> listed(
+      Map<String, Map<String, Set<String>>> byMetric,
+      Map<String, String> job,
+      Labels server,
+      boolean isDivided) {
+    Map<Listed, List<String>> metrics =
+        new TreeMap<>(Comparator.comparing(Listed::label).thenComparing(Listed::toString));
+    byMetric.forEach(
+        (metric, byLabel) ->
+            byLabel.forEach(
+                (label, values) -> {
+                  if (!isDivided || !label.equals(Job.LABEL)) {
+                    boolean isTaken = job.containsKey(label) || !server.get(label).isEmpty();
+                    String name = isTaken ? Labels.EXPORTED + label : label;
+                    metrics
+                        .computeIfAbsent(
+                            new Listed(name, new TreeSet<>(values)), first -> new ArrayList<>())
+                        .add(metric);
+                  }
+                }));
+    List<LabelValues> all = new ArrayList<>();
+    metrics.forEach(
+        (one, names) -> all.add(LabelValues.of(one.label(), one.values(), NameList.of(names))));
+    return all;
   }
 
   private static SortedMap<String, String> withJob(SortedMap<String, String> labels, String job) {

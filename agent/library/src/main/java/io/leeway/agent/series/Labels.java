@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ public final class Labels {
   public static final Labels NONE = new Labels(NO_PAIRS, NO_PAIRS);
 
   private static final int BYTES_PER_LABEL = 56;
-  private static final String EXPORTED = "exported_";
+  static final String EXPORTED = "exported_";
 
   /** The multiplier of Fibonacci hashing. */
   private static final long GOLDEN_RATIO = 0x9e37_79b9_7f4a_7c15L;
@@ -175,6 +176,15 @@ public final class Labels {
       return bare;
     }
     return keptOwn == own && keptShared == shared ? this : new Labels(keptOwn, keptShared);
+  }
+
+  void forEachName(Consumer<String> action) {
+    for (int i = 0; i < own.length; i += 2) {
+      action.accept(own[i]);
+    }
+    for (int i = 0; i < shared.length; i += 2) {
+      action.accept(shared[i]);
+    }
   }
 
   List<String> namesAndValues() {

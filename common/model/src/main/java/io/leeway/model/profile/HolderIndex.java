@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups one version of a zone by its few kinds of server, so that a search tests each kind once.
@@ -19,6 +20,8 @@ final class HolderIndex {
   /** One-off questions can seek any number of series, so the results are dropped at this many. */
   private static final int MOST_KEPT = 10_000;
 
+  private static final int MOST_GROUPINGS_KEPT = 500;
+
   private record Kind(List<Profile> profiles, List<Profile> former, MemberMetrics gauges) {}
 
   private final Zone zone;
@@ -26,9 +29,15 @@ final class HolderIndex {
   private final Set<String> labels = new HashSet<>();
   private final Map<String, Holding> bySought = new HashMap<>();
   private final Map<Holding, Holding> distinct = new HashMap<>();
+  private final ZoneProfiles profiles;
+  private final Map<String, Map<List<String>, BitSet>> byGroups = new HashMap<>(0);
+
+  /** Values of labels make many more kinds, so this is made only once a search needs them. */
+  private @Nullable Map<Profile, BitSet> byListed;
 
   HolderIndex(Zone zone, ZoneProfiles profiles) {
     this.zone = zone;
+    this.profiles = profiles;
     for (int position = 0; position < zone.slots(); position++) {
       Member member = zone.occupant(position);
       if (member != null) {
@@ -67,6 +76,41 @@ final class HolderIndex {
     return holding;
   }
 
+  Map<List<String>, BitSet> holdersOf(SoughtGroups sought) {
+    if (byGroups.size() == MOST_GROUPINGS_KEPT) {
+      byGroups.clear();
+    }
+    return byGroups.computeIfAbsent(sought.toString(), first -> search(sought));
+  }
+
+  private Map<List<String>, BitSet> search(SoughtGroups sought) {
+    Map<List<String>, BitSet> found = new HashMap<>();
+    byListed()
+        .forEach(
+            (profile, positions) -> {
+              for (List<String> group : sought.listedIn(profile)) {
+                found.computeIfAbsent(group, first -> new BitSet()).or(positions);
+              }
+            });
+    return found;
+  }
+
+  private Map<Profile, BitSet> byListed() {
+    if (byListed == null) {
+      Map<Profile, BitSet> all = new HashMap<>();
+      for (int position : zone.occupied().stream().toArray()) {
+        ProfileRecord known = profiles.of(zone.member(position).id());
+        if (known != null) {
+          known
+              .current()
+              .forEach(it -> all.computeIfAbsent(it, first -> new BitSet()).set(position));
+        }
+      }
+      byListed = all;
+    }
+    return byListed;
+  }
+
   private Holding search(SoughtSeries sought) {
     Holding found = new Holding(new BitSet(), new BitSet(), new BitSet());
     byKind.forEach(
@@ -85,17 +129,16 @@ final class HolderIndex {
 
   private static List<Profile> formerOf(Member member, ZoneProfiles profiles) {
     ProfileRecord known = profiles.of(member.id());
-    return known == null ? List.of() : known.profiles().skip(1).toList();
+    return known == null
+        ? List.of()
+        : known.profiles().skip(1).map(Profile::withoutValues).toList();
   }
 
   /** An agent with no inputs sends no profile, since the roster already lists its gauges. */
   private static List<Profile> profilesOf(Member member, ZoneProfiles profiles) {
     ProfileRecord known = profiles.of(member.id());
     if (known != null) {
-      return known
-          .profiles()
-          .filter(it -> it.equals(known.listed()) || known.listed().hasUnreadJobOf(it))
-          .toList();
+      return known.current().map(Profile::withoutValues).toList();
     }
     boolean mayHaveAny = member.metrics().inputs() || member.metrics().open();
     return List.of(mayHaveAny ? Profile.UNLISTED : Profile.EMPTY);

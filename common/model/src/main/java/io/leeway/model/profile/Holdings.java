@@ -1,10 +1,16 @@
 package io.leeway.model.profile;
 
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.profile.Profile;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finds the holders of many series in many zones. It must not be kept while the profiles change.
@@ -24,6 +30,21 @@ public final class Holdings {
   }
 
   public Holding of(SoughtSeries sought, Zone zone) {
+    HolderIndex index = indexOf(zone);
+    return index.holdersOf(sought, labels);
+  }
+
+  /** Returns the positions of the servers that list each group. They must not be changed. */
+  public Map<List<String>, BitSet> byGroup(SoughtGroups sought, Zone zone) {
+    return indexOf(zone).holdersOf(sought);
+  }
+
+  public Stream<Profile> profilesOf(Zone zone, Member member) {
+    ProfileRecord known = profiles.of(zone).of(member.id());
+    return known == null ? Stream.empty() : known.current();
+  }
+
+  private HolderIndex indexOf(Zone zone) {
     HolderIndex index = byZone.get(zone.number());
     if (index == null || !index.isOf(zone)) {
       index = profiles.of(zone).indexOf(zone);
@@ -33,7 +54,7 @@ public final class Holdings {
         labels.addAll(index.labels());
       }
     }
-    return index.holdersOf(sought, labels);
+    return index;
   }
 
   public Kind kindOf(SoughtSeries sought) {

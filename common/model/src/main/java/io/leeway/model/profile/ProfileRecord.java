@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What is remembered of one server's metrics.
  *
  * @param listed the profile that its agent last sent
- * @param former its recent profiles that had names which that one lacks, oldest first
+ * @param former its recent profiles that had names or values which that one lacks, oldest first
  * @param rest how its present maintenance began, or null if it is in service
  */
 public record ProfileRecord(Profile listed, List<Former> former, @Nullable Rest rest) {
@@ -49,14 +49,24 @@ public record ProfileRecord(Profile listed, List<Former> former, @Nullable Rest 
     return Stream.concat(Stream.of(listed), former.stream().map(Former::profile));
   }
 
+  /** Returns the listed profile, and the former ones of inputs that have yet to be read again. */
+  Stream<Profile> current() {
+    return profiles().filter(it -> it.equals(listed) || listed.hasUnreadJobOf(it));
+  }
+
   /** Returns the record once the agent has sent a profile at some time. */
   public ProfileRecord listing(Profile next, long atUs) {
     if (next.equals(listed)) {
       return this;
     }
     List<Former> kept = new ArrayList<>(former);
-    kept.add(new Former(listed.withoutUnreadJobs(), atUs));
-    kept.removeIf(old -> next.includesAll(old.profile()) || !old.profile().isListed());
+    Profile last = listed.withoutUnreadJobs();
+    // One that has lost only values of labels is kept until the next change, so it displaces none.
+    kept.removeIf(old -> next.includesAll(old.profile()));
+    if (last.isListed()
+        && (!next.includesAll(last) || (kept.size() < MAX_FORMER && next.lacksValuesOf(last)))) {
+      kept.add(new Former(last, atUs));
+    }
     if (kept.size() > MAX_FORMER) {
       Profile both = kept.remove(0).profile().union(kept.get(0).profile());
       kept.set(0, new Former(both, kept.get(0).untilUs()));

@@ -1,10 +1,13 @@
 package io.leeway.model.profile;
 
 import io.leeway.protocol.profile.Job;
+import io.leeway.protocol.profile.LabelValues;
 import io.leeway.protocol.profile.NameList;
 import io.leeway.protocol.profile.Profile;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class ProfileTable {
   /** About what a job takes in memory besides its names. */
   private static final int JOB_BYTES = 300;
+
+  /** About what each label with its values takes besides its text, and each reference to one. */
+  private static final int LABEL_BYTES = 200;
+
+  private static final int REFERENCE_BYTES = 8;
 
   private static final class Entry {
     final Profile profile;
@@ -25,6 +33,7 @@ public final class ProfileTable {
 
   private final Map<Long, Entry> byKey = new HashMap<>();
   private final Map<NameList, Integer> jobsByList = new HashMap<>();
+  private final Map<LabelValues, Integer> jobsByValues = new HashMap<>();
   private final ObjIntConsumer<Profile> listener;
   private long bytes;
 
@@ -55,6 +64,9 @@ public final class ProfileTable {
       for (Job job : profile.jobs()) {
         boolean isNewList = jobsByList.merge(job.names(), 1, Integer::sum) == 1;
         bytes += bytesOf(job, isNewList);
+        for (LabelValues some : valuesOf(job)) {
+          bytes += bytesOf(some, jobsByValues.merge(some, 1, Integer::sum) == 1);
+        }
       }
     }
     return entry.profile;
@@ -69,6 +81,10 @@ public final class ProfileTable {
       for (Job job : entry.profile.jobs()) {
         jobsByList.merge(job.names(), -1, Integer::sum);
         bytes -= bytesOf(job, jobsByList.remove(job.names(), 0));
+        for (LabelValues some : valuesOf(job)) {
+          jobsByValues.merge(some, -1, Integer::sum);
+          bytes -= bytesOf(some, jobsByValues.remove(some, 0));
+        }
       }
     }
   }
@@ -94,13 +110,37 @@ public final class ProfileTable {
     return bytes;
   }
 
-  /** Returns about how much {@link #bytes} would grow if a profile were added. */
-  public long bytesToAdd(Profile profile) {
-    return byKey.containsKey(profile.key())
-        ? 0
-        : profile.jobs().stream()
-            .mapToLong(job -> bytesOf(job, !jobsByList.containsKey(job.names())))
-            .sum();
+  /**
+   * Returns as much of a profile as the table has room for. The values of labels are kept only
+   * while under half of the room is taken, so that they cannot crowd out any server's names.
+   */
+  public Profile fitted(Profile profile, long room) {
+    if (fits(profile, room / 2)) {
+      return profile;
+    }
+    return fits(profile.withoutValues(), room) ? profile.withoutValues() : Profile.UNLISTED;
+  }
+
+  private boolean fits(Profile profile, long room) {
+    if (byKey.containsKey(profile.key())) {
+      return true;
+    }
+    long total = bytes;
+    for (Job job : profile.jobs()) {
+      total += bytesOf(job, !jobsByList.containsKey(job.names()));
+      for (LabelValues some : valuesOf(job)) {
+        total += bytesOf(some, !jobsByValues.containsKey(some));
+      }
+    }
+    return total <= Math.max(bytes, room);
+  }
+
+  private static List<LabelValues> valuesOf(Job job) {
+    return Objects.requireNonNullElse(job.values(), List.of());
+  }
+
+  private static long bytesOf(LabelValues some, boolean isNew) {
+    return REFERENCE_BYTES + (isNew ? LABEL_BYTES + some.bytes() : 0);
   }
 
   private static long bytesOf(Job job, boolean withNames) {

@@ -79,12 +79,14 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
         continue;
       }
       BitSet members = zone.findMembers(term);
-      if (members.intersects(holding.holders())) {
-        return ProfileRecord.NEVER;
-      }
-      members.and(holding.former());
+      BitSet candidates = (BitSet) holding.holders().clone();
+      candidates.or(holding.former());
+      members.and(candidates);
       for (Member member : members.stream().mapToObj(zone::member).toList()) {
         latestUs = Math.max(latestUs, listedUntilUs(sought, member, profiles.of(member.id())));
+        if (latestUs == ProfileRecord.NEVER) {
+          return latestUs;
+        }
       }
     }
     return latestUs;
@@ -94,6 +96,6 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
       SoughtSeries sought, Member member, @Nullable ProfileRecord record) {
     List<String> gauges = member.metrics().names();
     return (record == null ? ProfileRecord.of(Profile.EMPTY) : record)
-        .listedUntilUs(profile -> sought.mayBeIn(profile, gauges::contains));
+        .listedUntilUs(profile -> sought.mayBeAmongValuesOf(profile, gauges::contains));
   }
 }

@@ -17,7 +17,9 @@ import io.leeway.protocol.profile.Job;
 import io.leeway.protocol.profile.Profile;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ public final class SoughtSeries {
   private @Nullable String text;
   private @Nullable Set<String> narrowedLabels;
   private String narrowed = "";
+  private @Nullable SoughtGroups groups;
 
   private SoughtSeries(
       @Nullable SeriesSelector selector, List<SoughtSeries> parts, boolean needsAllParts) {
@@ -85,6 +88,96 @@ public final class SoughtSeries {
     return needsAllParts
         ? parts.stream().allMatch(part -> part.mayBeIn(profile, gauges))
         : parts.stream().anyMatch(part -> part.mayBeIn(profile, gauges));
+  }
+
+  /** The same, but the values that the profile lists for labels must pass the tests too. */
+  public boolean mayBeAmongValuesOf(Profile profile, Predicate<String> gauges) {
+    if (selector != null) {
+      return gauges.test(selector.metric()) || jobsIn(selector, profile).findAny().isPresent();
+    }
+    return needsAllParts
+        ? parts.stream().allMatch(part -> part.mayBeAmongValuesOf(profile, gauges))
+        : parts.stream().anyMatch(part -> part.mayBeAmongValuesOf(profile, gauges));
+  }
+
+  /** Returns whether a selector tests any label, so that the values in a profile may matter. */
+  public boolean hasTests() {
+    return selector != null
+        ? !selector.tests().isEmpty()
+        : parts.stream().anyMatch(SoughtSeries::hasTests);
+  }
+
+  /** Returns whether a selector tests a label of series whose values a profile lists. */
+  boolean testsValuesOf(Profile profile) {
+    if (selector == null) {
+      return parts.stream().anyMatch(part -> part.testsValuesOf(profile));
+    }
+    for (Job job : profile.jobs()) {
+      for (LabelMatcher test : selector.tests()) {
+        Set<String> values = job.valuesOf(selector.metric(), test.label());
+        if (values != null && !values.isEmpty() && !job.labels().containsKey(test.label())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns the same object for as long as it is given the same labels. */
+  public SoughtGroups by(List<String> labels) {
+    if (groups == null || !groups.labels().equals(labels)) {
+      groups = new SoughtGroups(this, labels);
+    }
+    return groups;
+  }
+
+  /** Returns the values that a label may have in the series, or null if it may have any. */
+  @Nullable Set<String> valuesIn(Profile profile, String label) {
+    Set<String> all = new TreeSet<>();
+    for (SoughtSeries part : parts) {
+      Set<String> some = part.valuesIn(profile, label);
+      if (some == null) {
+        return null;
+      }
+      all.addAll(some);
+    }
+    if (selector != null) {
+      for (Job job : jobsIn(selector, profile).toList()) {
+        Set<String> some = valuesThatPass(selector, job, label);
+        if (some == null) {
+          return null;
+        }
+        all.addAll(some);
+      }
+    }
+    return all;
+  }
+
+  private Stream<Job> jobsIn(SeriesSelector own, Profile profile) {
+    return profile.jobs().stream()
+        .filter(this::mayBeIn)
+        .filter(job -> own.tests().stream().allMatch(test -> mayAnyPass(own, job, test)));
+  }
+
+  /** A label that no series has may be the server's, which the term's members have passed. */
+  private static boolean mayAnyPass(SeriesSelector selector, Job job, LabelMatcher test) {
+    Set<String> values = job.valuesOf(selector.metric(), test.label());
+    return values == null
+        || values.isEmpty()
+        || values.stream().anyMatch(test.compile(steps -> {}));
+  }
+
+  private static @Nullable Set<String> valuesThatPass(
+      SeriesSelector selector, Job job, String label) {
+    Set<String> values = job.valuesOf(selector.metric(), label);
+    if (values == null) {
+      return null;
+    }
+    Set<String> passing = new TreeSet<>(values);
+    selector.tests().stream()
+        .filter(test -> test.label().equals(label))
+        .forEach(test -> passing.removeIf(test.compile(steps -> {}).negate()));
+    return passing;
   }
 
   /** Returns whether one job may have the series by itself. */

@@ -3,8 +3,12 @@ package io.leeway.protocol.profile;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
+import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metrics that a server has under one {@code job} of one input.
@@ -13,17 +17,67 @@ import java.util.TreeMap;
  *     they have none. Its series may have any value of a label that is not here
  * @param isUnread whether the input has never been read, so that the names are only those of its
  *     configuration
+ * @param values those of its series' other labels, or null if it does not list them
  */
-public record Job(SortedMap<String, String> labels, NameList names, boolean isUnread) {
+public record Job(
+    SortedMap<String, String> labels,
+    NameList names,
+    boolean isUnread,
+    @Nullable List<LabelValues> values) {
   public static final String LABEL = "job";
+
+  /* These are the bits of one byte, which was once only the first of them. */
+  private static final int UNREAD = 1;
+  private static final int WITH_VALUES = 2;
 
   public Job {
     labels = Collections.unmodifiableSortedMap(new TreeMap<>(labels));
   }
 
+  public Job(SortedMap<String, String> labels, NameList names, boolean isUnread) {
+    this(labels, names, isUnread, null);
+  }
+
+  /**
+   * Returns the values that a label may have in a metric's series, or null if it may have any.
+   * There are none if no series has the label, unless it is one of the server's own.
+   */
+  public @Nullable Set<String> valuesOf(String metric, String label) {
+    String fixed = labels.get(label);
+    if (fixed != null || values == null) {
+      return fixed == null ? null : Set.of(fixed);
+    }
+    Set<String> found = new TreeSet<>();
+    for (LabelValues some : values) {
+      if ((some.label().equals(label) || some.label().equals(LabelValues.EVERY_LABEL))
+          && some.metrics().includes(metric)) {
+        if (some.values().isEmpty()) {
+          return null;
+        }
+        found.addAll(some.values());
+      }
+    }
+    return found;
+  }
+
+  boolean lacksValuesOf(Job other) {
+    return values != null
+        && other.values != null
+        && other.values.stream()
+            .anyMatch(old -> values.stream().anyMatch(now -> now.lacksValuesOf(old)));
+  }
+
+  Job withoutValues() {
+    return new Job(labels, names, isUnread);
+  }
+
   /** Returns a job with the names of both, which has been read if either has. */
   Job union(Job other) {
-    return new Job(labels, names.union(other.names), isUnread && other.isUnread);
+    return new Job(
+        labels,
+        names.union(other.names),
+        isUnread && other.isUnread,
+        values == null || other.values == null ? null : LabelValues.union(values, other.values));
   }
 
   boolean includesAll(Job other) {
@@ -31,10 +85,21 @@ public record Job(SortedMap<String, String> labels, NameList names, boolean isUn
   }
 
   void write(WireWriter out) {
-    out.labels(labels).shared(names, NameList::write).flag(isUnread);
+    out.labels(labels).shared(names, NameList::write);
+    out.octet((isUnread ? UNREAD : 0) | (values == null ? 0 : WITH_VALUES));
+    if (values != null) {
+      out.list(values, (some, o) -> o.shared(some, LabelValues::write));
+    }
   }
 
   static Job read(WireReader in) {
-    return new Job(in.labels(), in.shared(NameList.class, NameList::read), in.flag());
+    SortedMap<String, String> labels = in.labels();
+    NameList names = in.shared(NameList.class, NameList::read);
+    int flags = in.octet();
+    List<LabelValues> values =
+        (flags & WITH_VALUES) == 0
+            ? null
+            : in.list(i -> i.shared(LabelValues.class, LabelValues::read));
+    return new Job(labels, names, (flags & UNREAD) != 0, values);
   }
 }

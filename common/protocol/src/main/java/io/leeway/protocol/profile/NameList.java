@@ -59,6 +59,10 @@ public final class NameList {
             && IntStream.of(other.hashes).allMatch(it -> Arrays.binarySearch(hashes, it) >= 0));
   }
 
+  boolean sharesAnyWith(NameList other) {
+    return IntStream.of(other.hashes).anyMatch(it -> Arrays.binarySearch(hashes, it) >= 0);
+  }
+
   NameList union(NameList other) {
     return shared(
         IntStream.concat(IntStream.of(hashes), IntStream.of(other.hashes)),

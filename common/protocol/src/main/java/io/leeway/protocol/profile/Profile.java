@@ -14,8 +14,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The immutable list of a server's jobs, each with the names of its metrics. A profile says which
- * series a server may have. It is never evidence of a value, or of membership.
+ * The immutable list of a server's jobs, each with the names of its metrics and the values of those
+ * labels that have few. A profile says which series a server may have. It is never evidence of a
+ * value, or of membership.
  */
 public final class Profile {
   /** This is room for about 8,000 names. */
@@ -32,6 +33,7 @@ public final class Profile {
   private final List<Job> jobs;
   private final long key;
   private final int bytes;
+  private volatile @Nullable Profile withoutValues;
 
   private Profile(boolean isListed, List<Job> jobs) {
     this.isListed = isListed;
@@ -41,7 +43,10 @@ public final class Profile {
     this.bytes = encoded.length;
   }
 
-  /** Joins the jobs that have the same labels. Returns {@link #UNLISTED} beyond the limits. */
+  /**
+   * Joins the jobs that have the same labels. Beyond the limits it leaves out the values of labels,
+   * or else returns {@link #UNLISTED}.
+   */
   public static Profile of(Collection<Job> jobs) {
     Map<SortedMap<String, String>, Job> byLabels = new HashMap<>();
     jobs.forEach(job -> byLabels.merge(job.labels(), job, Job::union));
@@ -54,7 +59,19 @@ public final class Profile {
             byLabels.values().stream()
                 .sorted(Comparator.comparing(job -> job.labels().toString()))
                 .toList());
-    return profile.bytes > MAX_BYTES ? UNLISTED : profile;
+    Profile fitted = profile.bytes > MAX_BYTES ? profile.withoutValues() : profile;
+    return fitted.bytes > MAX_BYTES ? UNLISTED : fitted;
+  }
+
+  /** Returns the profile of names alone, which many more servers share. */
+  public Profile withoutValues() {
+    Profile known = withoutValues;
+    if (known == null) {
+      boolean hasNone = jobs.stream().allMatch(job -> job.values() == null);
+      known = hasNone ? this : new Profile(true, jobs.stream().map(Job::withoutValues).toList());
+      withoutValues = known;
+    }
+    return known;
   }
 
   public boolean isListed() {
@@ -79,11 +96,19 @@ public final class Profile {
     return jobs.stream().anyMatch(job -> job.names().includes(name));
   }
 
-  /** Returns whether {@link #union} with another would add nothing to this one. */
+  /** Returns whether {@link #union} with another would add no name to this one. */
   public boolean includesAll(Profile other) {
     return !isListed
         || key == other.key
         || (other.isListed && other.jobs.stream().allMatch(this::includesAll));
+  }
+
+  /** Returns whether a label that both list has a value in the other that it lacks here. */
+  public boolean lacksValuesOf(Profile other) {
+    return other.jobs.stream()
+        .anyMatch(
+            old ->
+                jobs.stream().anyMatch(job -> hasSameLabels(job, old) && job.lacksValuesOf(old)));
   }
 
   public Profile union(Profile other) {

@@ -2,14 +2,17 @@ package io.leeway.coordinator.answer;
 
 import io.leeway.link.evidence.LastValue;
 import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What a term's missing members last reported. It is added up only if it is asked for. */
 public final class LastReported {
-  public static final LastReported NONE = of(KeyedSummary.EMPTY, 0, 0);
+  public static final LastReported NONE =
+      new LastReported(() -> new Total(KeyedSummary.EMPTY, 0, List.of()), ByServer.NONE);
 
   /** Gives the last values of single servers. */
   public interface ByServer {
@@ -19,8 +22,11 @@ public final class LastReported {
     @Nullable LastValue valueOf(Zone zone, String server);
   }
 
+  /** Some servers of one zone, by their positions in the roster of the instant. */
+  public record InZone(int zone, Positions sources) {}
+
   /** The parts of a result, which are described by its methods of the same names. */
-  public record Total(KeyedSummary values, int pending, int withoutReport) {}
+  public record Total(KeyedSummary values, int pending, List<InZone> withoutReport) {}
 
   private final Supplier<Total> addUp;
   private final ByServer byServer;
@@ -29,10 +35,6 @@ public final class LastReported {
   public LastReported(Supplier<Total> addUp, ByServer byServer) {
     this.addUp = addUp;
     this.byServer = byServer;
-  }
-
-  public static LastReported of(KeyedSummary values, int pending, int withoutReport) {
-    return new LastReported(() -> new Total(values, pending, withoutReport), ByServer.NONE);
   }
 
   /**
@@ -48,8 +50,8 @@ public final class LastReported {
     return total().pending();
   }
 
-  /** Returns how many of the missing have no last report, and may have had values. */
-  public int withoutReport() {
+  /** Returns those of the missing that have no last report, and may have had values. */
+  public List<InZone> withoutReport() {
     return total().withoutReport();
   }
 

@@ -79,9 +79,7 @@ public record TermResult(
         overAll,
         overReported,
         counts,
-        missingMembers.count() == 0
-            ? LastReported.NONE
-            : LastReported.of(KeyedSummary.EMPTY, 0, missingMembers.count()));
+        LastReported.NONE);
   }
 
   public TermResult {

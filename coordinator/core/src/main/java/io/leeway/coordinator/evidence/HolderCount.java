@@ -49,6 +49,10 @@ record HolderCount(SoughtSeries sought, MemberSet members, Known known, boolean 
     }
   }
 
+  GroupHolders byGroup() {
+    return new GroupHolders(sought, members, known.holdings);
+  }
+
   Missing missingFrom(TermResult term) {
     Missing found = isShared ? known.missing.get(among(term.missingMembers())) : null;
     if (found == null) {
@@ -125,7 +129,7 @@ record HolderCount(SoughtSeries sought, MemberSet members, Known known, boolean 
     return known.holdings.of(sought, zone);
   }
 
-  private static int countIn(Positions positions, BitSet chosen) {
+  static int countIn(Positions positions, BitSet chosen) {
     int count = 0;
     for (int index = 0; !chosen.isEmpty() && index < positions.size(); index++) {
       count += chosen.get(positions.get(index)) ? 1 : 0;

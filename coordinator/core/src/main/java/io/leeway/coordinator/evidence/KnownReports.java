@@ -1,14 +1,13 @@
 package io.leeway.coordinator.evidence;
 
-import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.LastReported;
+import io.leeway.coordinator.answer.LastReported.InZone;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Silence;
-import io.leeway.coordinator.evidence.LastReportStore.Lost;
 import io.leeway.coordinator.evidence.LastReportStore.SilentZone;
 import io.leeway.link.evidence.LastReport;
 import io.leeway.link.evidence.LastReports;
@@ -19,12 +18,12 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The last reports that go with one instant's partials, as each term reads them. */
@@ -37,7 +36,12 @@ final class KnownReports {
 
   /** All that the sum of some missing members follows from. It holds no roster and no report. */
   private record Origin(
-      int zone, long zoneVersion, Positions sources, boolean awaited, Object reports) {}
+      int zone,
+      long zoneVersion,
+      Positions sources,
+      Reason reason,
+      boolean awaited,
+      Object reports) {}
 
   /**
    * What some missing members of one zone last gave.
@@ -46,19 +50,21 @@ final class KnownReports {
    * @param tally that of the others, if their zone is silent
    */
   private record Sum(
-      KeyedSummary ofServers, int servers, KeyedSummary tally, int pending, int withoutReport) {}
+      KeyedSummary ofServers,
+      int servers,
+      KeyedSummary tally,
+      int pending,
+      List<InZone> withoutReport) {}
 
   private final long instantUs;
   private final List<Told> told;
   private final Map<Integer, SilentZone> silentZones;
-  private final Map<Integer, Lost> lostReports;
   private final LastReportStore store;
 
   KnownReports(long instantUs, List<Told> told, LastReportStore store) {
     this.instantUs = instantUs;
     this.told = told;
     this.silentZones = store.silentZones();
-    this.lostReports = store.lostReports();
     this.store = store;
   }
 
@@ -77,39 +83,10 @@ final class KnownReports {
       Sum sum = earlier.get(origin);
       byPart.put(origin, sum == null ? new Reader(term).read(part) : sum);
     }
-    missingWhereReportsAreLost(parts)
-        .forEach(
-            (zone, missing) -> {
-              Lost lost = requireNonNull(lostReports.get(zone.number()));
-              Positions sources = Positions.of(missing);
-              Origin origin =
-                  new Origin(zone.number(), zone.version(), sources, false, lost.version());
-              Sum sum = earlier.get(origin);
-              byPart.put(origin, sum == null ? sumOf(term, zone, missing, lost.reports()) : sum);
-            });
     if (before == null || !earlier.keySet().equals(byPart.keySet())) {
       term.lastAdded = new Added(byPart, totalOf(term, byPart.values()));
     }
     return requireNonNull(term.lastAdded).total();
-  }
-
-  private Map<Zone, BitSet> missingWhereReportsAreLost(List<Part> parts) {
-    Map<Zone, BitSet> byZone = new TreeMap<>(comparingInt(Zone::number));
-    for (Part part : parts) {
-      if (!part.zone().isOfUnenrolled() && lostReports.containsKey(part.zone().number())) {
-        part.sources().addTo(byZone.computeIfAbsent(part.zone(), first -> new BitSet()));
-      }
-    }
-    return byZone;
-  }
-
-  private static Sum sumOf(ResolvedTerm term, Zone zone, BitSet missing, LostReports lost) {
-    Combiner all = new Combiner(term.combination());
-    long question = LastTallies.Asked.of(term.questions().apply(zone), Positions.NONE).question();
-    lost.among(question, missing).stream()
-        .filter(share -> term.accepts(share.getValue(), zone, share.getKey().sources()))
-        .forEach(share -> all.add(share.getValue()));
-    return new Sum(KeyedSummary.EMPTY, 0, all.uncut(), 0, 0);
   }
 
   private Origin originOf(Part part) {
@@ -121,7 +98,8 @@ final class KnownReports {
     } else {
       reports = ofCovered(zone).version();
     }
-    return new Origin(zone.number(), zone.version(), part.sources(), part.awaited(), reports);
+    return new Origin(
+        zone.number(), zone.version(), part.sources(), part.reason(), part.awaited(), reports);
   }
 
   private static LastReported.Total totalOf(ResolvedTerm term, Collection<Sum> sums) {
@@ -129,13 +107,13 @@ final class KnownReports {
     Combiner all = new Combiner(term.combination());
     int servers = 0;
     int pending = 0;
-    int withoutReport = 0;
+    List<InZone> withoutReport = new ArrayList<>(0);
     for (Sum sum : sums) {
       ofServers.add(sum.ofServers());
       all.add(sum.tally());
       servers += sum.servers();
       pending += sum.pending();
-      withoutReport += sum.withoutReport();
+      withoutReport.addAll(sum.withoutReport());
     }
     if (servers > 0) {
       all.add(Silence.cellsOf(term.term(), ofServers.uncut(), servers));
@@ -199,7 +177,8 @@ final class KnownReports {
     private KeyedSummary ofZone = KeyedSummary.EMPTY;
     private int servers;
     private int pending;
-    private int withoutReport;
+    private final BitSet withoutReport = new BitSet(0);
+    private int zoneNumber;
 
     Reader(ResolvedTerm term) {
       this.term = term;
@@ -207,8 +186,9 @@ final class KnownReports {
     }
 
     Sum read(Part part) {
+      zoneNumber = part.zone().number();
       if (part.zone().isOfUnenrolled() || term.isOfLeases) {
-        withoutReport += part.sources().size();
+        return sum();
       } else if (part.reason() == Reason.ZONE_SILENT) {
         addSilent(part);
       } else {
@@ -219,7 +199,7 @@ final class KnownReports {
 
     /** Returns false if the server has no value that it could have given. */
     boolean add(Member member, @Nullable LastValue last) {
-      if (last == null || !term.accepts(last.values(), member)) {
+      if (last == null || last.isNothing() || !term.accepts(last.values(), member)) {
         return false;
       } else if (!last.values().isEmpty()) {
         ofServers.addServer(member.id(), last.values());
@@ -230,7 +210,11 @@ final class KnownReports {
 
     Sum sum() {
       KeyedSummary values = servers == 0 ? KeyedSummary.EMPTY : ofServers.uncut();
-      return new Sum(values, servers, ofZone, pending, withoutReport);
+      List<InZone> unreported =
+          withoutReport.isEmpty()
+              ? List.of()
+              : List.of(new InZone(zoneNumber, Positions.of(withoutReport)));
+      return new Sum(values, servers, ofZone, pending, unreported);
     }
 
     /** A relay tells of every source that it has given up on, even if it has none of its values. */
@@ -240,10 +224,13 @@ final class KnownReports {
       for (int place = 0; place < part.sources().size(); place++) {
         Member member = part.zone().member(part.sources().get(place));
         LastReport report = reports.of(member.id());
+        LastValue last = valueIn(report, question);
+        // A new server is not counted in any group while it warms up.
+        boolean isNew = last != null && last.isNothing() && part.reason() == Reason.WARMING_UP;
         if (report == null ? part.awaited() : report.isPending()) {
           pending++;
-        } else if (!add(member, valueIn(report, question))) {
-          withoutReport++;
+        } else if (!isNew && !add(member, last)) {
+          withoutReport.set(part.sources().get(place));
         }
       }
     }
@@ -255,23 +242,20 @@ final class KnownReports {
         pending += part.sources().size();
         return;
       }
-      KeyedSummary tally =
-          silent == null
-              ? null
-              : silent
-                  .tallies()
-                  .values()
-                  .get(LastTallies.Asked.of(term.subjectOf(zone, part.sources())));
+      LastTallies.Asked asked = LastTallies.Asked.of(term.subjectOf(zone, part.sources()));
+      KeyedSummary tally = silent == null ? null : silent.tallies().values().get(asked);
       if (silent == null || tally == null || !term.accepts(tally, zone, part.sources())) {
-        withoutReport += part.sources().size();
+        part.sources().addTo(withoutReport);
         return;
       }
       ofZone = tally;
       long question = term.questions().apply(zone).key();
+      silent.tallies().lackedBy(asked).where(part.sources()::contains).addTo(withoutReport);
       for (LastReport report : silent.reports().all()) {
         int position = zone.positionOf(report.server());
-        if (part.sources().contains(position)) {
-          add(zone.member(position), report.valueOf(question));
+        if (part.sources().contains(position)
+            && add(zone.member(position), report.valueOf(question))) {
+          withoutReport.clear(position);
         }
       }
     }

@@ -23,9 +23,6 @@ public final class LastReportStore {
   /** A zone's last tallies, and the reports of the servers that those already lacked. */
   record SilentZone(LastTallies tallies, LastReports reports, Object version) {}
 
-  /** A zone's lost reports, which count while their sender speaks for the zone. */
-  record Lost(String sender, LostReports reports, Object version) {}
-
   /** The sender and the instant of the last partial that covered a zone. */
   private record Speaker(String coordinator, long instantUs) {}
 
@@ -35,7 +32,6 @@ public final class LastReportStore {
   /** The evidence of one of this coordinator's zones at its latest beats, the oldest first. */
   private static final class Heard {
     final List<ZoneEvidence> beats = new ArrayList<>();
-    final LostReportFinder lost = new LostReportFinder();
     @Nullable ZoneEvidence current;
   }
 
@@ -45,7 +41,6 @@ public final class LastReportStore {
   private final Map<Integer, Heard> ownZones = new TreeMap<>();
   private final Map<Integer, Speaker> speakers = new HashMap<>();
   private Map<Integer, SilentZone> silent = Map.of();
-  private Map<Integer, Lost> lost = Map.of();
   private long firstInstantUs = Long.MAX_VALUE;
 
   public LastReportStore(String self, Consumer<Frame> toPeers) {
@@ -60,28 +55,12 @@ public final class LastReportStore {
 
   /** Takes the evidence of one of this coordinator's zones at a beat. */
   public void onEvidence(ZoneEvidence evidence) {
-    Heard heard = ownZones.computeIfAbsent(evidence.zone().number(), first -> new Heard());
-    heard.current = evidence;
-    LostReports news = heard.lost.onEvidence(evidence);
-    if (news != null) {
-      toPeers.accept(news);
-      onLost(self, news);
-    }
-  }
-
-  public void onLost(String sender, LostReports reports) {
-    boolean isEmpty = reports.shares().values().isEmpty();
-    lost =
-        with(
-            lost,
-            reports.shares().zone(),
-            isEmpty ? null : new Lost(sender, reports, new Object()));
+    ownZones.computeIfAbsent(evidence.zone().number(), first -> new Heard()).current = evidence;
   }
 
   public void onChanges(String sender, ReportChanges news) {
     if (news.first()) {
       bySender.remove(sender);
-      forgetLostOf(sender, zone -> true);
     }
     put(sender, news.zone(), of(sender, news.zone()).with(news.changes(), Long.MAX_VALUE));
   }
@@ -108,9 +87,6 @@ public final class LastReportStore {
         .map(SilentZone::tallies)
         .filter(tallies -> ownZones.containsKey(tallies.zone()))
         .forEach(frames::add);
-    lost.values().stream()
-        .filter(one -> one.sender().equals(self))
-        .forEach(one -> frames.add(one.reports()));
     return frames;
   }
 
@@ -151,9 +127,6 @@ public final class LastReportStore {
   /** Notes that a partial speaks for a zone, so that its last tallies will soon be outdated. */
   void onCovered(String sender, int zone, long instantUs) {
     Speaker before = speakers.put(zone, new Speaker(sender, instantUs));
-    if (before != null && !before.coordinator().equals(sender)) {
-      forgetLostOf(before.coordinator(), other -> other == zone);
-    }
     SilentZone last = silent.get(zone);
     // A new session's first digest may cover no subject, so the tallies serve for one more instant.
     if (last != null
@@ -166,10 +139,6 @@ public final class LastReportStore {
 
   Map<Integer, LastReports> of(String sender) {
     return bySender.getOrDefault(sender, Map.of());
-  }
-
-  Map<Integer, Lost> lostReports() {
-    return lost;
   }
 
   Map<Integer, SilentZone> silentZones() {
@@ -186,14 +155,6 @@ public final class LastReportStore {
 
   private LastReports of(String sender, int zone) {
     return of(sender).getOrDefault(zone, LastReports.NONE);
-  }
-
-  private void forgetLostOf(String sender, IntPredicate zones) {
-    for (Map.Entry<Integer, Lost> zone : lost.entrySet()) {
-      if (zone.getValue().sender().equals(sender) && zones.test(zone.getKey())) {
-        lost = with(lost, zone.getKey(), null);
-      }
-    }
   }
 
   private void publish(int zone, LastReports reports) {

@@ -12,6 +12,7 @@ import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +21,10 @@ import java.util.Map;
  * The last tallies of a zone that has fallen silent, which its owner sends once.
  *
  * @param silentAtUs the beat at which the owner found it silent
+ * @param lacked the servers that each tally lacks
  */
-public record LastTallies(int zone, long silentAtUs, Map<Asked, KeyedSummary> values)
+public record LastTallies(
+    int zone, long silentAtUs, Map<Asked, KeyedSummary> values, Map<Asked, Positions> lacked)
     implements Frame {
 
   /** Names a subject, by the hash of its question and the positions of its sources. */
@@ -40,16 +43,22 @@ public record LastTallies(int zone, long silentAtUs, Map<Asked, KeyedSummary> va
   /** Takes the evidence of some beats in order, since the last may cover only a few subjects. */
   static LastTallies of(int zone, long silentAtUs, List<ZoneEvidence> beats) {
     Map<Asked, KeyedSummary> values = new LinkedHashMap<>();
+    Map<Asked, Positions> lacked = new HashMap<>();
     for (ZoneEvidence beat : beats) {
       Tallies tallies = beat.tallies();
       for (int number = 0; number < tallies.size(); number++) {
         Subject subject = tallies.subject(number);
         if (subject != null) {
           values.put(Asked.of(subject), KeyedSummary.of(tallies.values(), number));
+          lacked.put(Asked.of(subject), beat.lackedBy(number));
         }
       }
     }
-    return new LastTallies(zone, silentAtUs, values);
+    return new LastTallies(zone, silentAtUs, values, lacked);
+  }
+
+  Positions lackedBy(Asked asked) {
+    return lacked.getOrDefault(asked, Positions.NONE);
   }
 
   int cells() {
@@ -64,15 +73,19 @@ public record LastTallies(int zone, long silentAtUs, Map<Asked, KeyedSummary> va
             out.fixed64(asked.question)
                 .shared(asked.sources, CompactPositions::write)
                 .list(tally.listed(), LastTallies::writeCell)
-                .optional(tally.unlisted(), LastTallies::writeCell));
+                .optional(tally.unlisted(), LastTallies::writeCell)
+                .shared(lackedBy(asked), CompactPositions::write));
   }
 
   public static LastTallies read(WireReader in) {
-    LastTallies read = new LastTallies(in.index(), in.signed(), new LinkedHashMap<>());
+    LastTallies read =
+        new LastTallies(in.index(), in.signed(), new LinkedHashMap<>(), new HashMap<>());
     for (int left = in.length(); left > 0; left--) {
+      Asked asked = new Asked(in.fixed64(), in.shared(Positions.class, CompactPositions::read));
       read.values.put(
-          new Asked(in.fixed64(), in.shared(Positions.class, CompactPositions::read)),
+          asked,
           new KeyedSummary(in.list(LastTallies::readCell), in.optional(LastTallies::readCell)));
+      read.lacked.put(asked, in.shared(Positions.class, CompactPositions::read));
     }
     return read;
   }

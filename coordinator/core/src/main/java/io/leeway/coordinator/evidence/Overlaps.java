@@ -230,16 +230,18 @@ final class Overlaps {
         combine(combination, all.stream().map(Share::overAll)),
         overReported,
         counts,
-        combine(combination, all.stream().map(Share::lastReported).toList()));
+        combine(
+            combination, all.stream().map(Share::lastReported).toList(), own.of.lastReported()));
   }
 
-  private static LastReported combine(Combination combination, List<LastReported> parts) {
+  private static LastReported combine(
+      Combination combination, List<LastReported> parts, LastReported own) {
     return new LastReported(
         () ->
             new LastReported.Total(
                 combine(combination, parts.stream().map(LastReported::values)),
                 parts.stream().mapToInt(LastReported::pending).sum(),
-                parts.stream().mapToInt(LastReported::withoutReport).sum()),
+                own.withoutReport()),
         LastReported.ByServer.NONE);
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.coordinator.answer.LastReported.InZone;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.HistogramQuantile;
@@ -16,12 +17,14 @@ import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A group is known by the labels of its keys, less the passing ones. So where a formula adds up
  * the pods of each app, the app is the group, and each of its pods counts as a server.
+ *
+ * <p>A server with no last report goes by its profile. It counts in each group that the values of
+ * its labels allow, beside the other servers whose profiles allow that group.
  */
 final class ShortGroups {
   private static final String LAST_EDGE = "+Inf";
@@ -49,6 +55,11 @@ final class ShortGroups {
   /** Those of the short groups that have no server left. */
   private final Set<SortedMap<String, String>> emptied = new HashSet<>();
 
+  /** The groups that are short by profiles, so that nothing says what value they have lost. */
+  private final Set<SortedMap<String, String>> unvalued = new HashSet<>();
+
+  private boolean mayLackAnyGroup;
+
   ShortGroups(
       Query query, int index, TermResult result, List<String> passingLabels, int missingHolders) {
     this.tolerance = query.tolerance();
@@ -60,8 +71,11 @@ final class ShortGroups {
   }
 
   /** Returns the labels of the short groups. A group with none stands for the whole term. */
-  Set<SortedMap<String, String>> find() {
+  Set<SortedMap<String, String>> find(GroupHolders holders) {
     if (goesWithItsServers()) {
+      if (missingHolders > 0 && holders.sought().hasTests()) {
+        findByProfiles(holders, List.of());
+      }
       return found;
     }
     int pending = Math.min(missingHolders, result.lastReported().pending());
@@ -77,7 +91,55 @@ final class ShortGroups {
     } else {
       findAmong(lost, held, held.hasRest());
     }
+    if (missingHolders > 0 && !result.lastReported().withoutReport().isEmpty()) {
+      findByProfiles(holders, labels());
+    }
     return found;
+  }
+
+  /** Returns the short groups of which it is not known what their missing servers last gave. */
+  Set<SortedMap<String, String>> unvalued() {
+    return unvalued;
+  }
+
+  /** Returns whether a missing server has no last report, and its profile allows any group. */
+  boolean mayLackAnyGroup() {
+    return mayLackAnyGroup;
+  }
+
+  /**
+   * Returns the labels of the groups. Those of a {@code without} come from a group that is left.
+   */
+  List<String> labels() {
+    KeyedSummary held = result.summary().values();
+    if (!Labels.areOpen(term.keys())) {
+      return term.keys().stream().filter(label -> !isLeftOut(label)).toList();
+    }
+    SortedMap<String, String> any = held.size() == 0 ? null : groupOf(held.key(0));
+    return any == null ? List.of() : List.copyOf(any.keySet());
+  }
+
+  private void findByProfiles(GroupHolders holders, List<String> keys) {
+    List<InZone> servers = result.lastReported().withoutReport();
+    if (servers.isEmpty()) {
+      return;
+    }
+    List<String> kept = new ArrayList<>(keys);
+    boolean isAnyReplaced = !kept.isEmpty() && kept.removeAll(expression.replacedLabels());
+    GroupHolders.Groups groups = holders.groupsOf(servers, kept);
+    mayLackAnyGroup = groups.isOpen() || (isAnyReplaced && holders.includeAnyOf(servers));
+    List<String> labels = groups.labels();
+    if (labels.equals(term.keys()) && !term.isOfHistogram() && term.namesKeysApart()) {
+      // Most groups have so many servers left that no profile of theirs need be read.
+      KeyedSummary held = result.summary().values();
+      groups.listed().removeIf(key -> spares(missingHolders, held.surely(held.find(new Key(key)))));
+    }
+    for (List<String> values : holders.shortAmong(groups, result.missingMembers(), this::spares)) {
+      SortedMap<String, String> group = new TreeMap<>();
+      IntStream.range(0, labels.size()).forEach(at -> group.put(labels.get(at), values.get(at)));
+      unvalued.add(group);
+    }
+    found.addAll(unvalued);
   }
 
   /** Returns the term's result with the missing servers of its short groups as last reported. */

@@ -4,6 +4,7 @@ import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.GroupAggregate;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Leaders;
 import io.leeway.model.formula.SetOperation;
@@ -15,6 +16,7 @@ import io.leeway.model.query.Tolerance;
 import io.leeway.model.work.WorkMeter;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,9 @@ final class ToleranceRule {
   private final List<SortedMap<String, String>> unknownGroups = new ArrayList<>(0);
 
   private boolean lacksOnlyWindows = true;
+
+  /** Whether a missing server may have had a group that nothing can name. */
+  private boolean mayLackAnyGroup;
 
   /**
    * Finds what lacks too many.
@@ -110,7 +115,8 @@ final class ToleranceRule {
         }
       }
     }
-    return evaluation.withUnknown(unknownGroups);
+    evaluation = evaluation.withUnknown(unknownGroups);
+    return mayLackAnyGroup ? evaluation.clearingTheRestOnlyOverAll() : evaluation;
   }
 
   boolean hasShortTerm() {
@@ -147,12 +153,18 @@ final class ToleranceRule {
       return;
     }
     ShortGroups groups = new ShortGroups(query, index, term, passing, missing.all());
-    Set<SortedMap<String, String>> found = groups.find();
-    if (found.stream().anyMatch(Map::isEmpty)) {
+    Set<SortedMap<String, String>> found = groups.find(holders.byGroup());
+    boolean mayMisleadAlert = groups.mayLackAnyGroup() && query.alert() != null;
+    if (found.stream().anyMatch(Map::isEmpty)
+        || !groups.unvalued().stream().allMatch(group -> standsAlone(group.keySet()))
+        || (mayMisleadAlert && !standsAlone(groups.labels()))) {
       noteShortTerm(index, areWarmingUp);
-    } else if (!found.isEmpty()) {
+      return;
+    }
+    mayLackAnyGroup |= mayMisleadAlert;
+    if (!found.isEmpty()) {
       shortGroups.put(index, groups);
-      found.stream().filter(this::isGroupOfAnswer).forEach(unknownGroups::add);
+      found.stream().filter(group -> isGroupOfAnswer(group.keySet())).forEach(unknownGroups::add);
     }
   }
 
@@ -183,10 +195,20 @@ final class ToleranceRule {
   }
 
   /** Which groups lead depends on all the others, so those are results over several. */
-  private boolean isGroupOfAnswer(Map<String, String> group) {
+  private boolean isGroupOfAnswer(Collection<String> group) {
     List<String> labels = expression.formula().labels();
-    return (Labels.areOpen(labels) || labels.containsAll(group.keySet()))
+    return (Labels.areOpen(labels) || labels.containsAll(group))
         && expression.parts().stream().noneMatch(Leaders.class::isInstance);
+  }
+
+  /** Returns whether a group by some labels has a part in no result but those with its labels. */
+  private boolean standsAlone(Collection<String> group) {
+    return isGroupOfAnswer(group)
+        && expression.parts().stream()
+            .noneMatch(
+                part ->
+                    part instanceof GroupAggregate over
+                        && !group.stream().allMatch(over.by()::keeps));
   }
 
   /** The other terms may decide alone beside a term that is blank, or that is only a fallback. */

@@ -1,7 +1,6 @@
 package io.leeway.coordinator.frame;
 
 import io.leeway.coordinator.evidence.LastTallies;
-import io.leeway.coordinator.evidence.LostReports;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.ReportChanges;
 import io.leeway.link.Frame;
@@ -29,7 +28,6 @@ public final class CoordinatorFrames {
           .with(91, WatchedQueries.class, WatchedQueries::read)
           .with(131, ReportChanges.class, ReportChanges::read)
           .with(132, LastTallies.class, LastTallies::read)
-          .with(133, LostReports.class, LostReports::read)
           .with(72, RecordedZones.class, RecordedZones::read);
 
   private CoordinatorFrames() {}

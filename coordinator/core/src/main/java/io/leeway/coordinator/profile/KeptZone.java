@@ -31,9 +31,9 @@ final class KeptZone {
   private static final int WRITES_AT_ONCE = 10;
 
   /** A zone's distinct profiles may take this much memory, and more for each of its servers. */
-  private static final long ROOM_BYTES = 256_000;
+  private static final long ROOM_BYTES = 512_000;
 
-  private static final long ROOM_BYTES_PER_SERVER = 500;
+  private static final long ROOM_BYTES_PER_SERVER = 1_000;
 
   /** One of a server's former profiles, by the time at which it ended. */
   private record Loss(String server, long untilUs) {}
@@ -88,12 +88,13 @@ final class KeptZone {
   }
 
   /** Takes profiles that were sent with the reports of a beat. */
-  void onHeard(HeardProfiles news, Zone zone, long beatUs, boolean isCatalogFull) {
-    long room = isCatalogFull ? 0 : ROOM_BYTES + ROOM_BYTES_PER_SERVER * zone.size();
+  void onHeard(HeardProfiles news, Zone zone, long beatUs, double fullnessOfCatalog) {
+    long room = fullnessOfCatalog > 1 ? 0 : ROOM_BYTES + ROOM_BYTES_PER_SERVER * zone.size();
     for (HeardProfiles.OfServer server : news.servers()) {
       if (zone.positionOf(server.id()) >= 0) {
-        boolean fits = table.bytesToAdd(server.profile()) <= Math.max(0, room - table.bytes());
-        Heard latest = new Heard(fits ? server.profile() : Profile.UNLISTED, beatUs + 1);
+        Profile sent =
+            fullnessOfCatalog > 0.5 ? server.profile().withoutValues() : server.profile();
+        Heard latest = new Heard(table.fitted(sent, room), beatUs + 1);
         heard.put(server.id(), latest);
         list(server.id(), latest);
         followedVersion = -1;

@@ -25,8 +25,11 @@ import java.util.function.Predicate;
  * relays have heard since. It writes those changes to the catalog, all its zones' in one command.
  */
 public final class ProfileKeeper implements ProfileView {
-  /** Beyond this, a profile that no server of its zone has yet counts as unlisted. */
-  private static final long MOST_BYTES = 64_000_000;
+  /**
+   * Beyond this, a profile that no server of its zone has yet counts as unlisted. Beyond half of
+   * it, profiles lose the values of their labels.
+   */
+  private static final long MOST_BYTES = 128_000_000;
 
   private final String self;
   private final CatalogReplica replica;
@@ -55,7 +58,7 @@ public final class ProfileKeeper implements ProfileView {
     if (catalog.placement().owns(self, zone.number())) {
       long beatUs = catalog.settings().timetable().beatAtOrBefore(now.time().latestUs());
       keep(zone, now.monotonicUs())
-          .onHeard(news, zone, beatUs, catalog.profiles().bytes() > MOST_BYTES);
+          .onHeard(news, zone, beatUs, (double) catalog.profiles().bytes() / MOST_BYTES);
       write(List.of(zone), this::gainsARecordedName);
     }
   }

@@ -57,7 +57,7 @@ class KnownReportsTest {
     LastReported last = known(NOW_US).of(byApp, missing(Reason.SOURCE_SILENT, false, 0, 1, 3));
 
     assertThat(last.values().listed()).containsExactly(new KeyedValue(Key.of("db"), 12, 12, 2, 2));
-    assertThat(last.withoutReport()).isOne();
+    assertThat(countWithoutReport(last)).isOne();
     assertThat(last.pending()).isZero();
   }
 
@@ -80,7 +80,7 @@ class KnownReportsTest {
     LastReported last = known(NOW_US).of(byApp, missing(Reason.SOURCE_SILENT, true, 0, 1, 2));
 
     assertThat(last.pending()).isEqualTo(2);
-    assertThat(last.withoutReport()).isOne();
+    assertThat(countWithoutReport(last)).isOne();
   }
 
   /** The server may still have been at fault at the earlier instant, and recovered since. */
@@ -98,7 +98,7 @@ class KnownReportsTest {
     tell(LastReport.of("s0", new TreeMap<>(Map.of(question, new LastValue(1, 1, List.of(odd))))));
 
     assertThat(valueOfFirstAt(NOW_US)).isNull();
-    assertThat(known(NOW_US).of(byApp, missing(Reason.SOURCE_SILENT, false, 0)).withoutReport())
+    assertThat(countWithoutReport(known(NOW_US).of(byApp, missing(Reason.SOURCE_SILENT, false, 0))))
         .isOne();
   }
 
@@ -120,9 +120,9 @@ class KnownReportsTest {
     assertThat(last.values().listed())
         .extracting(KeyedValue::key)
         .containsExactlyInAnyOrder(Key.of("web"), Key.of("db"));
-    assertThat(last.pending() + last.withoutReport()).isZero();
+    assertThat(last.pending() + countWithoutReport(last)).isZero();
     assertThat(last.byServer().valueOf(zone, "s0")).isNull();
-    assertThat(uncovered(NOW_US).of(neverAsked, all).withoutReport()).isEqualTo(4);
+    assertThat(countWithoutReport(uncovered(NOW_US).of(neverAsked, all))).isEqualTo(4);
   }
 
   @Test
@@ -133,7 +133,11 @@ class KnownReportsTest {
         uncovered(AnswerTimes.LAST_TALLY_US).of(byApp, missing(Reason.ZONE_SILENT, false, 0, 1));
 
     assertThat(last.pending()).isZero();
-    assertThat(last.withoutReport()).isEqualTo(2);
+    assertThat(countWithoutReport(last)).isEqualTo(2);
+  }
+
+  private static int countWithoutReport(LastReported last) {
+    return last.withoutReport().stream().mapToInt(some -> some.sources().size()).sum();
   }
 
   @Test

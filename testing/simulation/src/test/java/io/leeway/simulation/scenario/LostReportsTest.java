@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that goes missing together with its relay still counts among its group's servers. */
 class LostReportsTest {
@@ -104,7 +103,6 @@ class LostReportsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3220: tallies of different members cannot be compared")
   void soIsOneWhoseZoneChangesBeforeItHasARelayAgain() {
     List.of(first, second, db, web).forEach(host -> host.kill());
     fleet.submit(new Command.Retire(List.of("web")));

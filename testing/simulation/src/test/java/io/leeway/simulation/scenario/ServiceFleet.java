@@ -29,9 +29,6 @@ final class ServiceFleet {
   /** A change of the roster counts, and a new server is ready, within so many beats. */
   static final int BEATS_TO_ENROL = 3;
 
-  /** Relays and owners have copied each other's last reports so many beats after a restart. */
-  private static final int BEATS_TO_REFILL = 8;
-
   /** A site is a small enough share of the fleet for some tolerances to cover it. */
   private static final int SITES = 6;
 
@@ -51,16 +48,17 @@ final class ServiceFleet {
     boolean isResting;
     boolean isLagging;
 
-    /** Whether it has reported to the queries, and no restart can have lost that report. */
-    boolean isRemembered;
-
-    int beatsUp;
     int age;
 
     private Server(String id, String app, SourceHost host) {
       this.id = id;
       this.app = app;
       this.host = host;
+    }
+
+    /** Returns whether it has been enrolled for long enough to have told its profile. */
+    boolean isKnown() {
+      return age > BEATS_TO_ENROL;
     }
 
     boolean hasRequests() {
@@ -79,7 +77,6 @@ final class ServiceFleet {
 
   private final Random random;
   private int started;
-  private int beatsSinceRestart = BEATS_TO_REFILL;
 
   ServiceFleet(Random random) {
     this.random = random;
@@ -92,12 +89,7 @@ final class ServiceFleet {
 
   void runBeat() {
     cluster.runBeats(1);
-    beatsSinceRestart++;
-    for (Server server : servers) {
-      server.age++;
-      server.beatsUp = server.isUp && !server.isResting ? server.beatsUp + 1 : 0;
-      server.isRemembered |= Math.min(server.beatsUp, beatsSinceRestart) >= BEATS_TO_REFILL;
-    }
+    servers.forEach(server -> server.age++);
   }
 
   /** Kills an agent or fails an exporter, and returns what it did. */
@@ -150,7 +142,6 @@ final class ServiceFleet {
         server -> server.isResting == isEnding,
         server -> {
           server.isResting = !isEnding;
-          server.isRemembered = false;
           submit(
               isEnding
                   ? new FleetChange.EndMaintenance(server.id, "")
@@ -187,7 +178,6 @@ final class ServiceFleet {
     }
     hosts.forEach(Host::kill);
     hosts.forEach(Host::start);
-    noteRestart(/* losesReports= */ kind >= 2);
     return "restart "
         + List.of("the relays", "the coordinators", "relays and coordinators", "everything")
             .get(kind);
@@ -200,15 +190,7 @@ final class ServiceFleet {
     Host host = hosts.get(random.nextInt(hosts.size()));
     host.kill();
     cluster.world.timeline().after(OUTAGE_US, host::start);
-    noteRestart(/* losesReports= */ false);
     return "interrupt " + host;
-  }
-
-  private void noteRestart(boolean losesReports) {
-    if (losesReports || beatsSinceRestart < BEATS_TO_REFILL) {
-      servers.forEach(server -> server.isRemembered = false);
-    }
-    beatsSinceRestart = 0;
   }
 
   void submit(Command command) {

@@ -45,7 +45,7 @@ final class TrueTolerances {
               "lagging", "lag > 5 %s allow no series",
               "gone", "absent(lag) %s allow no series"));
 
-  /** What the rule says of a value, where it is not known whether every last report was kept. */
+  /** What the rule says of a value, where it is not known whether a new server counts yet. */
   private record Ruling(boolean isAllowed, boolean isOwed) {
     Ruling and(Ruling other) {
       return new Ruling(isAllowed && other.isAllowed, isOwed && other.isOwed);
@@ -177,7 +177,7 @@ final class TrueTolerances {
     for (String app : ServiceFleet.APPS) {
       int reported = sumOf(answer, runs(app));
       boolean isShort = !inGroup(answer, app).isAllowed();
-      int lost = isShort ? count(runs(app).and(missingFrom(answer)).and(it -> it.isRemembered)) : 0;
+      int lost = isShort ? count(runs(app).and(missingFrom(answer)).and(Server::isKnown)) : 0;
       if (reported > 0 || isShort) {
         ifGone = Math.min(ifGone, reported);
         asLastReported = Math.min(asLastReported, reported + ServiceFleet.REQUESTS * lost);
@@ -247,7 +247,7 @@ final class TrueTolerances {
     Predicate<Server> missing = missingFrom(answer);
     boolean areMembersWithin =
         allows(count(missing.and(holds.or(server -> server.isKilled))), count(any -> true));
-    int surelyMissing = count(holds.and(missing).and(it -> it.age > ServiceFleet.BEATS_TO_ENROL));
+    int surelyMissing = count(holds.and(missing).and(Server::isKnown));
     int down = count(holds.and(server -> !server.isUp));
     return new Ruling(
         areMembersWithin && spares(surelyMissing, count(holds)),
@@ -256,9 +256,9 @@ final class TrueTolerances {
 
   private Ruling inGroup(Answer answer, String app) {
     int reporting = count(runs(app).and(missingFrom(answer).negate()));
-    int remembered = count(runs(app).and(missingFrom(answer)).and(server -> server.isRemembered));
+    int remembered = count(runs(app).and(missingFrom(answer)).and(Server::isKnown));
     int down = count(runs(app).and(server -> !server.isUp));
-    // Any other missing server of the app may have a last report too, which can only forbid more.
+    // A newer missing server of the app may count too, which can only forbid more.
     return new Ruling(spares(remembered, remembered + reporting), spares(down, count(runs(app))));
   }
 

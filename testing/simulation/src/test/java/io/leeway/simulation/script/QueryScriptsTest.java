@@ -9,6 +9,7 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -48,7 +49,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3221: nothing remembers who had a series that only a label tells apart")
   void anAbsentOfALabelWaitsForAServerThatLostItJustBeforeItsMaintenance() {
     run(
         "stopped before its maintenance",
@@ -65,6 +65,58 @@ class QueryScriptsTest {
         beat 20
         pages none
         """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3221: nothing remembers who had a series that only a value tells apart")
+  void anAbsentOfAValueWaitsForAServerThatLostItJustBeforeItsMaintenance() {
+    run(
+        "stepped down before its maintenance",
+        """
+        page a leader=1
+        page b leader=0
+        source a site=ams
+        source b site=ams
+        query gone absent(leader == 1) for 20s
+        beat 8
+        page a leader=0
+        beat 2
+        rest a
+        beat 20
+        pages none
+        """);
+  }
+
+  @Test
+  void anAlertIsNotClearWithoutAServerThatHadTooManyGroupsToList() {
+    run(
+        "alert of many groups",
+        manyCustomersOnADeadServer() + "expect low: unknown\nexpect low customer=big: clear");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2030: a profile lists no label that has many values")
+  void aRankingIsNotUsableWithoutAServerThatHadTooManyGroupsToList() {
+    run("ranking of many groups", manyCustomersOnADeadServer() + "expect top: unusable");
+  }
+
+  private static String manyCustomersOnADeadServer() {
+    return "page a"
+        + IntStream.range(0, 20)
+            .mapToObj(" sent{customer=c%d}=900"::formatted)
+            .collect(Collectors.joining())
+        + """
+
+        page b sent{customer=big}=100
+        source a site=ams
+        source b site=ams
+        beat 8
+        cut a
+        beat 4
+        query low sum by (customer) (sent) < 50 tolerate 1 missing
+        query top topk(1, sum by (customer) (sent)) within 1 tolerate 1 missing
+        beat 12
+        """;
   }
 
   @Test
@@ -204,7 +256,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2030: nothing says which groups a server with no last report had")
   void anAlertIsNotClearWithoutAGroupWhoseServerDiedBeforeTheQuery() {
     run(
         "a group's server before the query",

@@ -624,6 +624,13 @@ reports[source] = said = new SourceReport(
             "supposing(results, ShortGroups::asGone)",
             "results")),
 
+    A_SERVER_WITH_NO_LAST_REPORT_COUNTS_IN_NO_GROUP(
+        "TrueTolerances",
+        new Patch(
+            "coordinator.evidence.ShortGroups",
+            "if (servers.isEmpty()) {",
+            "if (servers.size() >= 0) {")),
+
     /** This one is too strict, and only makes answers unusable. */
     A_PODS_GROUP_OUTLASTS_ITS_SERVER(
         "TrueTolerances",
