@@ -30,6 +30,12 @@ public record EncodedReadings(
   /** This state is followed by how many expressions have the last reading, which has no values. */
   static final int REPEATS = 255;
 
+  /**
+   * From version 13, a reading that is one value without a key has this state plus its grid's bits,
+   * and then only the value.
+   */
+  static final int LONE = 128;
+
   /** The names that this report adds to a dictionary, and the number of the first of them. */
   public record NewNames<T>(int first, List<T> names) {
     int end() {

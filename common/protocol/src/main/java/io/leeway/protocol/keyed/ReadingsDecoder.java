@@ -203,7 +203,11 @@ public final class ReadingsDecoder {
               && body.decodeFrom(
                   offset,
                   in -> {
-                    RowCodec.read(in, name -> edition.keys.numberOf(name, into.keys()), into);
+                    int first = into.nextCell();
+                    readValues(in.octet(), edition.keys, in, into);
+                    for (int cell = first; cell < into.nextCell(); cell++) {
+                      into.setKey(cell, edition.keys.numberOf(into.key(cell), into.keys()));
+                    }
                     in.skipRest();
                     return true;
                   }));
@@ -218,7 +222,7 @@ public final class ReadingsDecoder {
           int next = in.position();
           repeats = index > 0 && in.octet() == EncodedReadings.REPEATS ? in.index() : 0;
           WireReader.require(
-              repeats == 0 || next - start <= 2, "a reading with values is repeated");
+              repeats == 0 || next - start <= 2, "a long reading is repeated");
           start = repeats == 0 ? next : start;
         }
         int afterRepeats = in.position();
@@ -261,16 +265,16 @@ public final class ReadingsDecoder {
     }
 
     void read(boolean isWanted, WireReader in) {
-      int state = in.octet();
-      WireReader.require(state <= REASONS.length, "an unknown reason");
       int offset = in.position();
+      int state = in.octet();
+      boolean isUnknown = state > 0 && state <= REASONS.length;
       int first = into.nextCell();
-      boolean isPlain = state > 0 || RowCodec.readNamed(in, names.size(), into);
+      boolean isPlain = isUnknown || readValues(state, names, in, into);
       for (int cell = first; !isPlain && cell < into.nextCell(); cell++) {
         WireReader.require(into.possibly(cell) == 1, "one server counts as several");
       }
       if (isWanted) {
-        Unknown reason = state > 0 ? REASONS[state - 1] : numberKeys(first);
+        Unknown reason = isUnknown ? REASONS[state - 1] : numberKeys(first);
         sink.end(reason, offset, into.nextCell() - first, isPlain);
       }
       into.discard();
@@ -309,6 +313,17 @@ public final class ReadingsDecoder {
       }
       return size > ExpressionReading.MAX_KEYS || length > EncodedReadings.MAX_BYTES;
     }
+  }
+
+  /** Adds the cells that follow a state, under their names, and returns whether they are plain. */
+  private static boolean readValues(int state, SpeltKeys names, WireReader in, Rows into) {
+    if (state == 0) {
+      return RowCodec.readNamed(in, names.size(), into);
+    }
+    int bits = state - EncodedReadings.LONE;
+    WireReader.require(bits >= 0 && bits <= RowCodec.MOST_BITS, "an unknown reason");
+    WireReader.require(names.size() > KeyTable.NONE, "an unknown name");
+    return RowCodec.readLone(in, KeyTable.NONE, bits, into);
   }
 
   private Edition edition = new Edition(-1);

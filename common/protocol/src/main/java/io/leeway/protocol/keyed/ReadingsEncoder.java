@@ -151,10 +151,14 @@ public final class ReadingsEncoder {
     WireWriter body = readings.scratch().append(numbersOf(readings));
     for (int row = 0; row < readings.size(); row++) {
       Unknown unknown = reasonOf(readings, row, kept);
-      body.octet(unknown == null ? 0 : 1 + unknown.ordinal());
-      if (unknown == null) {
-        int bits = bitsFor(rows.size(row), values, singles);
-        RowCodec.write(rows, row, RowCodec.COARSEST_BITS, bits, toWire, body);
+      int most = bitsFor(rows.size(row), values, singles);
+      if (unknown != null) {
+        body.octet(1 + unknown.ordinal());
+      } else if (rows.size(row) == 1 && rows.key(rows.start(row)) == KeyTable.NONE) {
+        int bits = RowCodec.bitsFor(rows, row, RowCodec.COARSEST_BITS, most, RowCodec.SPARE_BITS);
+        RowCodec.writeLone(rows, row, bits, body.octet(EncodedReadings.LONE + bits));
+      } else {
+        RowCodec.write(rows, row, RowCodec.COARSEST_BITS, most, toWire, body.octet(0));
       }
       int repeats = countRepeats(readings, row, kept);
       if (repeats > 1) {

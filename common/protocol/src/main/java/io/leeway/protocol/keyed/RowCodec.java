@@ -4,6 +4,7 @@ import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -12,7 +13,7 @@ import java.util.function.IntUnaryOperator;
  * other is rounded outwards to a {@link FloatGrid}, and written as a step from the value before it.
  *
  * <pre>
- * count | runs of keys | the grid's bits | for each cell: head | what its form needs | holders if they differ
+ * count | runs of keys | the grid's bits, plus 64 if a window of {@link PackedCells} follows | for each cell: head | what its form needs | holders if they differ
  * run = 2 x its first number, plus 1 if it is longer than one | its length if so
  * head = 8 x (the whole number, or the step) + 4 x (the holders differ from the last cell's) + form
  * holders = 2 x those that surely have the key, plus 1 if a count of the doubtful follows
@@ -45,6 +46,7 @@ public final class RowCodec {
   private static final int STEPS = 2;
   private static final int EXACT = 3;
 
+  private static final int IS_PACKED = 64;
   private static final int FORM_MASK = 3;
   private static final int NEW_HOLDERS = 4;
   private static final int HEAD_BITS = 3;
@@ -64,24 +66,27 @@ public final class RowCodec {
     out.unsigned(end - start);
     if (start < end) {
       writeKeys(rows, start, end, toWire, out);
-      int bits = bitsFor(rows, row, leastBits, mostBits, SPARE_BITS);
-      writeValues(rows, start, end, bits, out.octet(bits));
+      PackedCells packed = mostBits == COARSEST_BITS ? PackedCells.forRow(rows, row) : null;
+      if (packed != null && packed.shortens(rows, row)) {
+        packed.writeWindow(out.octet(IS_PACKED | packed.grid().bits()));
+        writeValues(rows, start, end, packed.grid().bits(), packed, out);
+      } else {
+        int bits = bitsFor(rows, row, leastBits, mostBits, SPARE_BITS);
+        writeValues(rows, start, end, bits, null, out.octet(bits));
+      }
     }
   }
 
-  /**
-   * Adds the cells that {@link #write} wrote, and leaves their row to be closed.
-   *
-   * @param fromWire gives a key's number in the rows' table, or -1 if the writer's is unknown
-   */
-  public static void read(WireReader in, IntUnaryOperator fromWire, Rows into) {
-    int start = into.nextCell();
-    readNamed(in, Integer.MAX_VALUE, into);
-    for (int cell = start; cell < into.nextCell(); cell++) {
-      int key = fromWire.applyAsInt(into.key(cell));
-      require(key >= 0, "an unknown name");
-      into.setKey(cell, key);
-    }
+  /** Writes only the value of a row that has one cell, whose key and grid its reader is told apart. */
+  static void writeLone(Rows rows, int row, int bits, WireWriter out) {
+    writeValues(rows, rows.start(row), rows.end(row), bits, null, out);
+  }
+
+  /** Adds the cell that {@link #writeLone} wrote, and returns whether it is plain. */
+  static boolean readLone(WireReader in, int name, int bits, Rows into) {
+    int cell = into.addUnset(1);
+    into.setKey(cell, name);
+    return readValues(in, bits, into, cell, cell + 1);
   }
 
   /**
@@ -102,7 +107,7 @@ public final class RowCodec {
         into.setKey(cell++, name);
       }
     }
-    return start == end || readValues(in, into, start, end);
+    return start == end || readValues(in, in.octet(), into, start, end);
   }
 
   private static void writeKeys(
@@ -144,13 +149,16 @@ public final class RowCodec {
     return lo == hi && lo == Math.rint(lo) && Math.abs(lo) <= LARGEST_WHOLE;
   }
 
-  private static void writeValues(Rows rows, int start, int end, int bits, WireWriter out) {
+  private static void writeValues(Rows rows, int start, int end, int bits, @Nullable PackedCells packed, WireWriter out) {
     FloatGrid grid = FloatGrid.of(bits);
     boolean mayBeExact = end - start == 1 && bits >= FINEST_BITS;
     long point = grid.floor(1);
     int surely = 1;
     int possibly = 1;
     for (int cell = start; cell < end; cell++) {
+      if (packed != null && packed.write(rows, cell, out)) {
+        continue;
+      }
       double lo = rows.lo(cell);
       double hi = rows.hi(cell);
       int flag = rows.surely(cell) == surely && rows.possibly(cell) == possibly ? 0 : NEW_HOLDERS;
@@ -178,8 +186,9 @@ public final class RowCodec {
     }
   }
 
-  private static boolean readValues(WireReader in, Rows into, int start, int end) {
-    int bits = in.octet();
+  private static boolean readValues(WireReader in, int precision, Rows into, int start, int end) {
+    int bits = precision & ~IS_PACKED;
+    PackedCells packed = bits == precision ? null : PackedCells.readWindow(bits, in);
     require(bits <= MOST_BITS, "an unknown precision");
     FloatGrid grid = FloatGrid.of(bits);
     long largest = grid.floor(LARGEST_PLAIN);
@@ -188,6 +197,9 @@ public final class RowCodec {
     int possibly = 1;
     boolean arePlain = true;
     for (int cell = start; cell < end; cell++) {
+      if (packed != null && packed.read(in, into, cell)) {
+        continue;
+      }
       long head = in.signed();
       int form = (int) head & FORM_MASK;
       double lo;

@@ -111,6 +111,12 @@ public final class WireReader {
     return bytes[take(1)] & 0xFF;
   }
 
+  /** Reads two octets as one number, the lower first. */
+  public int twoOctets() {
+    int at = take(2);
+    return (bytes[at] & 0xFF) | (bytes[at + 1] & 0xFF) << Byte.SIZE;
+  }
+
   public boolean flag() {
     return octet() != 0;
   }

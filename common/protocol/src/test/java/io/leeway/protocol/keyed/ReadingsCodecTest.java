@@ -68,6 +68,44 @@ class ReadingsCodecTest {
   }
 
   @Example
+  void soDoesOneWhoseRatesAreAllALittleUncertain() {
+    Random random = new Random(1);
+    Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
+    for (int copy = 0; copy < 10; copy++) {
+      readings.put(random.nextLong(), rates(30, 0.004, 1, random));
+    }
+    for (int single = 0; single < 40; single++) {
+      double value = 1e9 * random.nextDouble();
+      KeyedValue rate = KeyedValue.of(Key.NONE, value, 1.004 * value);
+      readings.put(random.nextLong(), ExpressionReading.of(List.of(rate)));
+    }
+    ReadingsEncoder encoder = new ReadingsEncoder();
+    encoder.encode(readings);
+
+    assertThat(Fragment.split(reportOf(encoder.encode(readings)), 1)).hasSize(1);
+  }
+
+  @Property(tries = 300)
+  void packedValuesHoldTheTruthAndAreHardlyWider(@ForAll long seed) {
+    Random random = new Random(seed);
+    ExpressionReading truth =
+        rates(150, Math.scalb(1.0, -random.nextInt(16)), random.nextInt(8), random);
+    EncodedReadings encoded = new ReadingsEncoder().encode(Map.of(1L, truth));
+
+    var read = Decoded.of(requireNonNull(new ReadingsDecoder().accept(encoded)));
+
+    assertHolds(read, Map.of(1L, truth));
+    assertThat(requireNonNull(read.get(1L)).values())
+        .zipSatisfy(
+            truth.values(),
+            (got, meant) -> {
+              double step = Math.max(Math.abs(meant.hi()) / 16_384, meant.range().width() / 32);
+              assertThat(got.lo()).isGreaterThanOrEqualTo(meant.lo() - step);
+              assertThat(got.hi()).isLessThanOrEqualTo(meant.hi() + step);
+            });
+  }
+
+  @Example
   void anExplosionOfLabelsCostsOnlyItsOwnExpression() {
     Random random = new Random(1);
     Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
@@ -158,6 +196,17 @@ class ReadingsCodecTest {
     for (int key = 0; key < keys; key++) {
       double value = Math.exp(10 + random.nextGaussian());
       values.add(KeyedValue.of(Key.of(prefix + key), value, value));
+    }
+    return ExpressionReading.of(values);
+  }
+
+  /** Returns values that are so wide a share of themselves, with a zero or a doubt here and there. */
+  private static ExpressionReading rates(int keys, double share, double spread, Random random) {
+    List<KeyedValue> values = new ArrayList<>();
+    for (int key = 0; key < keys; key++) {
+      double value = random.nextInt(20) == 0 ? 0 : Math.exp(10 + spread * random.nextGaussian());
+      int surely = random.nextInt(100) == 0 ? 0 : 1;
+      values.add(new KeyedValue(Key.of("k" + key), value, value * (1 + share), surely, 1));
     }
     return ExpressionReading.of(values);
   }

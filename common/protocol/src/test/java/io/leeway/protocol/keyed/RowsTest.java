@@ -107,7 +107,7 @@ class RowsTest {
         Bytes.of(out.toBytes())
             .decode(
                 in -> {
-                  RowCodec.read(in, key -> key, received);
+                  RowCodec.readNamed(in, Integer.MAX_VALUE, received);
                   received.close(3, sent.lo(rest), sent.hi(rest), sent.possibly(rest));
                   return Plain.of(received, 3);
                 });
