@@ -53,6 +53,12 @@ public record AnswerTimes(
   /** Partials of one instant are at least this far apart. */
   public static final long AMENDMENT_US = 15_000;
 
+  /**
+   * One instant's probes and feedback go out at least this far apart. Each probe costs its relay a
+   * digest, and every partial that arrives would otherwise cause some.
+   */
+  public static final long PROBE_GAP_US = Long.getLong("gap", 15_000);
+
   /** How often a term that is too wide may be probed at one instant, if there is time. */
   public static final int PROBE_PASSES = 3;
 
@@ -195,7 +201,10 @@ public record AnswerTimes(
         DIGEST_WAIT_US + PROBE_PASSES * PROBE_WORK_US,
         LOCAL_DUE_US,
         "over short links every pass of probes is answered when evidence is due");
-    require(AMENDMENT_US, PROBE_WORK_US, "a probe's effect is published before the next pass");
+    require(
+        2 * PROBE_GAP_US + AMENDMENT_US,
+        PROBE_WORK_US,
+        "a peer's probe is sent, and its effect published, before the next pass");
   }
 
   void checkOrder() {

@@ -91,9 +91,16 @@ final class FeedbackSender {
     }
   }
 
-  /** Sends the batches that are due, and returns when the next is. */
-  long poll(Roster roster, long nowUs) {
+  /** Returns when the next batch is due. */
+  long dueAtUs() {
     long nextUs = NEVER;
+    for (Batch batch : byPeer.values()) {
+      nextUs = Math.min(nextUs, batch.dueAtUs);
+    }
+    return nextUs;
+  }
+
+  void sendDue(Roster roster, long nowUs) {
     for (Map.Entry<String, Batch> peer : byPeer.entrySet()) {
       Batch batch = peer.getValue();
       if (batch.dueAtUs <= nowUs) {
@@ -105,12 +112,9 @@ final class FeedbackSender {
             .send(
                 peer.getKey(),
                 new Feedback(instantUs, roster.version(), results, fits, batch.passes));
-      } else {
-        nextUs = Math.min(nextUs, batch.dueAtUs);
       }
     }
     byPeer.values().removeIf(batch -> batch.dueAtUs <= nowUs);
-    return nextUs;
   }
 
   /** For when the instant turns out to have another roster. */

@@ -18,6 +18,7 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.time.AnswerTimes;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ final class TermTuner {
   private final FeedbackSender feedback;
   private Roster roster;
   private ProbePlanner probePlanner;
+  private long restUntilUs = Long.MIN_VALUE;
 
   TermTuner(
       RoundQueries queries,
@@ -123,8 +125,14 @@ final class TermTuner {
 
   /** Sends the probes and the feedback that are due, and returns when to be called again. */
   long flush(long nowUs) {
+    long dueAtUs = probePlanner.hasUnsent() ? nowUs : feedback.dueAtUs();
+    if (Math.max(dueAtUs, restUntilUs) > nowUs) {
+      return Math.max(dueAtUs, restUntilUs);
+    }
+    restUntilUs = nowUs + AnswerTimes.PROBE_GAP_US;
     probePlanner.flush(queries.instantUs(), context::sendToRelay);
-    return feedback.poll(roster, nowUs);
+    feedback.sendDue(roster, nowUs);
+    return Math.max(feedback.dueAtUs(), restUntilUs);
   }
 
   /** A failure costs only this term's probes and statistics. */

@@ -105,6 +105,10 @@ public final class ProbePlanner {
     return new Prober(term, own, target).leastWidth() > target.width();
   }
 
+  public boolean hasUnsent() {
+    return !unsent.isEmpty();
+  }
+
   /** Sends what has been chosen since the last call, as one probe for each zone. */
   public void flush(long instantUs, BiConsumer<RelaySession, Frame> relays) {
     unsent.forEach((session, requests) -> relays.accept(session, new Probe(instantUs, requests)));
