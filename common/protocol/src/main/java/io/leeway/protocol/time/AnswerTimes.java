@@ -57,7 +57,7 @@ public record AnswerTimes(
    * One instant's probes and feedback go out at least this far apart. Each probe costs its relay a
    * digest, and every partial that arrives would otherwise cause some.
    */
-  public static final long PROBE_GAP_US = Long.getLong("gap", 15_000);
+  public static final long PROBE_GAP_US = 10_000;
 
   /** How often a term that is too wide may be probed at one instant, if there is time. */
   public static final int PROBE_PASSES = 3;

@@ -28,6 +28,7 @@ import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.simulation.invariant.Violation;
 import java.util.BitSet;
 import java.util.List;
@@ -60,7 +61,11 @@ public final class RenewedKeys implements Runnable {
 
     for (int instantUs = 1; instantUs < LATER_INSTANTS; instantUs++) {
       Key key = Key.of(instantUs + "x".repeat(1_400));
-      claim(instantUs, KeyedSummary.of(KeyedValue.of(key, 1, 1)));
+      try {
+        claim(instantUs, KeyedSummary.of(KeyedValue.of(key, 1, 1)));
+      } catch (MalformedMessageException e) {
+        throw new Violation(this, "an honest digest is refused: " + e.getMessage());
+      }
       if (!session.centres().keyOf(session.centres().start(0)).equals(key)) {
         throw new Violation(this, "a name is read by an earlier dictionary");
       }
