@@ -26,6 +26,9 @@ asks for no probe, and a looser query of the same term still does (`FutileProbes
 
 The same holds of arithmetic, roots and logarithms of sums. A max or a min keeps the width by which a sharp part reaches beyond the least that it may be, and beyond all the other parts.
 
-**Partly open.** Formulas of a max or a min, and some functions, are still probed when a poor clock keeps them too wide. That wastes traffic, up to a ceiling. Declare a clock in each site, or use `clock_error = "chrony"`.
+The fourth attempt replaces those cases with one rule (`Futility`). Probes would narrow each term to some part of its interval that keeps its least width. So the formula itself is evaluated with such parts in up to 32 places,
+and is not probed if it is too wide in all of them. That holds for any formula of up to five terms without keys, also while members are missing, and needs no slopes.
 
-`aSpreadThatOneReadingKeepsTooWideIsNotProbed` is expected to fail. The replay of 60,000 sources has not been repeated.
+**Partly open.** Rankings, and series that are grouped by their own labels, are still probed when a poor clock keeps them too wide. That wastes traffic, up to a ceiling. Declare a clock in each site, or use `clock_error = "chrony"`.
+
+A summary would need a least width for each key. `norIsARanking` is expected to fail. The replay of 60,000 sources has not been repeated.

@@ -20,14 +20,6 @@ public record MathFunction(Call.Function function, Formula operand, List<Double>
         .map(sample -> sample.isNaN() ? sample : sample.withRange(apply(sample.range())));
   }
 
-  /** Returns whether it is a root or a logarithm, which has no step and no flat part. */
-  boolean isSmooth() {
-    return switch (function) {
-      case SQRT, LN, LOG2, LOG10 -> true;
-      default -> false;
-    };
-  }
-
   /** How far the result moves for a small step from this value. Steps and clamps count as 1. */
   double slopeAt(double value) {
     return switch (function) {

@@ -9,7 +9,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 
@@ -34,9 +33,6 @@ public final class Sensitivity {
 
   /** A group that is behind a ranking's leaders may be as wide as this share of its gap to them. */
   private static final double SHARE_OF_GAP = 0.6;
-
-  private static final Set<Operator> SMOOTH =
-      Set.of(Operator.ADD, Operator.SUBTRACT, Operator.MULTIPLY, Operator.DIVIDE);
 
   private final Formula formula;
   private final Formula.Inputs inputs;
@@ -84,19 +80,6 @@ public final class Sensitivity {
     return formula
         .parts()
         .noneMatch(part -> part instanceof Formula.Relabel relabel && !relabel.pattern().isEmpty());
-  }
-
-  /** Returns whether a formula has only terms, numbers, {@code + - * /}, roots and logarithms. */
-  public static boolean isSmooth(Formula formula) {
-    return formula
-        .parts()
-        .allMatch(
-            part ->
-                part instanceof Formula.Leaf
-                    || part instanceof Formula.Fixed
-                    || (part instanceof MathFunction function && function.isSmooth())
-                    || (part instanceof Arithmetic arithmetic
-                        && SMOOTH.contains(arithmetic.operator())));
   }
 
   /** Returns the values of the formula's groups, where they have any. */

@@ -49,14 +49,17 @@ record PackedCells(FloatGrid grid, long first) {
   }
 
   private static PackedCells of(int bits, int exponent) {
-    return new PackedCells(FloatGrid.of(bits), ((long) (Double.MAX_EXPONENT + exponent) << bits) - POINTS);
+    return new PackedCells(
+        FloatGrid.of(bits), ((long) (Double.MAX_EXPONENT + exponent) << bits) - POINTS);
   }
 
   void writeWindow(WireWriter out) {
     out.signed(((first + POINTS) >> grid.bits()) - Double.MAX_EXPONENT);
   }
 
-  /** Returns whether most of a row's cells fit, and would otherwise need a byte for their widths. */
+  /**
+   * Returns whether most of a row's cells fit, and would otherwise need a byte for their widths.
+   */
   boolean shortens(Rows rows, int row) {
     int wide = 0;
     for (int cell = rows.start(row); cell < rows.end(row); cell++) {
@@ -81,7 +84,8 @@ record PackedCells(FloatGrid grid, long first) {
     if (low != 0) {
       int packed = low | in.twoOctets() << Byte.SIZE;
       long point = first + (packed >> WIDTH_BITS);
-      into.setValid(cell, grid.magnitudeAt(point), grid.magnitudeAt(point + (packed & WIDEST)), 1, 1);
+      into.setValid(
+          cell, grid.magnitudeAt(point), grid.magnitudeAt(point + (packed & WIDEST)), 1, 1);
     }
     return low != 0;
   }

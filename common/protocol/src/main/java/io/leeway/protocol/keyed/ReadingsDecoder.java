@@ -221,8 +221,7 @@ public final class ReadingsDecoder {
         if (repeats == 0) {
           int next = in.position();
           repeats = index > 0 && in.octet() == EncodedReadings.REPEATS ? in.index() : 0;
-          WireReader.require(
-              repeats == 0 || next - start <= 2, "a long reading is repeated");
+          WireReader.require(repeats == 0 || next - start <= 2, "a long reading is repeated");
           start = repeats == 0 ? next : start;
         }
         int afterRepeats = in.position();

@@ -4,8 +4,8 @@ import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a row's cells by themselves, in about three bytes each, as an agent's report has them.
@@ -77,7 +77,9 @@ public final class RowCodec {
     }
   }
 
-  /** Writes only the value of a row that has one cell, whose key and grid its reader is told apart. */
+  /**
+   * Writes only the value of a row that has one cell, whose key and grid its reader is told apart.
+   */
   static void writeLone(Rows rows, int row, int bits, WireWriter out) {
     writeValues(rows, rows.start(row), rows.end(row), bits, null, out);
   }
@@ -149,7 +151,8 @@ public final class RowCodec {
     return lo == hi && lo == Math.rint(lo) && Math.abs(lo) <= LARGEST_WHOLE;
   }
 
-  private static void writeValues(Rows rows, int start, int end, int bits, @Nullable PackedCells packed, WireWriter out) {
+  private static void writeValues(
+      Rows rows, int start, int end, int bits, @Nullable PackedCells packed, WireWriter out) {
     FloatGrid grid = FloatGrid.of(bits);
     boolean mayBeExact = end - start == 1 && bits >= FINEST_BITS;
     long point = grid.floor(1);

@@ -200,7 +200,9 @@ class ReadingsCodecTest {
     return ExpressionReading.of(values);
   }
 
-  /** Returns values that are so wide a share of themselves, with a zero or a doubt here and there. */
+  /**
+   * Returns values that are so wide a share of themselves, with a zero or a doubt here and there.
+   */
   private static ExpressionReading rates(int keys, double share, double spread, Random random) {
     List<KeyedValue> values = new ArrayList<>();
     for (int key = 0; key < keys; key++) {

@@ -18,7 +18,6 @@ import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,26 +106,23 @@ record Shortfall(Kind kind, double share, boolean isFutile) {
     }
     double room = value.allowedWidth() - (whole.width() - reported.width());
     if (room >= 0 || isInWideBin) {
-      return new Shortfall(kind, shareOf(reported, room), isFutile(value, reported, group, batch));
+      return new Shortfall(kind, shareOf(reported, room), isFutile(value, group, batch));
     }
-    return isWanted ? new Shortfall(kind, shareOf(reported, bound.allowedWidth(reported))) : null;
+    return isWanted
+        ? new Shortfall(
+            kind, shareOf(reported, bound.allowedWidth(reported)), isFutile(value, group, batch))
+        : null;
   }
 
-  /** Only a max, a min or arithmetic of sums, over all members, is known to narrow as terms do. */
-  private static boolean isFutile(
-      Result value, Range range, LiveGroup group, Certifier.Batch batch) {
-    Query query = group.query().standing().query();
-    if (value.missing() > 0 || !batch.lendersTo(group).isEmpty()) {
-      return false;
-    }
-    double mostAllowed =
-        Math.max(
-            query.bound().allowedWidth(Range.exactly(range.lo())),
-            query.bound().allowedWidth(Range.exactly(range.hi())));
-    List<TermResult> results = group.terms().stream().map(batch::resultOf).toList();
-    return group.isOneExtreme()
-        ? results.get(0).summary().leastWidth() > mostAllowed
-        : group.isArithmeticOfSums() && range.width() * group.sharpShareOf(results) > mostAllowed;
+  /** Missing members may raise a value, and so what a relative bound allows. */
+  private static boolean isFutile(Result value, LiveGroup group, Certifier.Batch batch) {
+    return !group.isSharing()
+        && batch.lendersTo(group).isEmpty()
+        && Futility.isCertain(
+            group.expression(),
+            group.terms().stream().map(batch::resultOf).toList(),
+            group.query().standing().query().bound(),
+            value.missing() > 0 ? value.allowedWidth() : 0);
   }
 
   private static double shareOf(Range range, double width) {

@@ -7,7 +7,6 @@ import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.evidence.GroupQuery;
 import io.leeway.model.formula.Formula;
-import io.leeway.model.formula.MathFunction;
 import io.leeway.model.formula.Sensitivity;
 import io.leeway.model.formula.Vector;
 import io.leeway.model.keyed.Combination;
@@ -17,8 +16,6 @@ import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Pick;
 import io.leeway.model.query.Query;
-import io.leeway.model.reduction.Extreme;
-import io.leeway.model.reduction.Reduction;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
@@ -42,9 +39,6 @@ public final class LiveGroup implements Certifier.Group {
   /** A term that is quiet keeps about this share of a query's width, in case it wakes. */
   private static final double LEAST_CLAIM = 0.03;
 
-  /** Slopes give a width only roughly, so this share of it is relied on. */
-  private static final double FIRST_ORDER = 0.8;
-
   private final LiveQuery query;
   private final SortedMap<String, String> labels;
   private final Expression expression;
@@ -63,6 +57,10 @@ public final class LiveGroup implements Certifier.Group {
     this.query = query;
     this.labels = labels;
     this.terms = terms;
+  }
+
+  public Expression expression() {
+    return expression;
   }
 
   public LiveQuery query() {
@@ -95,53 +93,6 @@ public final class LiveGroup implements Certifier.Group {
     return expression.picks().values().stream()
         .filter(pick -> pick.shared().equals(term.term()))
         .map(Pick::key);
-  }
-
-  /**
-   * Returns whether it is a {@linkplain Sensitivity#isSmooth smooth} formula of sums without keys.
-   */
-  public boolean isArithmeticOfSums() {
-    return terms.stream()
-            .allMatch(term -> term.reduction() == Reduction.SUM && !term.term().hasKeys())
-        && Sensitivity.isSmooth(expression.formula());
-  }
-
-  /** Returns whether its value is just that of a max or a min without keys. */
-  public boolean isOneExtreme() {
-    return expression.formula() instanceof Formula.Leaf
-        && terms.get(0).reduction() instanceof Extreme
-        && !terms.get(0).term().hasKeys();
-  }
-
-  /**
-   * Returns the share of its value's width that no probe could remove, given its terms' results. It
-   * must be arithmetic of sums.
-   */
-  public double sharpShareOf(List<TermResult> results) {
-    List<Vector> values = new ArrayList<>();
-    for (TermResult result : results) {
-      values.add(Operand.of(result, expression, values.size()).overReported().atMiddles());
-    }
-    Sensitivity sensitivity =
-        new Sensitivity(
-            expression.formula(), new Formula.Inputs(values, 0), value -> Float.MIN_NORMAL);
-    double sharp = 0;
-    double whole = 0;
-    for (int index = 0; index < results.size(); index++) {
-      TermResult result = results.get(index);
-      Range sum = result.wholeValue();
-      double slope = 1 / widthOf(index, Key.NONE, result, sensitivity);
-      sharp += slope * result.summary().leastWidth();
-      whole += slope * (sum == null ? Double.NaN : sum.width());
-    }
-    return Double.isFinite(sharp / whole)
-        ? sharp
-            / whole
-            * (results.size() == 1
-                    && expression.parts().stream().noneMatch(MathFunction.class::isInstance)
-                ? 1
-                : FIRST_ORDER)
-        : 0;
   }
 
   /**

@@ -14,6 +14,8 @@ import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A value that jumps at the very beat is reported as both values, and no probe can narrow that. */
@@ -42,11 +44,42 @@ class FutileProbesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 606: a formula of a max is not known to be beyond probes")
   void aSpreadThatOneReadingKeepsTooWideIsNotProbed() {
     cluster.put("spread", "max(load) - min(load) within 2");
     cluster.run(8 * BEAT_US);
     assertIsNotProbedAfterAJump("spread");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "max(load) / avg(load) within 2%",
+        "exp(sum(load) / 1000) within 2%",
+        "abs(sum(load{site=\"a\"}) - 2 * sum(load{site=\"b\"})) within 20",
+        "round(max(load) / 10) within 2",
+        "clamp_min(avg(load), 1) within 2%"
+      })
+  void norIsAnyOtherFormula(String query) {
+    cluster.put("q", query);
+    cluster.run(8 * BEAT_US);
+    assertIsNotProbedAfterAJump("q");
+  }
+
+  @Test
+  void norIsASumThatToleratesAMissingServer() {
+    cluster.submit(new Command.DeleteQuery("all"));
+    cluster.put("q", "sum(load) within 1% tolerate 25% missing");
+    cluster.source("d1").kill();
+    cluster.run(12 * BEAT_US);
+    assertIsNotProbedAfterAJump("q");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 606: a summary gives no least width of a value that has a key")
+  void norIsARanking() {
+    cluster.put("q", "topk(2, load) within 2");
+    cluster.run(8 * BEAT_US);
+    assertIsNotProbedAfterAJump("q");
   }
 
   @Test
