@@ -1,6 +1,7 @@
 """The Python client of Leeway. Start at `Client`."""
 
 from ._client import Client
+from ._history import History, Point, Summary, Transition, Transitions
 from ._model import (
     Alert,
     Answer,
@@ -39,17 +40,22 @@ __all__ = [
     "Denied",
     "Estimate",
     "Group",
+    "History",
     "Interval",
     "LeewayError",
     "MaintenanceWindow",
     "MissingMember",
     "NotFound",
     "Notice",
+    "Point",
     "ProcessStatus",
     "Query",
     "Ranked",
     "Result",
     "Status",
+    "Summary",
+    "Transition",
+    "Transitions",
     "Unavailable",
     "Watch",
 ]

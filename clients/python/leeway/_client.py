@@ -8,9 +8,11 @@ import time
 import unicodedata
 import uuid
 from collections.abc import Iterable, Sequence
-from urllib.parse import quote
+from typing import Literal
+from urllib.parse import quote, urlencode
 
 from ._coordinators import FAILURES, Coordinators
+from ._history import History, Transitions
 from ._latest import Held, LatestAnswers, ServerTime, local_s
 from ._model import (
     Answer,
@@ -121,6 +123,35 @@ class Client:
         body, _ = self._request("GET", _path_of(id) + "/missing")
         return [MissingMember.from_json(source) for source in body["sources"]]
 
+    def history(
+        self,
+        id: str,
+        *,
+        labels: dict[str, str] | None = None,
+        from_us: int = 0,
+        until_us: int | None = None,
+        resolution: Literal["beat", "minute", "hour"] = "beat",
+        limit: int = 1000,
+    ) -> History:
+        """The latest answers of a span. For one group, give all its `labels`.
+
+        Finer points are summed up to the `resolution`, and coarser ones are given where no others
+        are kept. It works without the catalog.
+        """
+        options = [("label", f"{name}={value}") for name, value in (labels or {}).items()]
+        options += [("resolution", resolution), ("stale", "true")]
+        return History.from_json(
+            self._read_past(_path_of(id) + "/history", options, from_us, until_us, limit))
+
+    def transitions(
+        self, ids: Sequence[str] = (), *, from_us: int = 0, until_us: int | None = None,
+        limit: int = 100,
+    ) -> Transitions:
+        """When answers changed their status, reason or verdict. No ids means all queries."""
+        options = [("query", id) for id in ([ids] if isinstance(ids, str) else ids)]
+        return Transitions.from_json(
+            self._read_past("/v1/transitions", options, from_us, until_us, limit))
+
     def start_maintenance(
         self,
         name: str,
@@ -166,6 +197,17 @@ class Client:
             if not 0 < len(id.encode()) <= _MAX_ID_BYTES or any(unicodedata.category(c) == "Cc" for c in id):
                 raise ValueError(f"a query id must be 1 to {_MAX_ID_BYTES} bytes of printable text")
         return Watch(self._coordinators, self._latest, wanted or [])
+
+    def _read_past(
+        self, path: str, options: list[tuple[str, str]], from_us: int, until_us: int | None,
+        limit: int,
+    ) -> Json:
+        span = {"from_us": from_us, "until_us": until_us, "limit": limit}
+        given = [(name, str(int(value))) for name, value in span.items() if value is not None]
+        # The coordinator may be waiting for another, so a second is not tried as soon.
+        body, _ = self._request(
+            "GET", f"{path}?{urlencode(options + given)}", attempt_s=_QUESTION_ATTEMPT_S)
+        return body
 
     def _request(
         self, method: str, path: str, body: Json | None = None, headers: Json | None = None,

@@ -1,6 +1,6 @@
 import unittest
 
-from leeway import Answer, ClusterStatus, Interval, Query, Ranked
+from leeway import Answer, ClusterStatus, History, Interval, Query, Ranked, Transitions
 from leeway._latest import Held, LatestAnswers
 
 
@@ -16,6 +16,25 @@ class Queries(unittest.TestCase):
         body = {"id": "q", "query": "sum(m) within 1", "revision": 1}
         self.assertEqual(Query.from_json(body).warnings, ())
         self.assertEqual(Query.from_json({**body, "warnings": ["typo"]}).warnings, ("typo",))
+
+
+class Past(unittest.TestCase):
+    def test_a_mixed_summary_has_an_open_interval_and_a_usable_one(self) -> None:
+        summary = {"answers": 9, "usable_answers": 4, "usable": {"lo": 1, "hi": 2}, "mixed": True}
+        point = {"timestamp_us": 1, "expires_us": 2, "revision": 3, "status": "widened", "lo": 0,
+                 "hi": "Infinity", "members": 5, "missing": 1, "summary": summary}
+        history = History.from_json(
+            {"answers": [point], "gaps": [{"from_us": 2, "until_us": 7}], "unanswered": ["c2"]})
+        (read,) = history.answers
+        self.assertEqual(read.interval, Interval(0, float("inf")))
+        self.assertEqual(read.summary and read.summary.usable, Interval(1, 2))
+        self.assertEqual((history.gaps, history.unanswered), (((2, 7),), ("c2",)))
+
+    def test_a_transition_may_have_fields_of_a_later_version(self) -> None:
+        one = {"query": "q", "timestamp_us": 1, "revision": 2, "coordinator": "c1", "members": 3,
+               "missing": 1, "status": "widened", "missing_zones": ["ams"], "new": 1}
+        found = Transitions.from_json({"transitions": [one], "cut": False, "unanswered": []})
+        self.assertEqual(found.transitions[0].missing_zones, ("ams",))
 
 
 class Cluster(unittest.TestCase):

@@ -1,5 +1,6 @@
 package io.leeway.cli;
 
+import io.leeway.cli.client.HistoryCommand;
 import io.leeway.cli.client.ApplyCommand;
 import io.leeway.cli.client.AskCommand;
 import io.leeway.cli.client.BackupCommand;
@@ -71,6 +72,7 @@ public final class Leeway {
           QueryCommand.class,
           WatchCommand.class,
           AskCommand.class,
+          HistoryCommand.class,
           ExplainCommand.class,
           ApplyCommand.class,
           StatusCommand.class,

@@ -117,15 +117,16 @@ final class AnswerText {
   }
 
   static String missing(Result answer) {
-    String count = answer.missing() + " of " + answer.members();
-    if (answer.missingSources().isEmpty()) {
+    return missing(answer.missing(), answer.members(), answer.missingSources());
+  }
+
+  static String missing(int missing, int members, List<String> sources) {
+    String count = missing + " of " + members;
+    if (sources.isEmpty()) {
       return count;
     }
-    List<String> names = answer.missingSources().stream().limit(NAMES_SHOWN).toList();
-    return count
-        + ": "
-        + String.join(", ", names)
-        + (answer.missing() > names.size() ? ", ..." : "");
+    List<String> names = sources.stream().limit(NAMES_SHOWN).toList();
+    return count + ": " + String.join(", ", names) + (missing > names.size() ? ", ..." : "");
   }
 
   static String spike(Notice notice) {
@@ -205,14 +206,14 @@ final class AnswerText {
     return result.alertOn() == Basis.REPORTED ? state + " (over the rest)" : state;
   }
 
-  private static String labels(Map<String, String> labels) {
+  static String labels(Map<String, String> labels) {
     return labels.entrySet().stream()
         .map(label -> label.getKey() + "=\"" + label.getValue() + "\"")
         .map(TerminalText::escape)
         .collect(Collectors.joining(", "));
   }
 
-  private static String words(String... parts) {
+  static String words(String... parts) {
     return Stream.of(parts).filter(part -> !part.isEmpty()).collect(Collectors.joining(" "));
   }
 

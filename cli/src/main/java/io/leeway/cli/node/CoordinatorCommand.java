@@ -1,5 +1,7 @@
 package io.leeway.cli.node;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import io.leeway.cli.LoopbackRule;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.share.Answering;
@@ -97,14 +99,14 @@ public final class CoordinatorCommand implements Callable<Integer> {
               + " older, and eases the burst for relays that are short of processors. Give every coordinator the same. Default: ${DEFAULT-VALUE}.")
   Duration spread;
 
-  // This gives a coordinator every query's history, and saves a first read its round trip, which
-  // was not measured. It is off by default for its traffic: when all of 16 coordinators answered
-  // everything, messages were 2.19% of streaming against 1.27%. Turn it on at the one or two that
-  // serve dashboards. See journal/sharing-the-queries.md.
+  // This saves a first read its round trip, which was not measured. It is off by default for its
+  // traffic: when all of 16 coordinators answered everything, messages were 2.19% of streaming
+  // against 1.27%. Turn it on at one whose clients read many queries, and each of them seldom. See
+  // journal/sharing-the-queries.md.
   @Option(
       names = "--answer-all",
       description =
-          "Answer every query even with over five coordinators or 500 queries, so as to have each one's history.")
+          "Answer every query even with over five coordinators or 500 queries.")
   boolean answerAll;
 
   // equal gains only a baseline that shows what reallocation saves. It is off by default because it
@@ -144,10 +146,19 @@ public final class CoordinatorCommand implements Callable<Integer> {
       defaultValue = "${env:STATE_DIRECTORY}",
       paramLabel = "DIR",
       description =
-          "Where to remember how far the catalog has been read, so as to notice old disks, and to"
-              + " save a backup if it loses writes. Default: the one that systemd gives, or else"
+          "Where to keep the history of answers, to remember how far the catalog has been read, so"
+              + " as to notice old disks, and to save a backup if it loses writes. Default: the one that systemd gives, or else"
               + " leeway/coordinator-NAME in $XDG_STATE_HOME or ~/.local/state.")
   @Nullable Path stateDir;
+
+  @Option(
+      names = "--history-size",
+      defaultValue = "16GiB",
+      paramLabel = "SIZE",
+      description =
+          "The most that the history of answers may take in that folder, in MiB or GiB. Default:"
+              + " ${DEFAULT-VALUE}.")
+  String historySize;
 
   @Mixin AlertingFlags alerting;
   @Mixin ConfigOption configFile;
@@ -174,6 +185,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
             answerAll ? Answering.ALL : Answering.SHARE,
             alerting.toOptions(),
             stateDir == null ? makeUsersStateDir() : stateDir,
+            historyBytes(),
             credentials);
     Credentials forRelay = openRelayCredentials(credentials);
     SlewLimit.logAnyWarning();
@@ -190,6 +202,15 @@ public final class CoordinatorCommand implements Callable<Integer> {
       // Neither has anything to save, so they run until the process is ended or the host fails.
       throw new IOException(host.failure().get());
     }
+  }
+
+  private long historyBytes() {
+    Matcher size = Pattern.compile("([1-9]\\d{0,6}) ?([MG])iB").matcher(historySize);
+    if (!size.matches()) {
+      throw new IllegalArgumentException(
+          "give --history-size as a whole number of MiB or GiB, such as 16GiB");
+    }
+    return Long.parseLong(size.group(1)) << (size.group(2).equals("M") ? 20 : 30);
   }
 
   /** Processes on one host share its clock. Of a clock on a network, nothing can be assumed. */
@@ -221,7 +242,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
     } catch (IOException e) {
       LoggerFactory.getLogger(CoordinatorCommand.class)
           .warn(
-              "Old catalog disks may go unnoticed until you give a --state-dir: {}", e.toString());
+              "No history is kept, and old catalog disks may go unnoticed, until you give a --state-dir: {}", e.toString());
       return null;
     }
   }

@@ -1,5 +1,7 @@
 package io.leeway.client;
 
+import java.time.Instant;
+import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.client.LatestAnswers.Held;
@@ -149,6 +151,41 @@ public final class LeewayClient implements AutoCloseable {
   /** All who are missing from the query's latest answer, which itself names only 100. */
   public MissingMembers listMissing(String id) {
     return requests.get(path("queries", id) + "/missing", MissingMembers.class).body();
+  }
+
+  /**
+   * Returns the latest answers of a span, up to a limit of 10,000. It works without the catalog.
+   *
+   * @param labels all those of one group, or none for the whole query
+   */
+  public History history(
+      String id,
+      Map<String, String> labels,
+      Instant from,
+      Instant until,
+      History.Resolution resolution,
+      int limit) {
+    StringBuilder path = new StringBuilder(path("queries", id) + "/history?stale=true&");
+    labels.forEach((name, value) -> path.append("label=" + escape(name + "=" + value) + "&"));
+    path.append("resolution=" + resolution.name().toLowerCase(Locale.ROOT) + "&");
+    return requests.getPatiently(path + span(from, until, limit), History.class);
+  }
+
+  /** Returns the latest transitions of a span, up to a limit of 10,000. No ids means all. */
+  public Transitions transitions(Collection<String> ids, Instant from, Instant until, int limit) {
+    StringBuilder path = new StringBuilder("/v1/transitions?");
+    ids.forEach(id -> path.append("query=" + escape(id) + "&"));
+    return requests.getPatiently(path + span(from, until, limit), Transitions.class);
+  }
+
+  private static String span(Instant from, Instant until, int limit) {
+    return "from_us=" + unixUs(from) + "&until_us=" + unixUs(until) + "&limit=" + limit;
+  }
+
+  /** Keeps to the times that the API takes, which have up to 18 digits. */
+  private static long unixUs(Instant time) {
+    long seconds = Math.min(time.getEpochSecond(), 999_999_999_999L);
+    return seconds < 0 ? 0 : seconds * 1_000_000 + time.getNano() / 1_000;
   }
 
   /** Watches these queries, which need not exist yet. The set may be empty, and changed later. */

@@ -79,6 +79,11 @@ final class Requests {
     return send(transport.newRequest().GET(), path, type);
   }
 
+  /** For a read that may wait for another coordinator, so that a second is not tried as soon. */
+  <T> T getPatiently(String path, Class<T> type) {
+    return send(transport.newRequest().GET(), path, type, QUESTION_ATTEMPT_US).body();
+  }
+
   /** Reads an answer without waiting for one that other coordinators may already have given. */
   <T> Reply<T> getUnordered(String path, Class<T> type) {
     return send(transport.newRequest().header("Last-Event-ID", "0").GET(), path, type);

@@ -416,6 +416,11 @@ public final class CoordinatorApi {
     surveyor.setDeliveryProblems(problems);
   }
 
+  /** Says what has lately cost this coordinator history, for the cluster's status. */
+  public void setHistoryTroubles(List<String> troubles) {
+    surveyor.setHistoryTroubles(troubles);
+  }
+
   public ClusterOverview overview() {
     Placement placement = catalog().placement();
     AnswerCounts counts = sharing.counts().total(catalog(), wallClock.read());

@@ -39,6 +39,7 @@ public final class CoordinatorHost implements AutoCloseable {
 
   private final CompletableFuture<String> failure = new CompletableFuture<>();
   private final Alerting alerting;
+  private final TimelineHost timeline;
   private final HttpApi api;
   private final String httpScheme;
   private final CoordinatorConfig config;
@@ -47,13 +48,16 @@ public final class CoordinatorHost implements AutoCloseable {
       throws IOException {
     httpScheme = options.credentials() == null ? "http" : "https";
     alerting = new Alerting(options.alerting());
+    timeline = new TimelineHost(options, meter);
+    closers.push(timeline::close);
     try {
-
       api =
           new HttpApi(
+              timeline.timeline(),
               registry -> {
                 new TrafficMetrics(meter, loops.malformedInput()).bindTo(registry);
                 alerting.bindTo(registry);
+timeline.bindTo(registry);
               });
       closers.push(api::close);
       config = startCoordinator(options, loops, meter);
@@ -140,7 +144,7 @@ public final class CoordinatorHost implements AutoCloseable {
               Witnesses witnesses = new Witnesses(made, runner, log, options.credentials());
               closers.push(witnesses::close);
               witnesses.start();
-              links.start(witnesses);
+              links.start(timeline.start(made.coordinatorApi(), runner, log::history, witnesses));
               runner.start(made);
               return made;
             });

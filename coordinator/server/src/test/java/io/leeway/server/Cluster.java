@@ -1,5 +1,6 @@
 package io.leeway.server;
 
+import io.leeway.server.timeline.Timeline;
 import io.leeway.agent.Agent;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.zookeeper.CatalogMember;
@@ -84,6 +85,10 @@ final class Cluster implements AutoCloseable {
     return catalogConfig.dataDir().resolve("state-" + coordinator);
   }
 
+  CoordinatorOptions options(String id) {
+    return options(id, ANY_PORT, catalogConfig.connectString());
+  }
+
   private CoordinatorOptions options(String id, InetSocketAddress http, String members) {
     return options(id, ANY_PORT, http, members, stateDir(id));
   }
@@ -103,6 +108,7 @@ final class Cluster implements AutoCloseable {
         Answering.SHARE,
         alerting,
         stateDir,
+        Timeline.DEFAULT_MAX_BYTES,
         null);
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.server;
 
+import io.leeway.server.timeline.Timeline;
 import static io.leeway.server.Cluster.ANY_PORT;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
@@ -105,6 +106,7 @@ class ExternalZooKeeperTest {
             Answering.SHARE,
             AlertingOptions.NONE,
             null,
+            Timeline.DEFAULT_MAX_BYTES,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));
     try (EventLoops loops = new EventLoops("coordinator", 1);
         CoordinatorHost host = CoordinatorHost.start(options, loops, TrafficMeter.inMemory());

@@ -1,5 +1,6 @@
 package io.leeway.server;
 
+import io.leeway.server.timeline.Timeline;
 import static io.leeway.server.Cluster.ANY_PORT;
 import static io.leeway.server.Cluster.LOAD;
 
@@ -80,6 +81,7 @@ final class SecureCluster implements AutoCloseable {
             Answering.SHARE,
             alerting,
             null,
+            Timeline.DEFAULT_MAX_BYTES,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));
     coordinator =
         own(

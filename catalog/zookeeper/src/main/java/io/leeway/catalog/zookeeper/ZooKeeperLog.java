@@ -227,6 +227,11 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     }
   }
 
+  /** Returns the history that is being read, or an unknown one until then. Any thread may call. */
+  public HistoryId history() {
+    return historyCheck.history();
+  }
+
   @Override
   public void onLaterHistory(HistoryId later) {
     loop.schedule(() -> abandonUnlessAt(later), LATER_HISTORY_GRACE_S, SECONDS);

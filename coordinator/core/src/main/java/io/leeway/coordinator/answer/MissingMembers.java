@@ -305,6 +305,13 @@ public final class MissingMembers {
     return known;
   }
 
+  /** Returns the names of their zones, the gravest first. Most silent zones may be left out. */
+  public Stream<String> firstZones() {
+    return parts.list(MAX_NAMES).stream()
+        .sorted((one, other) -> other.reason().compareTo(one.reason()))
+        .map(part -> part.zone().name());
+  }
+
   /** The first {@link #MAX_NAMES} ids. */
   public List<String> names() {
     List<String> known = count == 0 ? List.of() : names;

@@ -28,6 +28,7 @@ public final class CoordinatorFrames {
           .with(91, WatchedQueries.class, WatchedQueries::read)
           .with(131, ReportChanges.class, ReportChanges::read)
           .with(132, LastTallies.class, LastTallies::read)
+          .with(240, TimelineFrame.class, TimelineFrame::read)
           .with(72, RecordedZones.class, RecordedZones::read);
 
   private CoordinatorFrames() {}

@@ -13,6 +13,7 @@ import java.util.List;
  * @param healthy whether its clock is sound and its catalog current
  * @param failingInputs those of some of the servers of its zones
  * @param deliveryProblems why it cannot deliver pages, for each Alertmanager that it cannot
+ * @param historyTroubles what has lately cost it history
  */
 public record SurveyReply(
     long requestId,
@@ -20,7 +21,8 @@ public record SurveyReply(
     List<Expiry> keys,
     List<ZoneRelays> zones,
     List<FailingInputs> failingInputs,
-    List<String> deliveryProblems)
+    List<String> deliveryProblems,
+    List<String> historyTroubles)
     implements Frame {
   /** The relays of a zone that its owner hears from. */
   public record ZoneRelays(String zone, List<RelayReport> relays) {
@@ -63,7 +65,7 @@ public record SurveyReply(
   @Override
   public void write(WireWriter out) {
     out.unsigned(requestId).flag(healthy).list(keys, Expiry::write).list(zones, ZoneRelays::write);
-    out.list(failingInputs, FailingInputs::write).texts(deliveryProblems);
+    out.list(failingInputs, FailingInputs::write).texts(deliveryProblems).texts(historyTroubles);
   }
 
   static SurveyReply read(WireReader in) {
@@ -73,6 +75,7 @@ public record SurveyReply(
         Expiry.readAll(in),
         in.list(ZoneRelays::read),
         in.list(FailingInputs::read),
+        in.texts(),
         in.texts());
   }
 }

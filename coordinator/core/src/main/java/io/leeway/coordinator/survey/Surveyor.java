@@ -48,6 +48,7 @@ public final class Surveyor {
   private final SortedMap<Long, Pending> pending = new TreeMap<>();
   private long lastId;
   private List<String> deliveryProblems = List.of();
+  private List<String> historyTroubles = List.of();
 
   public Surveyor(
       String self,
@@ -134,12 +135,18 @@ public final class Surveyor {
         keys.get(),
         ownRelays(nowUs),
         failingInputs(),
-        deliveryProblems);
+        deliveryProblems,
+        historyTroubles);
   }
 
   /** Takes what the replies to surveys are to say of the delivery of pages. */
   public void setDeliveryProblems(List<String> problems) {
     deliveryProblems = problems;
+  }
+
+  /** Sets what has lately cost this coordinator history. */
+  public void setHistoryTroubles(List<String> troubles) {
+    historyTroubles = troubles;
   }
 
   private List<FailingInputs> failingInputs() {

@@ -1,5 +1,8 @@
 package io.leeway.server.http;
 
+import io.leeway.server.timeline.Timeline;
+import io.leeway.server.http.gateway.TimelineGateway;
+import io.leeway.server.http.answers.HistoryEndpoints;
 import io.leeway.catalog.zookeeper.MemberHealth;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -23,7 +26,6 @@ import io.leeway.server.http.console.ConsoleEndpoints;
 import io.leeway.server.http.console.ConsoleFiles;
 import io.leeway.server.http.gateway.AnswerFeed;
 import io.leeway.server.http.gateway.CoordinatorGateway;
-import io.leeway.server.http.gateway.HistoryFeed;
 import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.prometheus.Meters;
 import io.leeway.server.http.prometheus.PrometheusEndpoints;
@@ -43,7 +45,6 @@ import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.http.watch.Heartbeats;
 import io.leeway.server.http.watch.WatchEndpoints;
 import io.leeway.server.http.watch.WatchStreams;
-import io.leeway.server.series.History;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.core.Context;
@@ -87,11 +88,11 @@ public final class HttpApi implements AutoCloseable {
   /** What is in this buffer can go stale but cannot be dropped, so it is not left to grow. */
   private static final int SEND_BUFFER_BYTES = 256 << 10;
 
-  /** Enough for five minutes of 5,000 queries. A small heap gives a tenth of itself instead. */
-  private static final long HISTORY_BYTES =
-      Math.min(40 << 20, Runtime.getRuntime().maxMemory() / 10);
+  /** For the answers to questions. A small heap gives a twentieth of itself instead. */
+  private static final long QUESTION_BYTES =
+      Math.min(20 << 20, Runtime.getRuntime().maxMemory() / 20);
 
-  /** For bodies and replies in transit, likewise. */
+  /** For bodies and replies in transit. A small heap gives a tenth. */
   private static final long HELD_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 10);
 
   private final Newcomers newcomers = new Newcomers();
@@ -113,12 +114,12 @@ public final class HttpApi implements AutoCloseable {
   private final ApiClock clock = new ApiClock(Clock.SYSTEM);
   private final WatchStreams streams = new WatchStreams(loop);
   private final FreshReads freshReads = new FreshReads(vertx);
-  private final History history = new History(HISTORY_BYTES);
-  private final QuestionHistory questionHistory = new QuestionHistory(HISTORY_BYTES / 2);
+  private final QuestionHistory questionHistory = new QuestionHistory(QUESTION_BYTES);
   private final AlertOnsets onsets = new AlertOnsets();
   private final ExecutorService historian =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("history", true));
   private final Connections connections = new Connections(HELD_BYTES, newcomers);
+  private final TimelineGateway timeline;
   private final Meters meters;
   private final AnswerFeed feed;
   private volatile @Nullable Routes routes;
@@ -131,13 +132,12 @@ public final class HttpApi implements AutoCloseable {
    *
    * @param moreMetrics what else to show at {@code /metrics}
    */
-  public HttpApi(MeterBinder moreMetrics) {
+  public HttpApi(Timeline history, MeterBinder moreMetrics) {
     meters = new Meters(clock, moreMetrics);
-    // On the loop, writing one batch into the history would hold up sending the next.
-    AnswerListener toHistory = new HistoryFeed(historian, history);
+    timeline = new TimelineGateway(history, loop);
     feed =
         new AnswerFeed(
-            loop, List.of(streams, freshReads, toHistory, onsets, meters), streams::closeAll);
+            loop, List.of(streams, freshReads, history.listener(), onsets, meters), streams::closeAll);
   }
 
   /** Binds a port and returns its number. Requests are turned away until {@link #serve}. */
@@ -179,11 +179,6 @@ public final class HttpApi implements AutoCloseable {
     }
   }
 
-  /** Completes on the loop, once the history has every answer that the loop has seen. */
-  private Future<Void> whenHistoryIsWritten() {
-    return Future.fromCompletionStage(CompletableFuture.runAsync(() -> {}, historian), context);
-  }
-
   /** Receives the answers and notices of the coordinator. */
   public AnswerListener answerListener() {
     return new QuestionsApart(
@@ -217,7 +212,8 @@ public final class HttpApi implements AutoCloseable {
     new CatalogEndpoints(gateway, warnings).addTo(table);
     new ExplainEndpoints(gateway, warnings, new FairQueue(WORKERS, loop, Clock.SYSTEM))
         .addTo(table);
-    new AnswerEndpoints(gateway, freshReads, history).addTo(table);
+    new AnswerEndpoints(gateway, freshReads).addTo(table);
+    new HistoryEndpoints(gateway, timeline, table).addRoutes();
     new BackupEndpoints(gateway, new FairQueue(1, loop, Clock.SYSTEM)).addTo(table);
     new ClusterEndpoints(gateway, redundancy, clock).addTo(table);
     new MaintenanceEndpoints(gateway).addTo(table);
@@ -227,7 +223,7 @@ public final class HttpApi implements AutoCloseable {
     new ScrapeEndpoints(gateway, redundancy, meters, streams, clock).addTo(table);
     new QuestionEndpoints(new Asker(gateway, table), warnings, clock).addTo(table);
     new PrometheusEndpoints(
-            gateway, table, history, this::whenHistoryIsWritten, questionHistory, clock)
+            gateway, table, timeline, questionHistory, clock)
         .addRoutes(onsets);
     Reply description = description();
     table.add(HttpMethod.GET, "/v1/openapi.yaml", request -> Future.succeededFuture(description));

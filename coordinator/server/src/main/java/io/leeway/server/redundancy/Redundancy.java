@@ -1,5 +1,7 @@
 package io.leeway.server.redundancy;
 
+import java.util.function.Function;
+import io.leeway.coordinator.frame.SurveyReply;
 import io.leeway.catalog.zookeeper.MemberHealth;
 import io.leeway.coordinator.frame.SurveyReply.Duty;
 import io.leeway.coordinator.survey.Survey;
@@ -15,8 +17,8 @@ import java.util.stream.Stream;
  * Every process of the cluster, and what an operator should know about them.
  *
  * @param problems redundancy that has been lost or cannot be seen, and keys that have expired
- * @param warnings redundancy that there never was, zones that need a clock or pins, and keys that
- *     expire soon
+ * @param warnings redundancy that there never was, zones that need a clock or pins, history that
+ *     is being lost, and keys that expire soon
  */
 public record Redundancy(
     List<ProcessStatus> processes, List<String> problems, List<String> warnings) {
@@ -64,10 +66,11 @@ public record Redundancy(
         .forEach(one -> problems.add(one.condition()));
     processes.addAll(relays);
     problems.addAll(shortened(lostRelays));
-    problems.addAll(shortened(undelivered(survey)));
+    problems.addAll(shortened(toldBy(survey, SurveyReply::deliveryProblems)));
     problems.addAll(shortened(expiring(processes, Instant.MIN, now, "expired")));
 
     List<String> warnings = singlePointsOfFailure(catalog, survey);
+    warnings.addAll(shortened(toldBy(survey, SurveyReply::historyTroubles)));
     warnings.addAll(shortened(singleRelays));
     warnings.addAll(shortened(withoutClocks(survey)));
     warnings.addAll(shortened(withoutPins(survey)));
@@ -111,12 +114,12 @@ public record Redundancy(
         .toList();
   }
 
-  private static List<String> undelivered(Survey survey) {
+  private static List<String> toldBy(Survey survey, Function<SurveyReply, List<String>> findings) {
     return survey.coordinators().stream()
         .flatMap(
             one ->
                 Stream.ofNullable(one.reply())
-                    .flatMap(reply -> reply.deliveryProblems().stream())
+                    .flatMap(reply -> findings.apply(reply).stream())
                     .map(problem -> "coordinator " + one.entry().id() + " " + problem))
         .toList();
   }

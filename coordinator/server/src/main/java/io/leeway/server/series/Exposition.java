@@ -132,7 +132,7 @@ public final class Exposition {
   private static List<Line> linesOf(RankSeries.Entry entry) {
     String labels = format(entry.track());
     return Stream.of(RankSeries.values())
-        .map(series -> Line.of(series, labels, series.read(entry)))
+        .map(series -> Line.of(series, labels, series.read(entry.ranked())))
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.server.series;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
@@ -7,7 +8,12 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import org.jspecify.annotations.Nullable;
 
-/** As much of an answer as it takes to draw it. It has lo and hi unless it is unavailable. */
+/**
+ * As much of an answer as it takes to draw it. It has lo and hi unless it is unavailable.
+ *
+ * @param summary null unless it stands for all the answers from its timestamp until it expires. Its
+ *     intervals then hold all of theirs, and its counts are the greatest
+ */
 public record Point(
     long timestampUs,
     long expiresUs,
@@ -22,13 +28,46 @@ public record Point(
     @Nullable Ends reported,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withinBound,
     @Nullable Basis actOn,
-    @Nullable AlertState alert) {
+    @Nullable AlertState alert,
+    @Nullable Summary summary) {
   /** An interval. */
   public record Ends(double lo, double hi) {}
 
+  /**
+   * What a point says of the answers that it stands for.
+   *
+   * @param usableAnswers how many of them could be acted on
+   * @param usable the least and the most of the intervals that could
+   * @param mean of those intervals' middles
+   * @param mixed whether the answers differed in status, reason, verdict or usability, or did not
+   *     follow each other without a break. The point then has the gravest of each
+   */
+  public record Summary(
+      int answers,
+      int usableAnswers,
+      @Nullable Ends usable,
+      @Nullable Double mean,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mixed) {}
+
+  @JsonIgnore
+  public boolean isMixed() {
+    return summary != null && summary.mixed;
+  }
+
+  /** Returns the middle of the interval that may be acted on, or a summary's mean. */
+  public @Nullable Double middle() {
+    Ends usable = usable();
+    if (summary != null || usable == null) {
+      return summary == null ? null : summary.mean;
+    }
+    return usable.lo / 2 + usable.hi / 2;
+  }
+
   /** The interval that a controller may act on, if any. */
-  @Nullable Ends usable() {
-    if (actOn == Basis.ALL && lo != null && hi != null) {
+  public @Nullable Ends usable() {
+    if (summary != null) {
+      return summary.usable;
+    } else if (actOn == Basis.ALL && lo != null && hi != null) {
       return new Ends(lo, hi);
     }
     return actOn == Basis.REPORTED ? reported : null;
@@ -52,6 +91,7 @@ public record Point(
             null,
             false,
             null,
-            alert == null ? null : AlertState.UNKNOWN);
+            alert == null ? null : AlertState.UNKNOWN,
+            null);
   }
 }

@@ -19,14 +19,8 @@ enum RankSeries implements MetricFamily {
 
   private static final String SOURCE_LABEL = "source";
 
-  /** An entry, the labels of its series, and those of the group whose ranking it is in. */
-  record Entry(Map<String, String> track, Map<String, String> group, Ranked ranked) {
-    boolean isUsableIn(Answer answer) {
-      return answer.mayBeActedOn()
-          || answer.groups().stream()
-              .anyMatch(one -> one.result().actOn() != null && one.labels().equals(group));
-    }
-  }
+  /** An entry, and the labels of its series. */
+  record Entry(Map<String, String> track, Ranked ranked) {}
 
   private final String metricName = "leeway_query_rank_" + name().toLowerCase(Locale.ROOT);
   private final String help;
@@ -49,13 +43,8 @@ enum RankSeries implements MetricFamily {
     return help;
   }
 
-  double read(Entry entry) {
-    return reading.applyAsDouble(entry.ranked());
-  }
-
-  static boolean hasRanking(Answer answer) {
-    return !answer.result().ranking().isEmpty()
-        || answer.groups().stream().anyMatch(group -> !group.result().ranking().isEmpty());
+  double read(Ranked entry) {
+    return reading.applyAsDouble(entry);
   }
 
   /** An answer that is not sure of the roster has none, since its ranks promise nothing. */
@@ -70,17 +59,22 @@ enum RankSeries implements MetricFamily {
     return entries;
   }
 
-  static Entry entry(Answer answer, Map<String, String> groupLabels, Ranked ranked) {
-    Map<String, String> labels = new TreeMap<>(groupLabels);
-    labels.putAll(ranked.labels());
-    Map<String, String> track = Series.trackOf(answer.query(), labels);
-    if (labels.equals(groupLabels)) {
+  static Entry entry(Answer answer, Map<String, String> group, Ranked ranked) {
+    return new Entry(trackOf(answer.query(), group, ranked.labels(), ranked.source()), ranked);
+  }
+
+  static Map<String, String> trackOf(
+      String query, Map<String, String> group, Map<String, String> own, String source) {
+    Map<String, String> labels = new TreeMap<>(group);
+    labels.putAll(own);
+    Map<String, String> track = Series.trackOf(query, labels);
+    if (labels.equals(group)) {
       String name = SOURCE_LABEL;
       while (track.containsKey(name)) {
         name = ExportedLabels.EXPORTED + name;
       }
-      track.put(name, ranked.source().isEmpty() ? ExportedLabels.NO_VALUE : ranked.source());
+      track.put(name, source.isEmpty() ? ExportedLabels.NO_VALUE : source);
     }
-    return new Entry(track, groupLabels, ranked);
+    return track;
   }
 }

@@ -1,10 +1,13 @@
 package io.leeway.server.series;
 
-import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Ranked;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.model.work.WorkMeter;
-import io.leeway.server.series.RecentRankings.Shown;
+import io.leeway.protocol.number.Range;
+import io.leeway.server.series.Recall.Shown;
+import io.leeway.server.series.Row.Track;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,23 +26,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A PromQL selector, and its value over the history. Functions and operators are left out on
+ * A PromQL selector, and its value over what was recalled. Functions and operators are left out on
  * purpose: they know nothing of intervals or status, and would make a figure with no guarantee.
  */
 public final class Selection {
   private static final Pattern FORM =
       Pattern.compile("([a-zA-Z_:][\\w:]*)?\\s*(\\{.*})?", Pattern.DOTALL);
-  private static final int MAX_VALUES = 250_000;
-
-  private static final int MAX_WARNINGS = 10;
-  private static final int LOOKS_PER_STEP = 4;
   private static final int MOST_BYTES_PER_CHARACTER = 3;
-
-  /** As in Prometheus, a series ends this long after it was last heard of. */
-  private static final long LOOKBACK_US = 300_000_000;
-
-  /** No answer comes this long after a later one. */
-  private static final long SETTLED_AFTER_US = 20_000_000;
 
   /** One series that is selected. */
   public record Match(MetricFamily series, Map<String, String> track) implements Comparable<Match> {
@@ -62,11 +55,14 @@ public final class Selection {
   /** A series, and at least one of its values in order of time. */
   public record Result(Match match, List<Value> values) {}
 
+  /** The selected series, and what they lack. */
+  public record Results(List<Result> series, List<String> warnings) {}
+
   /** Says that the one query which was asked for has no interval to act on. */
   public static final class NoUsableInterval extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private NoUsableInterval(String query) {
+    NoUsableInterval(String query) {
       super(
           "the query %s has no such interval to act on; its answer says why".formatted(query),
           null,
@@ -76,11 +72,7 @@ public final class Selection {
   }
 
   private final List<Matcher> matchers;
-
   private final WorkMeter meter;
-  private final Map<String, Boolean> passedByName = new HashMap<>();
-  private final Map<Map<String, String>, Boolean> passedByTrack =
-      new TreeMap<>(LabelOrder::compare);
 
   private Selection(List<Matcher> matchers, WorkMeter meter) {
     this.meter = meter;
@@ -118,37 +110,86 @@ public final class Selection {
     }
   }
 
-  public List<Match> matches(History history) {
-    Set<Match> matches = new LinkedHashSet<>();
-    forEachTracked(history, (series, match) -> matches.add(match));
-    for (Shown shown : history.rankings()) {
-      forEachRanked(shown, (match, entry, value) -> matches.add(match));
-    }
-    return List.copyOf(matches);
+  /** Returns the one name that it selects, or null if there may be several. */
+  public @Nullable String name() {
+    return requiredValueOf(Series.NAME_LABEL);
+  }
+
+  /** Returns the id of the one query that it selects, or none if there may be several. */
+  public Set<String> queries() {
+    String query = requiredValueOf(Series.QUERY_LABEL);
+    return query == null ? Set.of() : Set.of(query);
+  }
+
+  public TrackFilter filter() {
+    return new TrackFilter(
+        matchers.stream().filter(test -> !test.label().equals(Series.NAME_LABEL)).toList(),
+        null,
+        /* isPlain= */ false);
+  }
+
+  WorkMeter meter() {
+    return meter;
+  }
+
+  public List<Match> matches(Recall recall) {
+    List<MetricFamily> families = families();
+    TrackFilter filter = filter();
+    List<Match> matches = new ArrayList<>();
+    recall
+        .rows()
+        .forEach(
+            (query, rows) ->
+                rows.stream()
+                    .flatMap(row -> row.tracks().stream())
+                    .map(Track::name)
+                    .distinct()
+                    .filter(name -> filter.passes(query, name, meter))
+                    .forEach(name -> matches.addAll(matchesOf(query, name, families))));
+    return matches;
   }
 
   /**
    * Returns the values at one instant. An autoscaler takes an empty or infinite result for 0, so
    * this throws {@link NoUsableInterval} instead if an end of one query's interval is asked for.
    */
-  public List<Result> evaluateAt(History history, long instantUs) {
+  public Results evaluateAt(Recall recall, long instantUs) {
     requireKnownName();
-    if (instantUs < history.newestUs() - SETTLED_AFTER_US) {
-      return evaluateUnchanging(history, instantUs);
+    Evaluation evaluation = new Evaluation(recall, Steps.only(instantUs));
+    Results results = evaluation.results();
+    String query = requiredValueOf(Series.QUERY_LABEL);
+    String name = name();
+    if (query == null || name == null || !(name.endsWith("_lo") || name.endsWith("_hi"))) {
+      return results;
+    } else if (results.series().isEmpty()) {
+      throw new NoUsableInterval(query);
     }
-    // The patterns may be costly, so they are tried before others are kept from the history.
-    forEachTracked(history, (series, match) -> {});
-    history.rankings().forEach(shown -> forEachRanked(shown, (match, entry, value) -> {}));
-    // An answer that came in between would end some series, and its new ones would go unseen.
-    synchronized (history) {
-      return evaluateUnchanging(history, instantUs);
+    // Whoever asks for the members that reported has chosen to do without the others.
+    boolean isOfReported =
+        name.equals(Series.REPORTED_LO.metricName())
+            || name.equals(Series.REPORTED_HI.metricName());
+    boolean asksForAllGroups = matchers.size() == 2;
+    Shown shown = evaluation.sampling.shownFirst().get(0);
+    if ((asksForAllGroups && shown.row().isAbridged())
+        || results.series().stream().anyMatch(one -> !Double.isFinite(one.values().get(0).value()))
+        || (!isOfReported && evaluation.selectsUnusable)
+        || (!isOfReported
+            && !isOfOneGroup(results.series())
+            && shown.row().unlisted().stream()
+                .anyMatch(known -> filter().mayPass(Series.trackOf(query, known), meter)))) {
+      throw new NoUsableInterval(query);
     }
+    return results;
+  }
+
+  public Results evaluate(Recall recall, Steps steps) {
+    return new Evaluation(recall, steps).results();
   }
 
   private void requireKnownName() {
     String name = requiredValueOf(Series.NAME_LABEL);
     List<String> known =
-        Stream.<MetricFamily>concat(Stream.of(Series.values()), Stream.of(RankSeries.values()))
+        MetricFamily.all().stream()
             .map(MetricFamily::metricName)
             .toList();
     if (name != null && !known.contains(name)) {
@@ -158,55 +199,11 @@ public final class Selection {
     }
   }
 
-  private List<Result> evaluateUnchanging(History history, long instantUs) {
-    List<Result> results = evaluate(history, Steps.only(instantUs));
-    String query = requiredValueOf(Series.QUERY_LABEL);
-    String name = requiredValueOf(Series.NAME_LABEL);
-    if (query == null || name == null || !(name.endsWith("_lo") || name.endsWith("_hi"))) {
-      return results;
-    }
-    // Whoever asks for the members that reported has chosen to do without the others.
-    boolean isOfReported =
-        name.equals(Series.REPORTED_LO.metricName())
-            || name.equals(Series.REPORTED_HI.metricName());
-    boolean asksForAllGroups = matchers.size() == 2;
-    if (results.isEmpty()
-        || (asksForAllGroups && !warningsFrom(history, instantUs).isEmpty())
-        || results.stream().anyMatch(result -> !Double.isFinite(result.values().get(0).value()))
-        || selectsUnusableRanking(history, instantUs, asksForAllGroups)
-        || (!isOfReported && selectsUnusable(history, instantUs))
-        || (!isOfReported
-            && !isOfOneGroup(results)
-            && history.unlistedAt(query, instantUs).stream().anyMatch(this::maySelect))) {
-      throw new NoUsableInterval(query);
-    }
-    return results;
-  }
-
-  /** Returns what the selected series lack at an instant, or after it. */
-  public List<String> warningsFrom(History history, long instantUs) {
-    return history.incompleteFrom(instantUs).stream()
-        .filter(query -> maySelect(Series.trackOf(query)))
-        .limit(MAX_WARNINGS)
-        .map(
-            "the history had no room for some series of the query %s; its answer has them all"
-                ::formatted)
-        .toList();
-  }
-
   /** Whether the selector gives every label of a result its value, so that no other can pass. */
   private boolean isOfOneGroup(List<Result> results) {
     return results.size() == 1
         && results.get(0).match().track().keySet().stream()
             .allMatch(label -> requiredValueOf(label) != null);
-  }
-
-  /** Whether it may select a series of which only these labels are known. */
-  private boolean maySelect(Map<String, String> known) {
-    return matchers.stream()
-        .allMatch(
-            test ->
-                !known.containsKey(test.label()) || test.accepts(known.get(test.label()), meter));
   }
 
   private @Nullable String requiredValueOf(String label) {
@@ -217,176 +214,83 @@ public final class Selection {
         .orElse(null);
   }
 
-  private boolean selectsUnusable(History history, long instantUs) {
-    List<Point> shown = new ArrayList<>();
-    forEachTracked(
-        history,
-        (series, match) ->
-            history.walkBack(
-                match.track(),
-                (point, endUs) -> {
-                  if (point.timestampUs() <= instantUs && instantUs < endUs) {
-                    shown.add(point.asOf(instantUs));
-                  }
-                  return point.timestampUs() > instantUs;
-                }));
-    return shown.stream().anyMatch(point -> point.actOn() == null);
+  private List<MetricFamily> families() {
+    TrackFilter all = new TrackFilter(matchers, null, /* isPlain= */ false);
+    return MetricFamily.all().stream()
+        .filter(family -> all.mayPass(Map.of(Series.NAME_LABEL, family.metricName()), meter))
+        .toList();
   }
 
-  public List<Result> evaluate(History history, Steps steps) {
-    Results results = new Results();
-    forEachTracked(
-        history,
-        (series, match) -> {
-          Sampler sampler = new Sampler(series, steps, history.isDeleted(match.track()));
-          history.walkBack(match.track(), sampler);
-          meter.charge(sampler.looks / LOOKS_PER_STEP);
-          Collections.reverse(sampler.values);
-          sampler.values.forEach(value -> results.add(match, value));
-        });
-    results.keepWholeAnswersOf(history);
-    for (Shown shown : history.rankings()) {
-      long[] instantsUs = steps.between(shown.answer().timestampUs(), shown.untilUs());
-      forEachRanked(
-          shown,
-          (match, entry, value) ->
-              LongStream.of(instantsUs)
-                  .forEach(atUs -> results.add(match, new Value(atUs, value))));
+  private List<Match> matchesOf(String query, TrackName name, List<MetricFamily> families) {
+    meter.charge(families.size());
+    Map<String, String> labels = name.labelsIn(query);
+    boolean hasSeries = name.hasSeries();
+    return families.stream()
+        .filter(family -> family instanceof Series ? hasSeries : name.isLeader())
+        .map(family -> new Match(family, labels))
+        .toList();
+  }
+
+  private static @Nullable Double valueOf(
+      MetricFamily family, long atUs, Shown shown, Track track, Point point) {
+    if (family instanceof Series series) {
+      return series.valueAt(atUs, point);
+    } else if (point.lo() == null
+        || point.hi() == null
+        || shown.whole().reason() == Reason.CATALOG_UNCONFIRMED) {
+      return null;
     }
-    return results.sorted();
+    Range range = new Range(point.lo(), point.hi());
+    return ((RankSeries) family)
+        .read(new Ranked("", Map.of(), range, null, track.bestRank(), track.worstRank()));
   }
 
-  private void forEachTracked(History history, BiConsumer<Series, Match> action) {
-    for (Map<String, String> track : history.tracks()) {
-      if (selectsTrack(track)) {
-        for (Series series : Series.values()) {
-          if (selectsName(series)) {
-            action.accept(series, new Match(series, track));
-          }
+  private final class Evaluation {
+    final Map<Match, List<Value>> bySeries = new TreeMap<>();
+    final List<MetricFamily> families = families();
+    final TrackFilter filter = filter();
+    final Sampling sampling;
+    boolean selectsUnusable;
+
+    Evaluation(Recall recall, Steps steps) {
+      sampling = new Sampling(recall, steps, meter);
+      for (String query : recall.rows().keySet()) {
+        if (filter.mayPassAnyOf(query, meter)) {
+          sampling.sample(query, name -> samplerOf(query, name));
         }
       }
     }
-  }
 
-  private boolean selectsUnusableRanking(History history, long instantUs, boolean ofAllGroups) {
-    List<RankSeries.Entry> unusable = new ArrayList<>();
-    for (Shown shown : history.rankings()) {
-      Answer answer = shown.answer();
-      if (answer.timestampUs() <= instantUs
-          && instantUs < shown.untilUs()
-          && !answer.mayBeActedOn()) {
-        forEachRanked(
-            shown,
-            (match, entry, value) -> {
-              if (ofAllGroups || !entry.isUsableIn(answer)) {
-                unusable.add(entry);
-              }
-            });
+    Sampling.@Nullable Sampler samplerOf(String query, TrackName name) {
+      if (!filter.passes(query, name, meter)) {
+        return null;
       }
-    }
-    return !unusable.isEmpty();
-  }
-
-  private interface RankVisitor {
-    void accept(Match match, RankSeries.Entry entry, double value);
-  }
-
-  private void forEachRanked(Shown shown, RankVisitor action) {
-    for (RankSeries.Entry entry : RankSeries.entriesOf(shown.answer())) {
-      if (selectsTrack(entry.track())) {
-        for (RankSeries series : RankSeries.values()) {
-          if (selectsName(series)) {
-            action.accept(new Match(series, entry.track()), entry, series.read(entry));
+      List<Result> results = new ArrayList<>();
+      for (Match match : matchesOf(query, name, families)) {
+        results.add(new Result(match, bySeries.computeIfAbsent(match, first -> new ArrayList<>())));
+      }
+      boolean counts = !results.isEmpty() || name.isWhole();
+      return (atUs, shown, track, point) -> {
+        selectsUnusable |= counts && point.actOn() == null;
+        for (Result result : results) {
+          Double value = valueOf(result.match().series(), atUs, shown, track, point);
+          if (value != null) {
+            sampling.add(result.values(), atUs, value);
           }
         }
-      }
-    }
-  }
-
-  private boolean selectsName(MetricFamily series) {
-    meter.charge(1);
-    return passedByName.computeIfAbsent(
-        series.metricName(), name -> maySelect(Map.of(Series.NAME_LABEL, name)));
-  }
-
-  private boolean selectsTrack(Map<String, String> track) {
-    meter.charge(1);
-    return passedByTrack.computeIfAbsent(
-        track,
-        first ->
-            matchers.stream()
-                .filter(test -> !test.label().equals(Series.NAME_LABEL))
-                .allMatch(test -> test.accepts(track.getOrDefault(test.label(), ""), meter)));
-  }
-
-  /** Collects values by series, and refuses too many. */
-  private static final class Results {
-    private final Map<Match, List<Value>> bySeries = new LinkedHashMap<>();
-    private int total;
-
-    void add(Match match, Value value) {
-      if (++total > MAX_VALUES) {
-        throw new IllegalArgumentException(
-            "that is over " + MAX_VALUES + " values; select fewer queries, or give a longer step");
-      }
-      bySeries.computeIfAbsent(match, first -> new ArrayList<>()).add(value);
+      };
     }
 
-    /** Must follow the reading of every track, since points may be dropped during that. */
-    void keepWholeAnswersOf(History history) {
-      Map<String, Long> wholeFromUs = new HashMap<>();
+    Results results() {
+      Map<String, Result> inOrder = new TreeMap<>();
       bySeries.forEach(
           (match, values) -> {
-            long fromUs =
-                wholeFromUs.computeIfAbsent(Series.queryOf(match.track()), history::wholeFromUs);
-            values.removeIf(value -> value.instantUs() < fromUs);
+            if (!values.isEmpty()) {
+              inOrder.put(match.track() + " " + inOrder.size(), new Result(match, values));
+            }
           });
-      bySeries.values().removeIf(List::isEmpty);
-    }
-
-    List<Result> sorted() {
-      return bySeries.entrySet().stream()
-          .map(series -> new Result(series.getKey(), series.getValue()))
-          .sorted(Comparator.comparing(result -> result.match().track().toString()))
-          .toList();
-    }
-  }
-
-  /** Goes back through the steps as it is shown older and older points. */
-  private static final class Sampler implements History.Visitor {
-    final List<Value> values = new ArrayList<>();
-
-    /** At points and at instants. */
-    long looks;
-
-    private final Series series;
-    private final Steps steps;
-    private final boolean deleted;
-    private long instantUs;
-
-    Sampler(Series series, Steps steps, boolean deleted) {
-      this.series = series;
-      this.steps = steps;
-      this.deleted = deleted;
-      this.instantUs = steps.lastUs();
-    }
-
-    /**
-     * A query that has gone quiet shows as unavailable for a while, and a deleted one just ends.
-     */
-    @Override
-    public boolean visit(Point point, long endUs) {
-      looks++;
-      long untilUs = Math.min(endUs, point.expiresUs() + (deleted ? 0 : LOOKBACK_US));
-      while (instantUs >= Math.max(steps.startUs(), point.timestampUs())) {
-        Double value = instantUs < untilUs ? series.valueAt(instantUs, point) : null;
-        if (value != null) {
-          values.add(new Value(instantUs, value));
-        }
-        looks++;
-        instantUs -= steps.stepUs();
-      }
-      return instantUs >= steps.startUs();
+      return new Results(
+          List.copyOf(inOrder.values()), sampling.warnings("the least or the most"));
     }
   }
 }

@@ -1,7 +1,5 @@
 package io.leeway.server.series;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Ranked;
@@ -72,14 +70,9 @@ public enum Series implements MetricFamily {
   }
 
   /** A group with no labels is given one, since it would otherwise pass for the whole query. */
-  static Map<String, String> trackOf(Answer answer, Answer.Group group) {
-    Map<String, String> track = trackOf(answer.query(), group.labels());
-    return track.size() > 1 ? track : trackOf(answer.query(), Map.of("leeway_group", "unlabelled"));
-  }
-
-  /** The id of the query that a track belongs to. */
-  static String queryOf(Map<String, String> track) {
-    return requireNonNull(track.get(QUERY_LABEL));
+  static Map<String, String> trackOfGroup(String query, Map<String, String> labels) {
+    Map<String, String> track = trackOf(query, labels);
+    return track.size() > 1 ? track : trackOf(query, Map.of("leeway_group", "unlabelled"));
   }
 
   /** The sample of a query as a whole. */
@@ -92,7 +85,7 @@ public enum Series implements MetricFamily {
     samples.add(wholeOf(answer));
     samples.addAll(leadersOf(answer, Map.of(), answer.result()));
     for (Answer.Group group : answer.groups()) {
-      Map<String, String> track = trackOf(answer, group);
+      Map<String, String> track = trackOfGroup(answer.query(), group.labels());
       samples.add(new Sample(track, pointOf(answer, group.result())));
       samples.addAll(leadersOf(answer, group.labels(), group.result()));
     }
@@ -100,15 +93,15 @@ public enum Series implements MetricFamily {
   }
 
   /** Returns false for a server in a ranking of one gauge. */
-  static boolean hasTrack(Ranked leader) {
-    return !leader.labels().isEmpty() || leader.source().isEmpty();
+  static boolean hasTrack(Map<String, String> leadersLabels, String source) {
+    return !leadersLabels.isEmpty() || source.isEmpty();
   }
 
   /** Each leader of a ranking of series or groups has a track, with the ranking's status. */
   private static List<Sample> leadersOf(Answer answer, Map<String, String> group, Result ranking) {
     List<Sample> samples = new ArrayList<>();
     for (Ranked leader : ranking.ranking()) {
-      if (hasTrack(leader)) {
+      if (hasTrack(leader.labels(), leader.source())) {
         Point point = pointOf(answer, ranking, leader.range(), leader.reported());
         samples.add(new Sample(RankSeries.entry(answer, group, leader).track(), point));
       }
@@ -151,7 +144,8 @@ public enum Series implements MetricFamily {
         reported == null ? null : new Point.Ends(reported.lo(), reported.hi()),
         result.withinBound(),
         result.actOn(),
-        result.alert());
+        result.alert(),
+        null);
   }
 
   /** This series' value at an instant, from the latest point until then. Null if it has none. */
@@ -162,7 +156,7 @@ public enum Series implements MetricFamily {
     return switch (this) {
       case LO -> point.lo();
       case HI -> point.hi();
-      case TIMESTAMP_SECONDS -> point.lo() == null ? null : point.timestampUs() / 1e6;
+      case TIMESTAMP_SECONDS -> point.lo() == null || point.summary() != null ? null : point.timestampUs() / 1e6;
       case MEMBERS -> point.members() == 0 ? null : (double) point.members();
       case MISSING -> point.members() == 0 ? null : (double) point.missing();
       case EXCLUDED -> point.members() + point.excluded() == 0 ? null : (double) point.excluded();

@@ -22,6 +22,19 @@ public record Steps(long startUs, long endUs, long stepUs) {
     return new Steps(instantUs, instantUs, 1);
   }
 
+  public int count() {
+    return (int) ((endUs - startUs) / stepUs) + 1;
+  }
+
+  /** Returns how many of its instants are before a time. */
+  int countBefore(long atUs) {
+    return atUs <= startUs ? 0 : (int) Math.min(count(), (atUs - startUs - 1) / stepUs + 1);
+  }
+
+  long instantUs(int step) {
+    return startUs + step * stepUs;
+  }
+
   long lastUs() {
     return endUs - (endUs - startUs) % stepUs;
   }

@@ -1,5 +1,5 @@
 /**
- * Answers as time series: their recent history, and the names and values under which Prometheus and
- * its tools see them. Nothing here knows of HTTP.
+ * Answers as time series: the rows and points in which they are kept, and the names and values
+ * under which Prometheus and its tools see them. Nothing here knows of HTTP or of disks.
  */
 package io.leeway.server.series;

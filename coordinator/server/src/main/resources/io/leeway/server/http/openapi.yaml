@@ -200,7 +200,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Id"]
     get:
       operationId: getHistory
-      summary: Read the recent answers that this coordinator has in memory.
+      summary: Read a query's past answers, from all the coordinators.
       parameters:
         - {name: from_us, in: query, schema: {type: integer, format: int64}}
         - {name: until_us, in: query, schema: {type: integer, format: int64}}
@@ -208,6 +208,10 @@ paths:
           in: query
           description: For the history of one group, each of its labels as NAME=VALUE.
           schema: {type: array, items: {type: string}}
+        - name: resolution
+          in: query
+          description: Finer points are summed up to this. Coarser ones are given where no others are kept.
+          schema: {type: string, enum: [beat, minute, hour], default: beat}
         - name: limit
           in: query
           description: If there are more, the latest are given.
@@ -220,10 +224,49 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [query, answers]
+                required: [query, answers, gaps, unanswered]
                 properties:
                   query: {type: string}
                   answers: {type: array, items: {$ref: "#/components/schemas/Point"}}
+                  gaps:
+                    type: array
+                    description: The spans in which the query has no record, from from_us or the first point.
+                    items:
+                      type: object
+                      required: [from_us, until_us]
+                      properties:
+                        from_us: {type: integer, format: int64}
+                        until_us: {type: integer, format: int64}
+                  unanswered: {$ref: "#/components/schemas/Unanswered"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/transitions:
+    get:
+      operationId: listTransitions
+      summary: List when answers changed their status, reason or verdict, and who was missing.
+      parameters:
+        - name: query
+          in: query
+          description: The ids of the queries, which need not still exist. With none, all.
+          schema: {type: array, items: {type: string}}
+        - {name: from_us, in: query, schema: {type: integer, format: int64}}
+        - {name: until_us, in: query, schema: {type: integer, format: int64}}
+        - name: limit
+          in: query
+          description: If there are more, the latest are given.
+          schema: {type: integer, default: 100, maximum: 10000}
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [transitions, cut, unanswered]
+                properties:
+                  transitions: {type: array, items: {$ref: "#/components/schemas/Transition"}}
+                  cut: {type: boolean, description: Whether the span may have earlier ones.}
+                  unanswered: {$ref: "#/components/schemas/Unanswered"}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/queries/{id}/filters:
@@ -1369,6 +1412,57 @@ components:
         within_bound: {$ref: "#/components/schemas/WithinBound"}
         act_on: {$ref: "#/components/schemas/ActOn"}
         alert: {type: string, enum: [firing, clear, unknown]}
+        summary:
+          type: object
+          description: >-
+            If it is present, the point stands for all the answers from timestamp_us until expires_us.
+            Its intervals hold all of theirs, and its counts are the greatest.
+          required: [answers, usable_answers]
+          properties:
+            answers: {type: integer}
+            usable_answers: {type: integer, description: How many of them could be acted on.}
+            usable: {$ref: "#/components/schemas/Reported"}
+            mean: {$ref: "#/components/schemas/End"}
+            mixed:
+              type: boolean
+              description: The answers differed in state or had breaks, and the point has the gravest state.
+
+    Transition:
+      type: object
+      description: The state that a query's answers took on at an instant.
+      required: [query, timestamp_us, revision, coordinator, status, members, missing]
+      properties:
+        query: {type: string}
+        timestamp_us: {type: integer, format: int64}
+        revision: {type: integer, format: int64}
+        coordinator: {type: string, description: The one that saw it.}
+        status: {$ref: "#/components/schemas/Status"}
+        reason: {$ref: "#/components/schemas/Reason"}
+        act_on: {$ref: "#/components/schemas/ActOn"}
+        alert: {type: string, enum: [firing, clear, unknown]}
+        members: {type: integer}
+        missing: {type: integer}
+        missing_sources: {type: array, items: {type: string}, description: The first ten.}
+        missing_zones: {type: array, items: {type: string}, description: The first ten zones that lack members.}
+        groups:
+          type: array
+          description: The first ten groups that are not bounded or not clear. Those that have just changed come first.
+          items:
+            type: object
+            required: [labels, status]
+            properties:
+              labels: {type: object, additionalProperties: {type: string}}
+              status: {$ref: "#/components/schemas/Status"}
+              reason: {$ref: "#/components/schemas/Reason"}
+              act_on: {$ref: "#/components/schemas/ActOn"}
+              alert: {type: string, enum: [firing, clear, unknown]}
+        group_count: {type: integer, description: How many such groups there are.}
+        skipped: {type: integer, description: How many changes before it were left out to limit their rate.}
+
+    Unanswered:
+      type: array
+      description: The coordinators that did not reply, or could not read all of their history.
+      items: {type: string}
 
     End:
       description: An end of an interval. Only a widened answer can have one that is open.

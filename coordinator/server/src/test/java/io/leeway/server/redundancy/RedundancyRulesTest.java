@@ -82,7 +82,7 @@ class RedundancyRulesTest {
         new Survey.Coordinator(
             entry("c1"),
             true,
-            new SurveyReply(1, false, List.of(), List.of(), List.of(), List.of()));
+            new SurveyReply(1, false, List.of(), List.of(), List.of(), List.of(), List.of()));
 
     assertThat(judge(CATALOG, List.of(self, replying("c2"))).processes())
         .allMatch(process -> process.obstacle() != null);
@@ -176,7 +176,7 @@ class RedundancyRulesTest {
 
   private static Survey.Coordinator replying(String id) {
     return new Survey.Coordinator(
-        entry(id), true, new SurveyReply(1, true, List.of(), List.of(), List.of(), List.of()));
+        entry(id), true, new SurveyReply(1, true, List.of(), List.of(), List.of(), List.of(), List.of()));
   }
 
   private static CoordinatorEntry entry(String id) {

@@ -1,5 +1,14 @@
 package io.leeway.server.series;
 
+import static io.leeway.server.timeline.Timelines.FIRST;
+import io.leeway.server.timeline.Timelines;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import io.leeway.catalog.state.HistoryId;
+import io.leeway.server.timeline.Read;
+import java.util.Set;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,7 +26,6 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.answer.UnlistedAlerts;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
-import io.leeway.server.http.gateway.HistoryFeed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,13 +41,24 @@ import org.junit.jupiter.api.Test;
 class AlertsAndRankingsTest {
   private static final long SECOND = 1_000_000;
 
-  private final History history = new History(0);
+  private Timelines history = new Timelines(Path.of(""));
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    history = new Timelines(folder);
+    history.start(FIRST);
+  }
+
+  @AfterEach
+  void stop() {
+    history.close();
+  }
 
   @Test
   void anAlertIsUnknownOnceItsAnswerHasExpired() {
     Answer firing =
         answer(10, result(List.of()).withAlert(new AlertDecision(AlertState.FIRING, Basis.ALL)));
-    history.onAnswers(List.of(firing));
+    history.give(FIRST, List.of(firing));
 
     assertThat(Exposition.of(List.of(List.of(firing)), 11 * SECOND))
         .contains(
@@ -57,26 +76,26 @@ class AlertsAndRankingsTest {
 
   @Test
   void anEntryEndsWhenTheNextRankingLacksItOrItsAnswerExpires() {
-    history.onAnswers(List.of(ranking(10, "a", "b"), ranking(12, "b", "c")));
+    history.give(FIRST, List.of(ranking(10, "a", "b"), ranking(12, "b", "c")));
 
     assertThat(values("leeway_query_rank_best", 9, 16))
         .containsExactly(
             "{query=q, source=a} 10=1.0 11=1.0",
             "{query=q, source=b} 10=2.0 11=2.0 12=1.0 13=1.0 14=1.0",
             "{query=q, source=c} 12=2.0 13=2.0 14=2.0");
-    history.onDeleted("q");
-    assertThat(values("leeway_query_rank_best", 9, 16)).isEmpty();
+    history.get(FIRST).listener().onDeleted("q");
+    assertThat(values("leeway_query_rank_best", 15, 16)).isEmpty();
   }
 
   @Test
   void aGroupEndsWithTheFirstAnswerThatLacksIt() {
-    history.onAnswers(List.of(grouped(10, "a", "b"), grouped(12, "b"), grouped(14, "a", "c")));
-    history.onAnswers(List.of(grouped(14, "a")));
+    history.give(FIRST, List.of(grouped(10, "a", "b"), grouped(12, "b"), grouped(14, "a", "c")));
+    history.give(FIRST, List.of(grouped(14, "a")));
 
     assertThat(values("leeway_query_status{disk!=''}", 11, 14))
         .containsExactly(
             "{disk=a, query=q} 11=2.0 14=2.0", "{disk=b, query=q} 11=2.0 12=2.0 13=2.0");
-    assertThat(history.between(Series.trackOf("q", Map.of("disk", "b")), 0, Long.MAX_VALUE, 10))
+    assertThat(history.points(FIRST, "q", Map.of("disk", "b"), Resolution.BEAT))
         .extracting(Point::timestampUs)
         .containsExactly(10 * SECOND, 12 * SECOND);
   }
@@ -97,7 +116,7 @@ class AlertsAndRankingsTest {
 
   private List<String> values(String selector, long fromS, long untilS) {
     Steps steps = new Steps(fromS * SECOND, untilS * SECOND, SECOND);
-    return Selection.parse(selector, WorkMeter.unlimited()).evaluate(history, steps).stream()
+    return history.evaluate(FIRST, selector, steps).series().stream()
         .map(
             result ->
                 result.match().track()
@@ -164,36 +183,12 @@ class AlertsAndRankingsTest {
             null,
             usable.ranking(),
             null);
-    history.onAnswers(List.of(answer(10, usable), answer(12, unusable)));
-    Selection highEnds = Selection.parse("leeway_query_rank_hi{query='q'}", WorkMeter.unlimited());
+    history.give(FIRST, List.of(answer(10, usable), answer(12, unusable)));
+    String highEnds = "leeway_query_rank_hi{query='q'}";
 
-    assertThat(highEnds.evaluateAt(history, 11 * SECOND)).hasSize(2);
-    assertThatThrownBy(() -> highEnds.evaluateAt(history, 13 * SECOND))
+    assertThat(history.evaluateAt(FIRST, highEnds, 11 * SECOND)).hasSize(2);
+    assertThatThrownBy(() -> history.evaluateAt(FIRST, highEnds, 13 * SECOND))
         .isInstanceOf(Selection.NoUsableInterval.class);
-  }
-
-  @Test
-  void aHistoryThatIsBehindGivesUpTheGroupsOfTheWidestAnswersAndSaysSo() {
-    List<Runnable> waiting = new ArrayList<>();
-    History roomy = new History(200 << 20);
-    HistoryFeed feed = new HistoryFeed(waiting::add, roomy);
-    Answer wide =
-        grouped(10, IntStream.range(0, 1_000).mapToObj(n -> "d" + n).toArray(String[]::new));
-    for (int n = 0; n < 1_000; n++) {
-      feed.onAnswers(
-          List.of(
-              new Answer("wide", 1, n * SECOND, (n + 3) * SECOND, wide.result(), wide.groups())));
-    }
-    feed.onAnswers(List.of(grouped(999, "a", "b")));
-    waiting.forEach(Runnable::run);
-
-    assertThat(
-            roomy.between(Series.trackOf("wide", Map.of("disk", "d0")), 0, Long.MAX_VALUE, 1_000))
-        .hasSizeBetween(1, 200);
-    assertThat(roomy.between(Series.trackOf("wide"), 0, Long.MAX_VALUE, 1_000)).hasSize(1_000);
-    assertThat(roomy.between(Series.trackOf("q", Map.of("disk", "b")), 0, Long.MAX_VALUE, 9))
-        .hasSize(1);
-    assertThat(roomy.incompleteFrom(999 * SECOND)).containsExactly("wide");
   }
 
   @Test
@@ -203,7 +198,7 @@ class AlertsAndRankingsTest {
     Result silent = Result.unavailable(Reason.ZONE_SILENT);
     UnlistedAlerts.Others ofB =
         new UnlistedAlerts.Others(new TreeMap<>(Map.of("site", "b")), silent);
-    history.onAnswers(
+    history.give(FIRST, 
         List.of(
             new Answer(
                 "q",
@@ -223,14 +218,14 @@ class AlertsAndRankingsTest {
 
   @Test
   void anInstantIsReadFromOneAnswerWhileOthersArrive() {
-    history.onAnswers(List.of(grouped(10, "a", "first")));
+    history.give(FIRST, List.of(grouped(10, "a", "first")));
     CompletableFuture<Void> writer =
         CompletableFuture.runAsync(
             () ->
                 IntStream.range(0, 200)
                     .forEach(
                         n -> {
-                          history.onAnswers(List.of(grouped(10, "a", "d" + n)));
+                          history.give(FIRST, List.of(grouped(10, "a", "d" + n)));
                           LockSupport.parkNanos(1_000_000);
                         }));
 
@@ -242,7 +237,7 @@ class AlertsAndRankingsTest {
   @Test
   void costlyPatternsDoNotKeepOthersFromTheHistory() {
     IntStream.range(0, 300)
-        .forEach(n -> history.onAnswers(List.of(grouped(10, "a", "d".repeat(90) + n))));
+        .forEach(n -> history.give(FIRST, List.of(grouped(10, "a", "d".repeat(90) + n))));
     String costly =
         IntStream.range(0, 12)
             .mapToObj("disk!~'(.*d){20}(x%d|y).*z'"::formatted)
@@ -253,7 +248,7 @@ class AlertsAndRankingsTest {
     long longestWaitNs = 0;
     while (!reader.isDone()) {
       long askedAtNs = System.nanoTime();
-      history.tracks();
+      history.get(FIRST).whenRecorded().join();
       longestWaitNs = Math.max(longestWaitNs, System.nanoTime() - askedAtNs);
       LockSupport.parkNanos(5_000_000);
     }
@@ -263,8 +258,7 @@ class AlertsAndRankingsTest {
   }
 
   private List<Selection.Result> highEnds(String test, long atS) {
-    return Selection.parse(
-            "leeway_query_usable_hi{query='q', %s}".formatted(test), WorkMeter.unlimited())
-        .evaluateAt(history, atS * SECOND);
+    String selector = "leeway_query_usable_hi{query='q', %s}".formatted(test);
+    return history.evaluateAt(FIRST, selector, atS * SECOND);
   }
 }

@@ -1,5 +1,14 @@
 package io.leeway.server.series;
 
+import static io.leeway.server.timeline.Timelines.FIRST;
+import io.leeway.server.timeline.Timelines;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import io.leeway.catalog.state.HistoryId;
+import io.leeway.server.timeline.Read;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -30,184 +39,30 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HistoryTest {
   private static final long SECOND = 1_000_000;
 
-  private final History history = new History(2 * Page.POINTS * Page.BYTES_PER_POINT);
+  private Timelines history = new Timelines(Path.of(""));
 
-  @Test
-  void holdsExactlyTheLatestPointsOfAllQueriesTogether() {
-    SplittableRandom random = new SplittableRandom(1);
-    Deque<Answer> latest = new ArrayDeque<>();
-    for (int i = 0; i < 7 * Page.POINTS; i++) {
-      // Some queries are busy, and some so rare that they drop out and come back.
-      Answer answer = answer("q" + random.nextInt(1 + random.nextInt(2_000)), i, Status.BOUNDED);
-      history.onAnswers(List.of(answer));
-      latest.add(answer);
-      if (latest.size() > 2 * Page.POINTS) {
-        latest.remove();
-      }
-    }
-
-    List<String> queries = latest.stream().map(Answer::query).distinct().toList();
-    assertThat(history.tracks()).hasSameSizeAs(queries);
-    for (String query : queries) {
-      assertThat(points(query))
-          .isEqualTo(
-              latest.stream()
-                  .filter(answer -> answer.query().equals(query))
-                  .map(answer -> Series.samplesOf(answer).get(0).point())
-                  .toList());
-    }
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    history = new Timelines(folder);
+    history.start(FIRST);
   }
 
-  @Test
-  void aQueryThatChangesHandsIsNoLongerShortenedByItsFormerToken() {
-    History shared = new History(8L * Page.POINTS * Page.BYTES_PER_POINT);
-    IntStream.range(0, 200).forEach(n -> shared.onCharged("q" + n, "greedy"));
-
-    for (int second = 1; second <= 1_000; second++) {
-      for (int n = 0; n < 200; n++) {
-        shared.onAnswers(List.of(answer("q" + n, second, Status.BOUNDED)));
-      }
-      if (second == 100 || second == 110 || second == 120) {
-        shared.onCharged("q0", second == 110 ? "greedy" : "another");
-      } else if (second == 130) {
-        assertThat(shared.between(Series.trackOf("q0"), 0, Long.MAX_VALUE, 1_000))
-            .extracting(Point::timestampUs)
-            .hasSize(130)
-            .doesNotHaveDuplicates()
-            .isSorted();
-      }
-    }
-
-    assertThat(shared.between(Series.trackOf("q0"), 0, Long.MAX_VALUE, 1_000)).hasSize(880);
-  }
-
-  @Test
-  void oneTokensManyQueriesDoNotShortenAnothersHistory() {
-    History shared = new History(8L * Page.POINTS * Page.BYTES_PER_POINT);
-    IntStream.range(0, 200).forEach(n -> shared.onCharged("q" + n, "greedy"));
-    shared.onCharged("bystander", "another");
-
-    for (int second = 1; second <= 1_000; second++) {
-      for (int n = 0; n < 200; n++) {
-        shared.onAnswers(List.of(answer("q" + n, second, Status.BOUNDED)));
-      }
-      if (second > 300) {
-        shared.onAnswers(List.of(answer("bystander", second, Status.BOUNDED)));
-      }
-    }
-
-    assertThat(shared.between(Series.trackOf("bystander"), 0, Long.MAX_VALUE, 1_000)).hasSize(700);
-    assertThat(shared.between(Series.trackOf("q0"), 0, Long.MAX_VALUE, 1_000))
-        .hasSize(7 * Page.POINTS / 200);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {100, 300})
-  void aBusyTokenKeepsItsLatestAnswersAmongManyModestOnes(int modestQueries) {
-    History shared = new History(16L * Page.POINTS * Page.BYTES_PER_POINT);
-    int busyQueries = Page.POINTS / 2;
-
-    for (int second = 1; second <= 200; second++) {
-      for (int token = 0; token < 8; token++) {
-        int queries = token > 0 ? modestQueries : second > 150 ? busyQueries : 0;
-        for (int n = 0; n < queries; n++) {
-          shared.onCharged(token + "-" + n, "token" + token);
-          shared.onAnswers(List.of(answer(token + "-" + n, second, Status.BOUNDED)));
-        }
-      }
-    }
-
-    assertThat(shared.between(Series.trackOf("0-0"), 0, Long.MAX_VALUE, 100))
-        .hasSizeGreaterThan(10);
-  }
-
-  @Test
-  void aReadIsWarnedOfACurrentAnswerThatItsRingHadNoRoomFor() {
-    History small = new History((long) Page.POINTS * Page.BYTES_PER_POINT);
-    Answer dropped = answer("rare", 10_000, Status.BOUNDED);
-    small.onAnswers(List.of(dropped));
-
-    for (int second = 1; second <= Page.POINTS; second++) {
-      small.onAnswers(List.of(answer("frequent", second, Status.BOUNDED)));
-    }
-
-    assertThat(small.tracks()).doesNotContain(Series.trackOf("rare"));
-    assertThat(small.incompleteFrom(dropped.timestampUs())).containsExactly("rare");
-  }
-
-  @Test
-  void theOldestAnswerIsWholeOrGoneOrWarnedOf() {
-    int groups = Page.POINTS / 10 + 1;
-    for (int second = 10; second <= 200; second += 10) {
-      Answer whole = answer("disks", second, Status.BOUNDED);
-      List<Answer.Group> all =
-          IntStream.range(0, groups).mapToObj(disk -> group("d" + disk, whole)).toList();
-      history.onAnswers(
-          List.of(
-              new Answer("disks", 1, whole.timestampUs(), whole.expiresUs(), whole.result(), all)));
-    }
-
-    boolean isWarned = !history.incompleteFrom(10 * SECOND).isEmpty();
-    assertThat(isWarned ? 0 : at("leeway_query_usable_hi", 10).size()).isIn(0, groups);
-    assertThat(at("leeway_query_usable_hi", 20)).hasSize(1 + groups);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 20})
-  void pagesPassAmongTokensWithNoGapInAnyTrack(int secondsPerBeat) {
-    int pages = 12;
-    History shared = new History((long) pages * Page.POINTS * Page.BYTES_PER_POINT);
-    SplittableRandom random = new SplittableRandom(secondsPerBeat);
-    Map<String, List<Long>> given = new TreeMap<>();
-    int[] queries = new int[8];
-    for (int beat = 1; beat <= 3_000; beat++) {
-      if (beat % 50 == 1) {
-        queries[random.nextInt(queries.length)] = random.nextInt(3) * random.nextInt(50);
-      }
-      for (int token = 0; token < queries.length; token++) {
-        for (int n = 0; n < queries[token]; n++) {
-          Answer answer = answer(token + "-" + n, (long) beat * secondsPerBeat, Status.BOUNDED);
-          shared.onCharged(answer.query(), "token" + token);
-          shared.onAnswers(List.of(answer));
-          given.computeIfAbsent(answer.query(), id -> new ArrayList<>()).add(answer.timestampUs());
-        }
-      }
-    }
-
-    int held = 0;
-    for (Map.Entry<String, List<Long>> query : given.entrySet()) {
-      List<Long> all = query.getValue();
-      List<Point> points = shared.between(Series.trackOf(query.getKey()), 0, Long.MAX_VALUE, 9_999);
-      assertThat(points)
-          .map(Point::timestampUs)
-          .isEqualTo(all.subList(all.size() - points.size(), all.size()));
-      held += points.size();
-    }
-    assertThat(held).isBetween(pages / 2 * Page.POINTS, pages * Page.POINTS);
+  @AfterEach
+  void stop() {
+    history.close();
   }
 
   @Test
   void anUpgradeReplacesTheAnswerForItsInstant() {
-    history.onAnswers(List.of(answer("q", 1, Status.WIDENED), answer("q", 1, Status.BOUNDED)));
-    history.onAnswers(List.of(answer("q", 2, Status.WIDENED)));
+    history.give(FIRST, List.of(answer("q", 1, Status.WIDENED), answer("q", 1, Status.BOUNDED)));
+    history.give(FIRST, List.of(answer("q", 2, Status.WIDENED)));
 
     assertThat(points("q")).map(Point::status).containsExactly(Status.BOUNDED, Status.WIDENED);
   }
 
   @Test
-  void aLimitKeepsTheLatestWithinTheRange() {
-    for (int second = 1; second <= 5; second++) {
-      history.onAnswers(List.of(answer("q", second, Status.BOUNDED)));
-    }
-
-    assertThat(history.between(Series.trackOf("q"), SECOND, 4 * SECOND, 2))
-        .map(Point::lo)
-        .containsExactly(3.0, 4.0);
-  }
-
-  @Test
   void anExpiredAnswerShowsAsUnavailableWithNoBounds() {
-    history.onAnswers(List.of(answer("q", 2, Status.BOUNDED), answer("q", 7, Status.WIDENED)));
+    history.give(FIRST, List.of(answer("q", 2, Status.BOUNDED), answer("q", 7, Status.WIDENED)));
 
     assertThat(values("leeway_query_status"))
         .containsExactly("2=2", "3=2", "4=2", "5=0", "6=0", "7=1", "8=1", "9=1", "10=0");
@@ -219,8 +74,8 @@ class HistoryTest {
 
   @Test
   void theSeriesOfADeletedQueryEnd() {
-    history.onAnswers(List.of(answer("q", 2, Status.BOUNDED)));
-    history.onDeleted("q");
+    history.give(FIRST, List.of(answer("q", 2, Status.BOUNDED)));
+    history.get(FIRST).listener().onDeleted("q");
 
     assertThat(values("leeway_query_status")).containsExactly("2=2", "3=2", "4=2");
   }
@@ -369,22 +224,16 @@ class HistoryTest {
         new Answer.Group(new TreeMap<>(Map.of("site", "ams", "query", "")), result);
     Map<String, String> track = Map.of("query", "q", "site", "ams", "exported_query", "(none)");
 
-    history.onAnswers(List.of(new Answer("q", 1, SECOND, 4 * SECOND, result, List.of(group))));
+    history.give(FIRST, List.of(new Answer("q", 1, SECOND, 4 * SECOND, result, List.of(group))));
 
-    assertThat(history.between(track, 0, SECOND, 9)).extracting(Point::hi).containsExactly(2.0);
-    assertThat(history.isDeleted(track)).isFalse();
-    history.onDeleted("q");
-    assertThat(history.isDeleted(track)).isTrue();
-  }
-
-  @Test
-  void everNewQueriesDoNotGrowTheIndexWithTheRing() {
-    for (int i = 0; i < 2 * Page.POINTS; i++) {
-      history.onAnswers(List.of(answer("q" + i, i, Status.BOUNDED)));
-    }
-
-    assertThat(history.tracks()).hasSizeLessThan(Page.POINTS);
-    assertThat(points("q" + (2 * Page.POINTS - 1))).hasSize(1);
+    assertThat(at("leeway_query_status{site='ams'}", 9))
+        .extracting(one -> one.match().track())
+        .containsExactly(track);
+    assertThat(history.points(FIRST, "q", group.labels(), Resolution.BEAT))
+        .extracting(Point::hi)
+        .containsExactly(2.0);
+    history.get(FIRST).listener().onDeleted("q");
+    assertThat(at("leeway_query_status{site='ams'}", 9)).isEmpty();
   }
 
   @Test
@@ -427,31 +276,6 @@ class HistoryTest {
     assertThat(names).map(name -> Series.trackOf("q", Map.of(name, "1"))).doesNotHaveDuplicates();
   }
 
-  @Test
-  void groupsThatAreNewAtEveryBeatCostNoSteadyTrackItsPoints() {
-    String padding = "x".repeat(1_000);
-    for (int second = 1; second <= 100; second++) {
-      Answer whole = answer("churning", second, Status.BOUNDED);
-      List<Answer.Group> groups = new ArrayList<>(List.of(group("steady", whole)));
-      for (int group = 0; group < 50; group++) {
-        groups.add(group(second + "-" + group + padding, whole));
-      }
-      history.onAnswers(
-          List.of(
-              new Answer(
-                  whole.query(), 1, whole.timestampUs(), whole.expiresUs(), whole.result(), groups),
-              answer("bystander", second, Status.BOUNDED)));
-    }
-
-    assertThat(points("bystander")).hasSize(100);
-    assertThat(
-            history.between(
-                Series.trackOf("churning", Map.of("disk", "steady")), 0, Long.MAX_VALUE, 100))
-        .hasSize(100);
-    assertThat(history.tracks().toString().length())
-        .isLessThan(2 * Page.POINTS * Page.BYTES_PER_POINT);
-  }
-
   private static Answer.Group group(String disk, Answer like) {
     return new Answer.Group(new TreeMap<>(Map.of("disk", disk)), like.result());
   }
@@ -459,20 +283,22 @@ class HistoryTest {
   @Test
   void aSelectionIsCutOffOnceItsPatternsHaveTakenItsSteps() {
     for (int query = 0; query < 100; query++) {
-      history.onAnswers(List.of(answer("query-" + query, 1, Status.BOUNDED)));
+      history.give(FIRST, List.of(answer("query-" + query, 1, Status.BOUNDED)));
     }
     Selection plain = Selection.parse("{query=~'query-1.*'}", new WorkMeter(10_000));
     Selection costly = Selection.parse("{query=~'(.*){60}x'}", new WorkMeter(10_000));
 
-    assertThat(plain.matches(history)).isNotEmpty();
-    assertThatThrownBy(() -> costly.matches(history)).isInstanceOf(WorkMeter.Overrun.class);
+    Recall all = history.read(FIRST, Read.at(Set.of(), TrackFilter.ALL, Steps.only(SECOND)));
+
+    assertThat(plain.matches(all)).isNotEmpty();
+    assertThatThrownBy(() -> costly.matches(all)).isInstanceOf(WorkMeter.Overrun.class);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"lo", "hi", "usable_lo", "usable_hi"})
   void anEndOfOneQuerysIntervalIsAnErrorWhileThereIsNoneToActOn(String end) {
-    history.onAnswers(List.of(answer("q", 1, Status.BOUNDED)));
-    history.onAnswers(List.of(answer("q", 5, Status.WIDENED)));
+    history.give(FIRST, List.of(answer("q", 1, Status.BOUNDED)));
+    history.give(FIRST, List.of(answer("q", 5, Status.WIDENED)));
     String selector = "leeway_query_" + end + "{query='q'}";
 
     assertThat(at(selector, 2)).hasSize(1);
@@ -492,7 +318,7 @@ class HistoryTest {
     Answer answer =
         new Answer(
             "q", 1, SECOND, 4 * SECOND, answer("q", 1, Status.WIDENED).result(), List.of(bare));
-    history.onAnswers(List.of(answer));
+    history.give(FIRST, List.of(answer));
 
     assertThat(points("q")).extracting(Point::status).containsExactly(Status.WIDENED);
     assertThat(Series.samplesOf(answer))
@@ -503,11 +329,8 @@ class HistoryTest {
 
   @Test
   void anAnswerWhoseGroupsDoNotAllFitIsNotGivenAsWhole() {
-    History small = new History(1);
-    Answer one = answer("q", 1, Status.BOUNDED);
-    List<Answer.Group> groups =
-        IntStream.range(0, Page.POINTS / 2).mapToObj(disk -> group("disk" + disk, one)).toList();
-    small.onAnswers(List.of(new Answer("q", 1, SECOND, 4 * SECOND, one.result(), groups)));
+    Row abridged = Row.of(answer("q", 1, Status.BOUNDED), HistoryId.UNKNOWN, true);
+    Recall small = new Recall(new TreeMap<>(Map.of("q", List.of(abridged))), List.of(), id -> true);
 
     Selection all = Selection.parse("leeway_query_usable_hi{query='q'}", WorkMeter.unlimited());
     assertThatThrownBy(() -> all.evaluateAt(small, 2 * SECOND))
@@ -519,7 +342,7 @@ class HistoryTest {
     Answer whole = answer("q", 1, Status.WIDENED);
     List<Answer.Group> groups =
         List.of(group("a", answer("q", 1, Status.BOUNDED)), group("b", whole));
-    history.onAnswers(List.of(new Answer("q", 1, SECOND, 4 * SECOND, whole.result(), groups)));
+    history.give(FIRST, List.of(new Answer("q", 1, SECOND, 4 * SECOND, whole.result(), groups)));
 
     assertThat(at("leeway_query_usable_hi{query='q',disk='a'}", 2)).hasSize(1);
     assertThatThrownBy(() -> at("leeway_query_usable_hi{query='q',disk=~'a|b'}", 2))
@@ -527,17 +350,16 @@ class HistoryTest {
   }
 
   private List<Selection.Result> at(String selector, long second) {
-    return Selection.parse(selector, WorkMeter.unlimited()).evaluateAt(history, second * SECOND);
+    return history.evaluateAt(FIRST, selector, second * SECOND);
   }
 
   private List<Point> points(String query) {
-    return history.between(Series.trackOf(query), 0, Long.MAX_VALUE, Integer.MAX_VALUE);
+    return history.points(FIRST, query, Map.of(), Resolution.BEAT);
   }
 
   /** As second=value, for each second up to the tenth. */
   private List<String> values(String selector) {
-    return Selection.parse(selector, WorkMeter.unlimited())
-        .evaluate(history, new Steps(0, 10 * SECOND + 1, SECOND))
+    return history.evaluate(FIRST, selector, new Steps(0, 10 * SECOND + 1, SECOND)).series()
         .stream()
         .flatMap(result -> result.values().stream())
         .map(value -> value.instantUs() / SECOND + "=" + (long) value.value())

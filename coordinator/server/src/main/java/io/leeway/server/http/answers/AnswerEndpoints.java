@@ -15,7 +15,6 @@ import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
-import io.leeway.server.series.History;
 import io.leeway.server.series.Point;
 import io.leeway.server.series.Series;
 import io.vertx.core.Future;
@@ -26,16 +25,10 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
 
-/** Gives a query's current answer, a fresh one, its recent ones, or who is missing. */
+/** Gives a query's current answer, a fresh one, or who is missing. */
 public final class AnswerEndpoints {
-  private static final int DEFAULT_POINTS = 1_000;
-  private static final int MAX_POINTS = 10_000;
-
   private final CoordinatorGateway gateway;
   private final FreshReads freshReads;
-  private final History history;
-
-  record HistoryJson(String query, List<Point> answers) {}
 
   private record Reading(TimeInterval lastInstant, Timetable timetable, Snapshot latest) {
     static Reading take(CoordinatorApi api, String id) {
@@ -48,31 +41,14 @@ public final class AnswerEndpoints {
 
   private record Refresh(long instantUs, Timetable timetable, Snapshot latest) {}
 
-  public AnswerEndpoints(CoordinatorGateway gateway, FreshReads freshReads, History history) {
+  public AnswerEndpoints(CoordinatorGateway gateway, FreshReads freshReads) {
     this.gateway = gateway;
     this.freshReads = freshReads;
-    this.history = history;
   }
 
   public void addTo(Routes routes) {
     routes.add(GET, "/v1/queries/:id/answer", this::answer);
     routes.add(GET, "/v1/queries/:id/missing", request -> missing(request, routes));
-    routes.add(GET, "/v1/queries/:id/history", request -> history(request, routes));
-  }
-
-  private Future<Reply> history(ApiRequest request, Routes routes) {
-    String id = request.id("query id");
-    long fromUs =
-        request.allowing("from_us", "until_us", "limit", "label", "stale").whole("from_us", 0);
-    long untilUs = request.whole("until_us", Long.MAX_VALUE);
-    int limit = (int) Math.min(request.whole("limit", DEFAULT_POINTS), MAX_POINTS);
-    Map<String, String> track = Series.trackOf(id, labels(request));
-    Callable<Reply> lookUp =
-        () -> Reply.json(new HistoryJson(id, history.between(track, fromUs, untilUs, limit)));
-    Future<?> exists = request.flag("stale") ? lastKnown(id) : gateway.requireQuery(id);
-    return exists
-        .compose(found -> gateway.snapshot(Set.of(id)))
-        .compose(answered -> routes.offLoop(request, lookUp));
   }
 
   /** It asks nothing of the catalog, since it is wanted most when things have gone wrong. */
@@ -120,18 +96,6 @@ public final class AnswerEndpoints {
                 snapshot.answers().isEmpty()
                     ? gateway.requireQuery(id).compose(exists -> current(id))
                     : Future.succeededFuture(snapshot.answers().get(0)));
-  }
-
-  private static Map<String, String> labels(ApiRequest request) {
-    Map<String, String> labels = new HashMap<>();
-    for (String label : request.parameters("label")) {
-      String[] nameAndValue = label.split("=", 2);
-      if (nameAndValue.length < 2) {
-        throw ApiException.badRequest("give each label of the group as label=NAME=VALUE");
-      }
-      labels.put(nameAndValue[0], nameAndValue[1]);
-    }
-    return labels;
   }
 
   private Future<Reply> answer(ApiRequest request) {

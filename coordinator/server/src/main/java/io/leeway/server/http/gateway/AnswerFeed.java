@@ -84,12 +84,7 @@ public final class AnswerFeed implements AnswerListener {
     pass(1, follower -> follower.onDeleted(query));
   }
 
-  /** Returns the weight of what has yet to reach the followers. */
-  int backlog() {
-    return backlog.get();
-  }
-
-  static int weightOf(Answer answer) {
+  private static int weightOf(Answer answer) {
     int weight = 1 + answer.result().ranking().size();
     for (Answer.Group group : answer.groups()) {
       weight += 1 + group.result().ranking().size();

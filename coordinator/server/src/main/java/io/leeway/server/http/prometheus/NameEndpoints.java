@@ -1,12 +1,17 @@
 package io.leeway.server.http.prometheus;
 
+import io.leeway.server.timeline.Read;
+import io.leeway.server.series.TrackFilter;
+import io.leeway.server.series.Steps;
+import io.leeway.server.series.RecordedSelection;
+import java.util.Set;
+import java.util.function.Supplier;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.server.http.question.FleetNames;
 import io.leeway.server.http.question.Words;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.series.ExportedLabels;
-import io.leeway.server.series.History;
 import io.leeway.server.series.Selection;
 import io.leeway.server.series.Selection.Match;
 import io.vertx.core.Future;
@@ -20,10 +25,10 @@ import java.util.stream.Stream;
 /** Lists series, the names of their labels, and those labels' values. */
 record NameEndpoints(
     PrometheusRoutes routes,
-    History history,
+    RecordedEndpoints recorded,
     FleetNames fleet,
     BiFunction<ApiRequest, String, Future<FleetSeries>> asker) {
-  /** Each is run over the whole history, or is a question. */
+  /** Each is run over all the present answers, or is a question. */
   private static final int MAX_SELECTORS = 32;
 
   void addRoutes() {
@@ -32,30 +37,52 @@ record NameEndpoints(
     routes.addGet("/api/v1/label/:id/values", this::labelValues);
   }
 
+  /** The labels of some series, and what that list may lack. */
+  private record Listed(Supplier<Stream<Map<String, String>>> series, List<String> warnings) {
+    Words words(Function<Map<String, String>, Stream<String>> ofSeries) {
+      return Words.of(series.get().flatMap(ofSeries), warnings.toArray(String[]::new));
+    }
+  }
+
   private Future<Reply> series(ApiRequest request, PrometheusForm form) {
-    return askEach(form, selector -> asker.apply(request, selector))
-        .compose(found -> finish(request, form, () -> seriesReply(form, found)));
+    return askEach(form, selector -> list(request, selector))
+        .compose(found -> finish(request, form, matches -> seriesReply(form, matches, found)));
   }
 
   /** The labels are made one series at a time, as they are written. */
-  private Reply seriesReply(PrometheusForm form, List<FleetSeries> found) {
-    List<Match> matches = matching(form).limit(form.limit()).toList();
+  private Reply seriesReply(PrometheusForm form, Stream<Match> matching, List<Listed> found) {
+    List<Match> matches = matching.limit(form.limit()).toList();
     Selection.requireRoomFor(matches.stream());
-    Stream<Map<String, String>> ofFleet = found.stream().flatMap(FleetSeries::listed).distinct();
+    Stream<Map<String, String>> ofFleet =
+        found.stream().flatMap(listed -> listed.series().get()).distinct();
     return Envelope.of(
         Stream.concat(matches.stream().map(Match::labels), ofFleet).limit(form.limit()).iterator(),
-        withWarningsOf(
-            form,
-            found.stream().flatMap(series -> Stream.of(FleetNames.doubtsOf(series.latest())))));
+        withWarningsOf(form, found.stream().flatMap(listed -> listed.warnings().stream())));
+  }
+
+  private Future<Listed> list(ApiRequest request, String selector) {
+    return recorded
+        .find(request, selector)
+        .compose(name -> name.isPresent() ? list(request, name.get()) : ask(request, selector));
+  }
+
+  private Future<Listed> list(ApiRequest request, RecordedSelection name) {
+    return recorded.series(request, name).map(series -> new Listed(series::stream, List.of()));
+  }
+
+  private Future<Listed> ask(ApiRequest request, String selector) {
+    return asker
+        .apply(request, selector)
+        .map(series -> new Listed(series::listed, List.of(FleetNames.doubtsOf(series.latest()))));
   }
 
   private Future<Reply> labelNames(ApiRequest request, PrometheusForm form) {
+    Function<Map<String, String>, Stream<String>> names = labels -> labels.keySet().stream();
     Future<List<Words>> ofFleet =
         form.all("match[]").isEmpty()
             ? fleet.labels(request).map(List::of)
-            : askEach(
-                form, selector -> asker.apply(request, selector).map(NameEndpoints::labelsOf));
-    return words(request, form, ofFleet, match -> match.labels().keySet().stream());
+            : askEach(form, selector -> list(request, selector).map(found -> found.words(names)));
+    return words(request, form, ofFleet, match -> names.apply(match.labels()));
   }
 
   private Future<Reply> labelValues(ApiRequest request, PrometheusForm form) {
@@ -63,7 +90,7 @@ record NameEndpoints(
     String label = ExportedLabels.unescape(written);
     Future<List<Words>> ofFleet =
         form.all("match[]").isEmpty()
-            ? fleet.valuesOf(request, label).map(List::of)
+            ? valuesOf(request, label)
             : askEach(form, selector -> valuesOf(request, label, selector));
     // The answers of registered queries have their labels' names escaped.
     return words(
@@ -74,13 +101,30 @@ record NameEndpoints(
             Stream.ofNullable(match.labels().getOrDefault(written, match.labels().get(label))));
   }
 
+  private Future<List<Words>> valuesOf(ApiRequest request, String label) {
+    return fleet
+        .valuesOf(request, label)
+        .compose(
+            values ->
+                label.equals(FleetNames.NAME_LABEL)
+                    ? recorded.asker().recordedNames(request).map(names -> List.of(values, names))
+                    : Future.succeededFuture(List.of(values)));
+  }
+
   private Future<Words> valuesOf(ApiRequest request, String label, String selector) {
-    if (!label.equals(FleetNames.NAME_LABEL)) {
-      return fleet.valuesOf(request, label, selector);
-    }
-    return asker
-        .apply(request, selector)
-        .map(series -> Words.of(series.listed().map(labels -> labels.getOrDefault(label, ""))));
+    Function<Listed, Words> values =
+        found -> found.words(labels -> Stream.ofNullable(labels.get(label)));
+    return recorded
+        .find(request, selector)
+        .compose(
+            name -> {
+              if (name.isPresent()) {
+                return list(request, name.get()).map(values);
+              }
+              return label.equals(FleetNames.NAME_LABEL)
+                  ? ask(request, selector).map(values)
+                  : fleet.valuesOf(request, label, selector);
+            });
   }
 
   private Future<Reply> words(
@@ -93,27 +137,32 @@ record NameEndpoints(
             finish(
                 request,
                 form,
-                () -> {
-                  Words all =
-                      found.stream().reduce(Words.of(matching(form).flatMap(ofMatch)), Words::and);
+                matches -> {
+                  Words all = found.stream().reduce(Words.of(matches.flatMap(ofMatch)), Words::and);
                   return Envelope.of(
                       all.names().stream().limit(form.limit()).toList(),
                       withWarningsOf(form, all.warnings().stream()));
                 }));
   }
 
-  private Future<Reply> finish(ApiRequest request, PrometheusForm form, Callable<Reply> work) {
-    return selectorsOf(form).stream().anyMatch(Topic::isAnswers)
-        ? routes.fromHistory(request, work)
-        : routes.offLoop(request, work);
-  }
-
-  private Stream<Match> matching(PrometheusForm form) {
+  /** Gives the work the series of the present answers that the selectors match. */
+  private Future<Reply> finish(
+      ApiRequest request, PrometheusForm form, Function<Stream<Match>, Reply> work) {
+    List<String> selectors = selectorsOf(form).stream().filter(Topic::isAnswers).toList();
+    if (selectors.isEmpty()) {
+      return routes.offLoop(request, () -> work.apply(Stream.empty()));
+    }
+    long nowUs = routes.gateway().nowUs();
     WorkMeter meter = new WorkMeter(PrometheusRoutes.MAX_STEPS);
-    return selectorsOf(form).stream()
-        .filter(Topic::isAnswers)
-        .flatMap(selector -> Selection.parse(selector, meter).matches(history).stream())
-        .distinct();
+    return routes.atInstant(
+        request,
+        Read.at(Set.of(), TrackFilter.ALL, Steps.only(nowUs)),
+        nowUs,
+        recall ->
+            work.apply(
+                selectors.stream()
+                    .flatMap(selector -> Selection.parse(selector, meter).matches(recall).stream())
+                    .distinct()));
   }
 
   private static <T> Future<List<T>> askEach(
@@ -137,11 +186,5 @@ record NameEndpoints(
       throw new IllegalArgumentException("give match[] at most " + MAX_SELECTORS + " times");
     }
     return form.all("match[]").isEmpty() ? List.of("{}") : form.all("match[]");
-  }
-
-  private static Words labelsOf(FleetSeries series) {
-    return Words.of(
-        series.listed().flatMap(labels -> labels.keySet().stream()),
-        FleetNames.doubtsOf(series.latest()));
   }
 }

@@ -1,5 +1,7 @@
 package io.leeway.server.http.prometheus;
 
+import io.leeway.server.http.gateway.TimelineGateway;
+import io.leeway.server.timeline.Read;
 import io.leeway.model.query.Tolerance;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.server.alerting.AlertOnsets;
@@ -12,7 +14,6 @@ import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
-import io.leeway.server.series.History;
 import io.leeway.server.series.MetricFamily;
 import io.leeway.server.series.Selection;
 import io.leeway.server.series.Steps;
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
 
 /**
  * As much of Prometheus's HTTP API as Grafana, KEDA and promtool need. PromQL about the fleet is
- * asked as a question, and the answers of standing queries are read from their history.
+ * asked as a question, and the answers of standing queries and recording rules are read from their history.
  */
 public final class PrometheusEndpoints {
   /** What Grafana asks when it tests a data source. */
@@ -50,7 +51,7 @@ public final class PrometheusEndpoints {
           "");
 
   private final PrometheusRoutes routes;
-  private final History history;
+  private final RecordedEndpoints recorded;
   private final QuestionHistory questions;
   private final Asker asker;
   private final ApiClock clock;
@@ -58,14 +59,13 @@ public final class PrometheusEndpoints {
   public PrometheusEndpoints(
       CoordinatorGateway gateway,
       Routes routes,
-      History history,
-      Supplier<Future<Void>> historyWritten,
+      TimelineGateway timeline,
       QuestionHistory questions,
       ApiClock clock) {
-    this.routes = new PrometheusRoutes(routes, gateway, historyWritten);
-    this.history = history;
+    this.routes = new PrometheusRoutes(routes, gateway, timeline);
     this.questions = questions;
     this.asker = new Asker(gateway, routes);
+    this.recorded = new RecordedEndpoints(this.routes, asker);
     this.clock = clock;
   }
 
@@ -77,7 +77,7 @@ public final class PrometheusEndpoints {
     routes.addGet("/api/v1/status/buildinfo", (request, form) -> constant(BUILD));
     new NameEndpoints(
             routes,
-            history,
+            recorded,
             new FleetNames(asker, routes.routes(), clock),
             (request, text) -> ask(request, text, Tolerance.OF_QUESTIONS, false))
         .addRoutes();
@@ -94,41 +94,66 @@ public final class PrometheusEndpoints {
           .confirmUnlessAny(query -> true)
           .compose(ready -> constant(Envelope.scalar(new Selection.Value(steps.startUs(), 2))));
     } else if (Topic.isAnswers(text)) {
-      return routes.fromHistory(request, () -> answersAt(text, steps.startUs()));
+      return select(request, text)
+          .compose(
+              selection ->
+                  routes.atInstant(
+                      request,
+                      Read.at(selection.queries(), selection.filter(), steps),
+                      nowUs,
+                      recall -> vectorOf(text, selection.evaluateAt(recall, steps.startUs()))));
     }
     // Programs act on instant queries and ignore warnings, so nobody may be missing unasked.
-    return ask(request, text, form.toleranceOr(Tolerance.NONE), false)
-        .compose(series -> routes.offLoop(request, () -> series.instant(steps, nowUs, questions)));
+    return recorded
+        .find(request, text)
+        .compose(
+            name ->
+                name.isPresent()
+                    ? recorded.instant(request, name.get(), steps, nowUs)
+                    : ask(request, text, form.toleranceOr(Tolerance.NONE), false)
+                        .compose(
+                            series ->
+                                routes.offLoop(
+                                    request, () -> series.instant(steps, nowUs, questions))));
   }
 
   private Future<Reply> range(ApiRequest request, PrometheusForm form) {
     Steps steps = form.range();
     String text = form.text("query");
     if (Topic.isAnswers(text)) {
-      return routes.fromHistory(
-          request,
-          () ->
-              Envelope.of(
-                  Envelope.matrix(linesOf(selectionOf(text).evaluate(history, steps))),
-                  warningsOf(text, steps.startUs())));
+      return select(request, text)
+          .compose(
+              selection ->
+                  routes.overRange(
+                      request,
+                      Read.at(selection.queries(), selection.filter(), steps),
+                      recall -> matrixOf(text, selection.evaluate(recall, steps))));
     }
-    return ask(request, text, form.toleranceOr(Tolerance.OF_QUESTIONS), true)
-        .compose(series -> routes.offLoop(request, () -> series.range(steps, questions)));
+    return recorded
+        .find(request, text)
+        .compose(
+            name ->
+                name.isPresent()
+                    ? recorded.range(request, name.get(), steps)
+                    : ask(request, text, form.toleranceOr(Tolerance.OF_QUESTIONS), true)
+                        .compose(
+                            series ->
+                                routes.offLoop(request, () -> series.range(steps, questions))));
   }
 
-  private Reply answersAt(String selector, long instantUs) {
-    List<Selection.Result> results = selectionOf(selector).evaluateAt(history, instantUs);
+  private static Reply vectorOf(String selector, Selection.Results results) {
     List<String> doubts = Topic.warningsOf(selector);
-    return results.isEmpty() && !doubts.isEmpty()
+    return results.series().isEmpty() && !doubts.isEmpty()
         ? Envelope.refusal(422, "execution", doubts.get(0))
-        : Envelope.of(Envelope.vector(linesOf(results)), warningsOf(selector, instantUs));
+        : Envelope.of(Envelope.vector(linesOf(results.series())), warningsOf(selector, results));
   }
 
-  private List<String> warningsOf(String selector, long fromUs) {
-    return Stream.concat(
-            Topic.warningsOf(selector).stream(),
-            selectionOf(selector).warningsFrom(history, fromUs).stream())
-        .toList();
+  private static Reply matrixOf(String selector, Selection.Results results) {
+    return Envelope.of(Envelope.matrix(linesOf(results.series())), warningsOf(selector, results));
+  }
+
+  private static List<String> warningsOf(String selector, Selection.Results results) {
+    return Stream.concat(Topic.warningsOf(selector).stream(), results.warnings().stream()).toList();
   }
 
   private Future<FleetSeries> ask(
@@ -146,8 +171,9 @@ public final class PrometheusEndpoints {
     return Future.succeededFuture(Envelope.of(data, List.of()));
   }
 
-  private static Selection selectionOf(String text) {
-    return Selection.parse(text, new WorkMeter(PrometheusRoutes.MAX_STEPS));
+  private Future<Selection> select(ApiRequest request, String text) {
+    return routes.offLoop(
+        request, () -> Selection.parse(text, new WorkMeter(PrometheusRoutes.MAX_STEPS)));
   }
 
   private static Stream<Line> linesOf(List<Selection.Result> results) {

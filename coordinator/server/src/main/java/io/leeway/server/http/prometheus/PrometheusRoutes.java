@@ -1,5 +1,12 @@
 package io.leeway.server.http.prometheus;
 
+import io.leeway.server.http.gateway.TimelineGateway;
+import io.leeway.server.http.gateway.Snapshot;
+import io.leeway.server.timeline.Read;
+import io.leeway.server.series.Recall;
+import java.util.Set;
+import java.util.function.Function;
+import io.leeway.coordinator.answer.Answer;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 
@@ -17,9 +24,12 @@ import java.util.function.Supplier;
 
 /** Adds endpoints that take Prometheus's parameters, and fail in its style. */
 record PrometheusRoutes(
-    Routes routes, CoordinatorGateway gateway, Supplier<Future<Void>> historyWritten) {
+    Routes routes, CoordinatorGateway gateway, TimelineGateway timeline) {
   /** About two seconds of a worker, in which a request can test every series of a full history. */
   static final long MAX_STEPS = 20_000_000;
+
+  /** A client's "now" may be this far back, by a slow clock or a slow request. */
+  private static final long RECENT_US = 30_000_000;
 
   /** This holds the longest query, even if half of its characters are escaped. */
   private static final int MAX_BODY_BYTES = 256 << 10;
@@ -37,16 +47,52 @@ record PrometheusRoutes(
     return routes.offLoop(request, work);
   }
 
-  /** Reads the history, which has only the queries that are answered here. */
-  <T> Future<T> fromHistory(ApiRequest request, Callable<T> read) {
-    long askedAtUs = gateway.nowUs();
+  /**
+   * Reads the history for one instant. If that is recent, the queries are first answered here, so
+   * that a program which acts on the result is given the present beat, whatever the peers do.
+   */
+  <T> Future<T> atInstant(ApiRequest request, Read read, long nowUs, Function<Recall, T> use) {
+    if (read.firstUs() < nowUs - RECENT_US) {
+      return overRange(request, read, use);
+    }
     return gateway
         .confirmUnlessAny(query -> true)
-        .compose(ready -> gateway.keepAnsweringAll())
+        .compose(ready -> awaitAnswers(Set.copyOf(read.queries()), nowUs))
+        .compose(
+            answered ->
+                read.firstUs() >= nowUs
+                    ? timeline.readPresent(request, all -> all.readPresent(read))
+                    : timeline.read(request, all -> all.read(read)))
+        .compose(recall -> offLoop(request, () -> use.apply(recall)));
+  }
+
+  /** Reads what the coordinators have recorded, and has no query answered for the purpose. */
+  <T> Future<T> overRange(ApiRequest request, Read read, Function<Recall, T> use) {
+    return gateway
+        .confirmUnlessAny(query -> true)
+        .compose(ready -> timeline.read(request, all -> all.read(read)))
+        .compose(recall -> offLoop(request, () -> use.apply(recall)));
+  }
+
+  /** No ids means all. */
+  private Future<?> awaitAnswers(Set<String> ids, long askedAtUs) {
+    Future<Boolean> hadAll =
+        ids.isEmpty()
+            ? gateway.keepAnsweringAll().map(false)
+            : gateway
+                .snapshot(ids)
+                .map(now -> now.answers().stream().allMatch(answer -> isFrom(askedAtUs, answer)));
+    return hadAll
         .compose(kept -> gateway.awaitPresentBeat())
-        .compose(closed -> gateway.requireAnswersSince(askedAtUs))
-        .compose(answered -> historyWritten.get())
-        .compose(written -> offLoop(request, read));
+        .compose(
+            closed ->
+                hadAll.result()
+                    ? Future.succeededFuture()
+                    : gateway.requireAnswersSince(askedAtUs).mapEmpty());
+  }
+
+  private static boolean isFrom(long askedAtUs, Answer answer) {
+    return Snapshot.wasPublished(answer) && answer.timestampUs() <= askedAtUs;
   }
 
   private Future<Reply> serve(

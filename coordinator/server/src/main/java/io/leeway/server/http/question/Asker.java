@@ -1,5 +1,6 @@
 package io.leeway.server.http.question;
 
+import java.util.stream.Stream;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
@@ -84,36 +85,63 @@ public final class Asker {
   private static Map<String, String> rulesBehind(CoordinatorApi api, Query question) {
     Map<String, String> rules = new TreeMap<>();
     for (String metric : question.expression().metrics()) {
-      // A rule's id is its name, or that and a dash and a number, which sort before a full stop.
-      for (StandingQuery query : api.catalog().queries().subMap(metric, metric + ".").values()) {
-        if (query.metadata().isOfRuleFile()
-            && query.metadata().labels().isEmpty()
-            && api.catalog().rosters().latest().metricIndex(metric) < 0) {
-          rules.putIfAbsent(metric, query.id());
-        }
-      }
+      rulesRecording(api, metric).findFirst().ifPresent(rule -> rules.put(metric, rule.id()));
     }
     return rules;
   }
 
-  /**
-   * A recorded name has no series, so a question of one would seem to find nothing. One with no
-   * colon may also be an exporter's, which the servers are asked.
-   */
+  /** Gives the rules that record a name, or none if it is declared or servers have it too. */
+  public Future<List<StandingQuery>> rulesRecording(ApiRequest request, String metric) {
+    return gateway
+        .ask(api -> rulesRecording(api, metric).toList())
+        .compose(
+            rules ->
+                rules.isEmpty()
+                    ? Future.succeededFuture(rules)
+                    : isExported(request, metric).map(is -> is ? List.of() : rules));
+  }
+
+  /** Gives every name that rules record. */
+  public Future<Words> recordedNames(ApiRequest request) {
+    return gateway
+        .askCostly(
+            request,
+            api -> api.catalog().queries().values().stream().filter(Asker::isRecording).toList())
+        .map(rules -> Words.of(rules.stream().map(Asker::nameRecordedBy)));
+  }
+
+  private static Stream<StandingQuery> rulesRecording(CoordinatorApi api, String metric) {
+    // A rule's id is its name, or that and a dash and a number, which sort before a full stop.
+    return api.catalog().queries().subMap(metric, metric + ".").values().stream()
+        .filter(query -> isRecording(query) && nameRecordedBy(query).equals(metric))
+        .filter(rule -> api.catalog().rosters().latest().metricIndex(metric) < 0);
+  }
+
+  private static boolean isRecording(StandingQuery query) {
+    return query.metadata().isOfRuleFile() && query.metadata().labels().isEmpty();
+  }
+
+  private static String nameRecordedBy(StandingQuery rule) {
+    int dash = rule.id().indexOf('-');
+    return dash < 0 ? rule.id() : rule.id().substring(0, dash);
+  }
+
+  /** A name with no colon may also be an exporter's, which the servers are asked. */
+  private Future<Boolean> isExported(ApiRequest request, String metric) {
+    return metric.contains(":")
+        ? Future.succeededFuture(false)
+        : askAsItIs(request, Query.parseQuestion(NameSeries.questionOf(List.of(metric))), true)
+            .map(names -> !names.answer().groups().isEmpty());
+  }
+
+  /** A recorded name has no series on the servers, so a question of one would find nothing. */
   private Future<?> requireExported(ApiRequest request, String metric, String rule) {
     ApiException refusal =
         ApiException.badRequest(
-            "%s is recorded by a rule, and only rule files can read its name. Ask its expression instead, or read the answer of the query %s"
+            "%s is recorded by a rule. Only rule files can calculate with its name, and Prometheus's API can select it alone. Ask its expression instead, or read the answer of the query %s"
                 .formatted(metric, rule));
-    if (metric.contains(":")) {
-      return Future.failedFuture(refusal);
-    }
-    return askAsItIs(request, Query.parseQuestion(NameSeries.questionOf(List.of(metric))), true)
-        .compose(
-            names ->
-                names.answer().groups().isEmpty()
-                    ? Future.failedFuture(refusal)
-                    : Future.succeededFuture());
+    return isExported(request, metric)
+        .compose(is -> is ? Future.succeededFuture() : Future.failedFuture(refusal));
   }
 
   public Future<Roster> rosterAt(long instantUs) {

@@ -1,0 +1,110 @@
+package io.leeway.server.http.prometheus;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.model.query.Metadata;
+import io.leeway.model.work.WorkMeter;
+import io.leeway.server.http.prometheus.Envelope.Line;
+import io.leeway.server.http.question.Asker;
+import io.leeway.server.http.request.ApiException;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Json;
+import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.series.RecordedSelection;
+import io.leeway.server.series.RecordedSelection.Values;
+import io.leeway.server.series.Selection;
+import io.leeway.server.series.Steps;
+import io.leeway.server.timeline.Read;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Reads a plain selector of a name that rules record from those rules' history. */
+record RecordedEndpoints(PrometheusRoutes routes, Asker asker) {
+  /** Gives nothing unless the text is such a selector. */
+  Future<Optional<RecordedSelection>> find(ApiRequest request, String text) {
+    return routes
+        .offLoop(request, () -> parse(text))
+        .compose(
+            selector ->
+                selector.isEmpty()
+                    ? Future.succeededFuture(Optional.empty())
+                    : asker
+                        .rulesRecording(request, String.valueOf(selector.get().name()))
+                        .compose(rules -> bind(request, selector.get(), rules)));
+  }
+
+  Future<Reply> instant(ApiRequest request, RecordedSelection selection, Steps at, long nowUs) {
+    return routes.atInstant(
+        request,
+        Read.at(selection.queries(), selection.filter(), at),
+        nowUs,
+        recall -> {
+          Values values = selection.evaluateAt(recall, at.startUs());
+          return Envelope.of(Envelope.vector(linesOf(values)), values.warnings());
+        });
+  }
+
+  Future<Reply> range(ApiRequest request, RecordedSelection selection, Steps steps) {
+    return routes.overRange(
+        request,
+        Read.at(selection.queries(), selection.filter(), steps),
+        recall -> {
+          Values values = selection.evaluate(recall, steps);
+          return Envelope.of(Envelope.matrix(linesOf(values)), values.warnings());
+        });
+  }
+
+  /** Gives the labels of the series that it selects now, usable or not. */
+  Future<List<Map<String, String>>> series(ApiRequest request, RecordedSelection selection) {
+    long nowUs = routes.gateway().nowUs();
+    return routes.atInstant(
+        request,
+        Read.at(selection.queries(), selection.filter(), Steps.only(nowUs)),
+        nowUs,
+        selection::series);
+  }
+
+  private Future<Optional<RecordedSelection>> bind(
+      ApiRequest request, Selection selector, List<StandingQuery> rules) {
+    return rules.isEmpty()
+        ? Future.succeededFuture(Optional.empty())
+        : routes.offLoop(
+            request,
+            () -> {
+              Map<String, Map<String, String>> labelsByRule = new TreeMap<>();
+              rules.forEach(rule -> labelsByRule.put(rule.id(), labelsOf(rule)));
+              return Optional.of(new RecordedSelection(selector, labelsByRule));
+            });
+  }
+
+  /** Any other text is a question, whose parser says best what is wrong with it. */
+  private static Optional<Selection> parse(String text) {
+    try {
+      return Optional.of(Selection.parse(text, new WorkMeter(PrometheusRoutes.MAX_STEPS)))
+          .filter(selector -> selector.name() != null);
+    } catch (IllegalArgumentException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns the labels that a rule gives its series, which {@code leeway apply} has noted. */
+  private static Map<String, String> labelsOf(StandingQuery rule) {
+    Map<String, String> labels = new TreeMap<>();
+    try {
+      JsonNode source =
+          Json.read(rule.metadata().annotations().getOrDefault(Metadata.RULE_SOURCE, "{}"));
+      source.path("labels").forEachEntry((name, value) -> labels.put(name, value.asText()));
+    } catch (ApiException notJson) {
+      labels.clear();
+    }
+    return labels;
+  }
+
+  private static Stream<Line> linesOf(Values values) {
+    return values.bySeries().entrySet().stream().map(one -> new Line(one.getKey(), one.getValue()));
+  }
+}

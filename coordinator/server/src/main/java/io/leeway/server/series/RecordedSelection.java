@@ -1,0 +1,174 @@
+package io.leeway.server.series;
+
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.model.query.Matcher;
+import io.leeway.model.work.WorkMeter;
+import io.leeway.server.series.Recall.Shown;
+import io.leeway.server.series.Row.Track;
+import io.leeway.server.series.Selection.Value;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A selector of a name that rules record, and its values. As in a question, a value is the middle
+ * of an interval that may be acted on.
+ */
+public final class RecordedSelection {
+  /** The values of each series, by its labels, and what they lack. */
+  public record Values(Map<Map<String, String>, List<Value>> bySeries, List<String> warnings) {}
+
+  private final String name;
+  private final List<Matcher> tests;
+  private final Map<String, Map<String, String>> rules = new TreeMap<>();
+  private final WorkMeter meter;
+
+  /**
+   * Makes one.
+   *
+   * @param labelsByRule for the id of each rule that records the name, the labels that it adds
+   */
+  public RecordedSelection(Selection selector, Map<String, Map<String, String>> labelsByRule) {
+    this.name = String.valueOf(selector.name());
+    this.tests = selector.filter().tests();
+    this.meter = selector.meter();
+    labelsByRule.forEach(
+        (rule, labels) -> {
+          if (selector.filter().mayPass(labels, meter)) {
+            rules.put(rule, labels);
+          }
+        });
+    // To a read, no ids would mean all.
+    if (rules.isEmpty()) {
+      rules.putAll(labelsByRule);
+    }
+  }
+
+  public Set<String> queries() {
+    return rules.keySet();
+  }
+
+  /** Returns a filter that passes at least the tracks which it selects. */
+  public TrackFilter filter() {
+    return new TrackFilter(
+        tests.stream()
+            .filter(test -> rules.values().stream().noneMatch(own -> own.containsKey(test.label())))
+            .toList(),
+        null,
+        /* isPlain= */ true);
+  }
+
+  /** Programs ignore warnings, so this throws unless all that it may select is usable. */
+  public Values evaluateAt(Recall recall, long instantUs) {
+    Evaluation evaluation = new Evaluation(recall, Steps.only(instantUs));
+    Map<String, Shown> byRule = new HashMap<>();
+    evaluation.sampling.shownFirst().forEach(shown -> byRule.put(shown.row().query(), shown));
+    for (String rule : queries()) {
+      Shown shown = byRule.get(rule);
+      if (shown == null
+          || shown.isExpired()
+          || shown.row().isAbridged()
+          || evaluation.unusable != null
+          || shown.row().unlisted().stream().anyMatch(known -> filter().mayPass(known, meter))
+          || (shown.whole().actOn() == null && evaluation.bySeries.isEmpty())) {
+        throw new Selection.NoUsableInterval(
+            evaluation.unusable == null ? rule : evaluation.unusable);
+      }
+    }
+    return evaluation.values();
+  }
+
+  public Values evaluate(Recall recall, Steps steps) {
+    return new Evaluation(recall, steps).values();
+  }
+
+  /** Returns the labels of the series that it selects, whether or not they are usable. */
+  public List<Map<String, String>> series(Recall recall) {
+    List<Map<String, String>> all = new ArrayList<>();
+    rules.forEach(
+        (rule, own) ->
+            recall.rows().getOrDefault(rule, List.of()).stream()
+                .flatMap(row -> row.tracks().stream())
+                .filter(track -> !track.isRanking() && track.points().get(0).lo() != null)
+                .map(track -> labelsOf(own, track.name()))
+                .filter(this::selects)
+                .forEach(all::add));
+    return all;
+  }
+
+  private Map<String, String> labelsOf(Map<String, String> ofRule, TrackName part) {
+    Map<String, String> labels = part.plainLabels();
+    labels.putAll(ofRule);
+    labels.values().removeIf(String::isEmpty);
+    labels.put(Series.NAME_LABEL, name);
+    return labels;
+  }
+
+  private boolean selects(Map<String, String> labels) {
+    return tests.stream()
+        .allMatch(test -> test.accepts(labels.getOrDefault(test.label(), ""), meter));
+  }
+
+  private final class Evaluation {
+    final Map<Map<String, String>, List<Value>> bySeries = LabelOrder.newMap();
+    final Sampling sampling;
+
+    /** A rule of which some selected series could not be acted on. */
+    @Nullable String unusable;
+
+    boolean lacksSeries;
+    int missing;
+
+    Evaluation(Recall recall, Steps steps) {
+      sampling = new Sampling(recall, steps, meter);
+      rules.forEach((rule, own) -> sampling.sample(rule, track -> samplerOf(rule, own, track)));
+      bySeries.values().forEach(one -> one.sort(Comparator.comparingLong(Value::instantUs)));
+    }
+
+    Sampling.@Nullable Sampler samplerOf(String rule, Map<String, String> own, TrackName part) {
+      Map<String, String> labels = labelsOf(own, part);
+      boolean isSelected = selects(labels);
+      if (!isSelected && !part.isWhole()) {
+        return null;
+      }
+      return (atUs, shown, track, point) -> {
+        lacksSeries |= track.name().isWhole() && point.actOn() == null;
+        if (isSelected) {
+          add(rule, labels, atUs, track, point);
+        }
+      };
+    }
+
+    /** As in PromQL, a condition has only the series of which it holds. */
+    void add(String rule, Map<String, String> labels, long atUs, Track track, Point point) {
+      Double middle = point.middle();
+      if (point.alert() == AlertState.CLEAR) {
+        return;
+      } else if (point.actOn() == null || point.alert() == AlertState.UNKNOWN) {
+        unusable = rule;
+      }
+      if (middle != null && !track.isRanking() && point.alert() != AlertState.UNKNOWN) {
+        missing = Math.max(missing, point.missing());
+        sampling.add(bySeries.computeIfAbsent(labels, first -> new ArrayList<>()), atUs, middle);
+      }
+    }
+
+    Values values() {
+      List<String> own = new ArrayList<>();
+      if (unusable != null || lacksSeries) {
+        own.add("values that had no usable interval are left out");
+      }
+      if (missing > 0) {
+        own.add("up to %d servers were missing".formatted(missing));
+      }
+      return new Values(
+          bySeries, Stream.concat(own.stream(), sampling.warnings("the means").stream()).toList());
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package io.leeway.server.timeline;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.server.series.Resolution;
+import io.leeway.server.store.Entry;
+import io.leeway.server.store.Shelf;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The timeline's folder. Minutes are made from a log of beats as it is sealed, and hours from one
+ * of minutes, so no summary is ever only in memory, and a restart loses none.
+ *
+ * <p>Every call may wait for the disk. One thread appends, another tidies, and any may read.
+ */
+final class Archive {
+  /** So much of the disk, or a tenth of a small one, is left free, since a catalog may share it. */
+  private static final long RESERVE_BYTES = 2L << 30;
+
+  /** A log may take one such part of the limit, since it cannot be evicted until it is sealed. */
+  private static final int PARTS_OF_LOG = 16;
+
+  private final FileChannel lock;
+  private final FileStore disk;
+  private final long maxBytes;
+  private final Troubles troubles;
+  private final Consumer<List<Entry>> onHours;
+  private final Map<Kind, Shelf> shelves = new EnumMap<>(Kind.class);
+
+  /** The time by which the last entry was filed. It is zero until there is one. */
+  private volatile long presentUs;
+
+  private volatile boolean hasRoom = true;
+
+  private Archive(
+      FileChannel lock,
+      FileStore disk,
+      long maxBytes,
+      Troubles troubles,
+      Consumer<List<Entry>> onHours) {
+    this.lock = lock;
+    this.disk = disk;
+    this.maxBytes = maxBytes;
+    this.troubles = troubles;
+    this.onHours = onHours;
+  }
+
+  /** Opens a folder or makes it. The consumer is given the hours as they are made. */
+  static Archive open(Path folder, long maxBytes, Troubles troubles, Consumer<List<Entry>> onHours)
+      throws IOException {
+    FileStore disk = Files.getFileStore(Files.createDirectories(folder));
+    FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+    Archive archive = new Archive(lock, disk, maxBytes, troubles, onHours);
+    try {
+      if (!tryLock(lock)) {
+        throw new IOException(folder + " is in use by another coordinator");
+      }
+      for (Kind kind : Kind.values()) {
+        archive.shelves.put(
+            kind,
+            Shelf.open(
+                folder.resolve(kind.name().toLowerCase(Locale.ROOT)),
+                kind.periodUs,
+                kind.keptUs,
+                maxBytes / PARTS_OF_LOG,
+                file -> troubles.note(Troubles.Kind.DAMAGED, file)));
+      }
+    } catch (IOException | RuntimeException e) {
+      archive.close();
+      throw e;
+    }
+    return archive;
+  }
+
+  Shelf shelf(Kind kind) {
+    return requireNonNull(shelves.get(kind));
+  }
+
+  /** Files what follows under a time. */
+  void advanceTo(long nowUs) {
+    shelf(Kind.BEATS).advanceTo(nowUs);
+    shelf(Kind.HOURS).advanceTo(nowUs);
+    shelf(Kind.TRANSITIONS).advanceTo(nowUs);
+    presentUs = nowUs;
+  }
+
+  /** Returns false if the entries were dropped, since the disk is nearly full. */
+  boolean append(Kind kind, List<Entry> entries) throws IOException {
+    if (hasRoom) {
+      shelf(kind).append(entries);
+    }
+    return hasRoom;
+  }
+
+  /** Syncs, seals, and deletes what is too old or has no room. */
+  void tidy() throws IOException {
+    long nowUs = presentUs;
+    makeRoom();
+    for (Shelf shelf : shelves.values()) {
+      shelf.sync();
+    }
+    sealAll(Kind.BEATS, Resolution.MINUTE);
+    if (nowUs > 0) {
+      shelf(Kind.MINUTES).advanceTo(nowUs);
+    }
+    sealAll(Kind.MINUTES, Resolution.HOUR);
+    sealAll(Kind.HOURS, null);
+    sealAll(Kind.TRANSITIONS, null);
+    for (Shelf shelf : shelves.values()) {
+      shelf.expire();
+    }
+  }
+
+  long bytes() {
+    return shelves.values().stream().mapToLong(Shelf::bytes).sum();
+  }
+
+  void close() throws IOException {
+    try (lock) {
+      for (Shelf shelf : shelves.values()) {
+        shelf.close();
+      }
+    }
+  }
+
+  private static boolean tryLock(FileChannel file) throws IOException {
+    try {
+      return file.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+
+  private void sealAll(Kind kind, @Nullable Resolution summary) throws IOException {
+    while (shelf(kind).sealNext(new Summaries(summary))) {
+      makeRoom();
+    }
+  }
+
+  /**
+   * The token that has most loses its oldest, from the shelf on which it has most. So beats and
+   * minutes go before the hours that sum them up, unless those have grown as large.
+   */
+  private void makeRoom() throws IOException {
+    long reserve = Math.min(RESERVE_BYTES, disk.getTotalSpace() / 10);
+    while (bytes() > maxBytes || disk.getUsableSpace() < reserve) {
+      boolean isAtLimit = bytes() > maxBytes;
+      troubles.note(
+          Troubles.Kind.FULL,
+          isAtLimit ? "it has reached its history_size" : "its disk is nearly full");
+      if (!evict(isAtLimit)) {
+        break;
+      }
+    }
+    hasRoom = disk.getUsableSpace() >= reserve / 2;
+  }
+
+  /**
+   * Returns false if nothing could go. Hours and transitions never go because something else has
+   * filled the disk, since that may last only a minute.
+   */
+  private boolean evict(boolean mayTakeAny) throws IOException {
+    Map<Shelf, Map<String, Long>> byShelf = new HashMap<>();
+    Map<String, Long> byOwner = new HashMap<>();
+    for (Kind kind : mayTakeAny ? List.of(Kind.values()) : List.of(Kind.BEATS, Kind.MINUTES)) {
+      Map<String, Long> bytes = shelf(kind).sealedBytesByOwner();
+      byShelf.put(shelf(kind), bytes);
+      bytes.forEach((owner, some) -> byOwner.merge(owner, some, Long::sum));
+    }
+    if (byOwner.isEmpty()) {
+      return false;
+    }
+    String owner = Collections.max(byOwner.entrySet(), Map.Entry.comparingByValue()).getKey();
+    Collections.max(
+            byShelf.entrySet(),
+            Comparator.comparingLong(shelf -> shelf.getValue().getOrDefault(owner, -1L)))
+        .getKey()
+        .evictOldestOf(owner);
+    return true;
+  }
+
+  /** Makes the summaries of a log, if it is to have any, and stores them before it is deleted. */
+  private final class Summaries implements Shelf.Sealing {
+    private final @Nullable Resolution resolution;
+    private final List<Entry> made = new ArrayList<>();
+    private @Nullable Summariser summariser;
+    private String query = "";
+    private String owner = "";
+
+    Summaries(@Nullable Resolution resolution) {
+      this.resolution = resolution;
+    }
+
+    @Override
+    public void add(Entry entry) {
+      if (resolution == null) {
+        return;
+      } else if (summariser == null) {
+        summariser = new Summariser(resolution, row -> made.add(RowCodec.encode(row, owner)));
+      } else if (!entry.key().equals(query)) {
+        summariser.finish();
+      }
+      query = entry.key();
+      owner = entry.owner();
+      summariser.add(RowCodec.decode(entry, track -> true));
+    }
+
+    @Override
+    public void finish(long periodFromUs) throws IOException {
+      if (summariser == null || resolution == null) {
+        return;
+      }
+      summariser.finish();
+      Shelf shelf = shelf(Kind.of(resolution));
+      shelf.advanceTo(resolution == Resolution.MINUTE || presentUs == 0 ? periodFromUs : presentUs);
+      shelf.append(made);
+      shelf.sync();
+      if (resolution == Resolution.HOUR) {
+        onHours.accept(made);
+      }
+    }
+  }
+}

@@ -1,0 +1,416 @@
+package io.leeway.server.timeline;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.leeway.catalog.state.HistoryId;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import io.leeway.server.series.Recall;
+import io.leeway.server.series.Row;
+import io.leeway.server.store.Entry;
+import io.leeway.server.timeline.RowSearch.Found;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator's part of the timeline, and its way to the rest. Any thread may call, and no call
+ * waits. A read fails with an {@link IllegalArgumentException} or a {@link WorkMeter.Overrun} if it
+ * asks for too much, and never for the sake of a disk or a peer, which it names instead.
+ */
+public final class Timeline implements AutoCloseable {
+  /** This leaves room for a copy of the largest file, within 20 GB. */
+  public static final long DEFAULT_MAX_BYTES = 16L << 30;
+
+  private static final long TICK_MS = 2_000;
+  private static final long CLOSE_MS = 500;
+  private static final long IDLE_US = 10_000_000;
+  private static final int MAX_SERVED_AT_ONCE = 64;
+
+  /** A link is broken if it has twice this much unsent. */
+  private static final int MAX_REPLY_BYTES = 8 << 20;
+
+  /** What one timeline asks of another. */
+  private enum Request {
+    ROWS,
+    TRANSITIONS,
+    KEEP_HOURS,
+    KEEP_TRANSITIONS
+  }
+
+  /**
+   * The latest transitions of a span, oldest first.
+   *
+   * @param isCut whether there may be earlier ones
+   * @param unanswered as in {@link Recall}
+   */
+  public record Transitions(List<Transition> all, boolean isCut, List<String> unanswered) {}
+
+  private final String self;
+  private final Peers peers;
+  private final Supplier<HistoryId> history;
+  private final Clock clock;
+  private final Troubles troubles = new Troubles();
+  private final ScheduledThreadPoolExecutor recording = pool(1, "record");
+  private final ScheduledThreadPoolExecutor workers = pool(2, "read");
+  private final AtomicInteger served = new AtomicInteger();
+  private final Copier hours;
+  private final Copier transitions;
+  private final Recorder recorder;
+  private final Disk disk;
+
+  /** The time of the last answers, and when they came by the monotonic clock. */
+  private volatile long answeredUs;
+
+  private volatile long answeredAtUs = Long.MIN_VALUE / 2;
+
+  /**
+   * Starts its threads.
+   *
+   * @param folder null to keep only the present
+   */
+  public Timeline(
+      String self,
+      @Nullable Path folder,
+      long maxBytes,
+      Peers peers,
+      Supplier<HistoryId> history,
+      Clock clock) {
+    this.self = self;
+    this.peers = peers;
+    this.history = history;
+    this.clock = clock;
+    hours = copierOf(Request.KEEP_HOURS);
+    transitions = copierOf(Request.KEEP_TRANSITIONS);
+    recorder = new Recorder(self, history, recording, this::store, troubles);
+    disk =
+        new Disk(
+            () -> {
+              if (folder == null) {
+                throw new IOException("it has no state_dir");
+              }
+              return Archive.open(folder, maxBytes, troubles, hours::add);
+            },
+            troubles);
+    recording.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, MILLISECONDS);
+  }
+
+  /** Returns what to give answers to. It takes them on any thread, and only queues them. */
+  public AnswerListener listener() {
+    return recorder;
+  }
+
+  /** Completes once a read would find every answer that the listener has been given. */
+  public CompletableFuture<Void> whenRecorded() {
+    return CompletableFuture.runAsync(() -> {}, recording);
+  }
+
+  /** Completes once all those answers have been written, or could not be. */
+  CompletableFuture<?> whenWritten() {
+    return whenRecorded().thenCompose(done -> disk.append(Kind.BEATS, List.of(), filingUs()));
+  }
+
+  /** Does now what it would do in the next seconds: writes, tidies, and sends copies. */
+  CompletableFuture<?> whenSettled() {
+    return whenWritten()
+        .thenCompose(written -> disk.whenTidied())
+        .thenCompose(tidied -> copy())
+        .thenCompose(sentEarlier -> copy());
+  }
+
+  /** Returns what has lately cost history, each as the rest of a sentence about this coordinator. */
+  public List<String> troubles() {
+    return troubles.current();
+  }
+
+  public long bytes() {
+    return disk.bytes();
+  }
+
+  /** Reads only the last answers that this coordinator gave, and waits for no disk or peer. */
+  public CompletableFuture<Recall> readPresent(Read read) {
+    return inMemory(read).thenApply(found -> recallOf(found, List.of()));
+  }
+
+  /** Reads what this coordinator has, and asks all the others for what that lacks. */
+  public CompletableFuture<Recall> read(Read read) {
+    return readOwn(read)
+        .thenCompose(
+            own -> {
+              Read rest = read.without(own.rows(), clock.wallUs());
+              if (rest.isSatisfied()) {
+                return completedFuture(recallOf(own, List.of()));
+              }
+              return askAll(Request.ROWS, rest::write).thenApply(replies -> merge(own, replies));
+            });
+  }
+
+  /**
+   * Reads the transitions from one instant until before another.
+   *
+   * @param queries their ids, or none for all
+   */
+  public CompletableFuture<Transitions> transitions(
+      Set<String> queries, long fromUs, long untilUs, int limit) {
+    // Most are stored twice, and several coordinators may have seen the same.
+    int each = 4 * limit + 4;
+    TransitionSearch search = new TransitionSearch(List.copyOf(queries), fromUs, untilUs, each);
+    return findOwn(search)
+        .thenCombine(
+            askAll(Request.TRANSITIONS, search::write),
+            (own, replies) -> {
+              replies.put(self, own);
+              return merge(replies, each, limit);
+            });
+  }
+
+  /** Replies to another timeline's request. The reply is a parcel, or why it asks too much. */
+  public CompletableFuture<byte[]> serve(byte[] request) {
+    CompletableFuture<Parcel> parcel =
+        served.incrementAndGet() > MAX_SERVED_AT_ONCE
+            ? completedFuture(Parcel.FAILED)
+            : completedFuture(request).thenComposeAsync(this::dispatch, workers);
+    return parcel
+        .handleAsync(Timeline::replyOf, workers)
+        .whenComplete((reply, never) -> served.decrementAndGet());
+  }
+
+  @Override
+  public void close() {
+    whenRecorded().thenCompose(done -> copy()).completeOnTimeout(null, CLOSE_MS, MILLISECONDS).join();
+    recording.shutdownNow();
+    workers.shutdownNow();
+    disk.close();
+  }
+
+  private static ScheduledThreadPoolExecutor pool(int threads, String job) {
+    return new ScheduledThreadPoolExecutor(
+        threads, Disk.threads(job), new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  private Copier copierOf(Request kind) {
+    return new Copier(
+        self,
+        peers::ids,
+        (peer, entries) ->
+            supplyAsync(() -> requestOf(kind, new Parcel(entries, true)::write), workers)
+                .thenCompose(request -> ask(peer, request))
+                .thenApply(Parcel::isWhole),
+        troubles);
+  }
+
+  private void store(List<Entry> rows, List<Entry> changes, long nowUs) {
+    answeredUs = nowUs;
+    answeredAtUs = clock.monotonicUs();
+    disk.append(Kind.BEATS, rows, nowUs);
+    if (!changes.isEmpty()) {
+      disk.append(Kind.TRANSITIONS, changes, nowUs);
+      transitions.add(changes);
+    }
+  }
+
+  /** Files go by the answers' time, so that a minute's last answers are filed with the rest. */
+  private long filingUs() {
+    return clock.monotonicUs() - answeredAtUs < IDLE_US ? answeredUs : clock.wallUs();
+  }
+
+  private void tick() {
+    disk.append(Kind.BEATS, List.of(), filingUs());
+    disk.checkProgress();
+    copy();
+  }
+
+  private CompletableFuture<Void> copy() {
+    return CompletableFuture.allOf(hours.poll(), transitions.poll());
+  }
+
+  private CompletableFuture<Found> inMemory(Read read) {
+    return supplyAsync(() -> searchFor(read).inMemory(recorder), workers);
+  }
+
+  private RowSearch searchFor(Read read) {
+    return new RowSearch(read, history.get(), troubles);
+  }
+
+  /** A read of summaries leaves out memory, whose rows are not summed up. */
+  private CompletableFuture<Found> readOwn(Read read) {
+    return (read.finest().spanUs() == 0 ? inMemory(read) : completedFuture(new Found(Map.of(), true)))
+        .thenCompose(
+            recent -> {
+              Read rest = read.without(recent.rows(), clock.wallUs());
+              return rest.isSatisfied()
+                  ? completedFuture(recent)
+                  : orElse(disk.read(searchFor(rest)::onDisk), Found.FAILED).thenApply(recent::and);
+            });
+  }
+
+  private CompletableFuture<Parcel> findOwn(TransitionSearch search) {
+    return orElse(disk.read(archive -> search.findIn(archive, troubles)), Parcel.FAILED);
+  }
+
+  /** Goes on in a worker, with a stand-in for any failure that is not the request's own fault. */
+  private <T> CompletableFuture<T> orElse(CompletableFuture<T> attempt, T standIn) {
+    return attempt.handleAsync(
+        (result, failure) -> {
+          if (failure != null && refusalIn(failure) != null) {
+            throw new CompletionException(causeOf(failure));
+          }
+          return failure == null ? result : standIn;
+        },
+        workers);
+  }
+
+  private static Throwable causeOf(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+
+  /** Returns why a read asks too much, or null if it failed for another reason. */
+  public static @Nullable String refusalIn(Throwable failure) {
+    Throwable cause = causeOf(failure);
+    if (cause instanceof WorkMeter.Overrun) {
+      return "that takes too long; name a query, or ask for a shorter time";
+    }
+    return cause instanceof IllegalArgumentException ? cause.getMessage() : null;
+  }
+
+  private CompletableFuture<Map<String, Parcel>> askAll(Request kind, Consumer<WireWriter> body) {
+    byte[] request = requestOf(kind, body);
+    Map<String, CompletableFuture<Parcel>> asked = new TreeMap<>();
+    peers.ids().forEach(peer -> asked.put(peer, orElse(ask(peer, request), Parcel.FAILED)));
+    return CompletableFuture.allOf(asked.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            all -> {
+              Map<String, Parcel> replies = new TreeMap<>();
+              asked.forEach((peer, reply) -> replies.put(peer, reply.join()));
+              return replies;
+            });
+  }
+
+  private static byte[] requestOf(Request kind, Consumer<WireWriter> body) {
+    WireWriter out = new WireWriter().choice(kind);
+    body.accept(out);
+    return out.toBytes();
+  }
+
+  private CompletableFuture<Parcel> ask(String peer, byte[] request) {
+    return peers
+        .ask(peer, request)
+        .thenApplyAsync(
+            reply -> {
+              WireReader in = WireReader.ofTrusted(reply);
+              if (!in.flag()) {
+                throw new IllegalArgumentException(in.text());
+              }
+              return Parcel.read(in);
+            },
+            workers);
+  }
+
+  private static byte[] replyOf(@Nullable Parcel parcel, @Nullable Throwable failure) {
+    String refusal = failure == null ? null : refusalIn(failure);
+    WireWriter out = new WireWriter().flag(true);
+    (parcel == null ? Parcel.FAILED : parcel).write(out);
+    refusal = out.size() > MAX_REPLY_BYTES ? RowSearch.TOO_MUCH : refusal;
+    return (refusal == null ? out : out.clear().flag(false).text(refusal)).toBytes();
+  }
+
+  private CompletableFuture<Parcel> dispatch(byte[] request) {
+    return WireReader.decode(
+        ByteBuffer.wrap(request),
+        in ->
+            switch (in.choice(Request.values())) {
+              case ROWS -> readOwn(Read.read(in)).thenApply(Timeline::parcelOf);
+              case TRANSITIONS -> findOwn(TransitionSearch.read(in));
+              case KEEP_HOURS -> keep(Kind.HOURS, Parcel.read(in));
+              case KEEP_TRANSITIONS -> keep(Kind.TRANSITIONS, Parcel.read(in));
+            });
+  }
+
+  private CompletableFuture<Parcel> keep(Kind kind, Parcel copies) {
+    return orElse(
+        disk.append(kind, copies.entries(), filingUs())
+            .thenApply(isWritten -> new Parcel(List.of(), isWritten))
+            .orTimeout(IDLE_US / 1_000, MILLISECONDS),
+        Parcel.FAILED);
+  }
+
+  private static Parcel parcelOf(Found found) {
+    return new Parcel(
+        found.rows().values().stream()
+            .flatMap(List::stream)
+            .map(row -> RowCodec.encode(row, ""))
+            .toList(),
+        found.isWhole());
+  }
+
+  private Recall merge(Found own, Map<String, Parcel> replies) {
+    Map<String, List<Row>> rows = new TreeMap<>();
+    long points = 0;
+    for (Parcel reply : replies.values()) {
+      for (Entry entry : reply.entries()) {
+        Row row = RowCodec.decode(entry, track -> true, history.get());
+        rows.computeIfAbsent(row.query(), first -> new ArrayList<>()).add(row);
+        points += row.pointCount();
+      }
+      if (points > 2 * RowSearch.MAX_POINTS) {
+        throw new IllegalArgumentException(RowSearch.TOO_MUCH);
+      }
+    }
+    replies.put(self, new Parcel(List.of(), own.isWhole()));
+    return recallOf(own.and(new Found(rows, true)), unansweredIn(replies));
+  }
+
+  private Recall recallOf(Found found, List<String> unanswered) {
+    return new Recall(new TreeMap<>(found.rows()), unanswered, recorder::exists);
+  }
+
+  /** A coordinator that gave all that it was allowed may have more from before its first. */
+  private Transitions merge(Map<String, Parcel> replies, int each, int limit) {
+    long wholeFromUs =
+        replies.values().stream()
+            .filter(reply -> reply.entries().size() >= each)
+            .mapToLong(reply -> reply.entries().stream().mapToLong(Entry::fromUs).min().orElse(0))
+            .max()
+            .orElse(Long.MIN_VALUE);
+    List<Transition> all =
+        Transition.merge(
+                replies.values().stream()
+                    .flatMap(reply -> reply.entries().stream())
+                    .map(entry -> Transition.decode(entry, history.get()))
+                    .toList())
+            .stream()
+            .filter(one -> one.timestampUs() >= wholeFromUs)
+            .toList();
+    return new Transitions(
+        all.subList(Math.max(0, all.size() - limit), all.size()),
+        all.size() > limit || wholeFromUs != Long.MIN_VALUE,
+        unansweredIn(replies));
+  }
+
+  private static List<String> unansweredIn(Map<String, Parcel> replies) {
+    return replies.entrySet().stream()
+        .filter(reply -> !reply.getValue().isWhole())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+}

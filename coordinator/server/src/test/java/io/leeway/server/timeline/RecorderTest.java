@@ -1,0 +1,71 @@
+package io.leeway.server.timeline;
+
+import static io.leeway.server.timeline.Answers.SECOND;
+import static io.leeway.server.timeline.Answers.answer;
+import static io.leeway.server.timeline.Answers.bounded;
+import static io.leeway.server.timeline.Answers.site;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.server.series.Row;
+import io.leeway.server.store.Entry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What is given up when the timeline's threads or its disk do not keep up. */
+class RecorderTest {
+  private final Troubles troubles = new Troubles();
+
+  @Test
+  void aHistoryThatIsBehindGivesUpTheGroupsOfTheWidestAnswersAndSaysSo() {
+    List<Runnable> waiting = new ArrayList<>();
+    List<Row> rows = new ArrayList<>();
+    Recorder recorder =
+        new Recorder(
+            "c1",
+            () -> Timelines.HISTORY,
+            waiting::add,
+            (made, transitions, nowUs) ->
+                made.forEach(row -> rows.add(RowCodec.decode(row, track -> true))),
+            troubles);
+    Answer.Group[] many =
+        IntStream.range(0, 1_000).mapToObj(n -> site("s" + n, bounded(1))).toArray(Answer.Group[]::new);
+    for (int n = 0; n < 1_000; n++) {
+      recorder.onAnswers(List.of(answer("wide", n * SECOND, bounded(1), many)));
+    }
+    recorder.onAnswers(List.of(answer("q", 999 * SECOND, bounded(1), many[0], many[1])));
+    waiting.forEach(Runnable::run);
+
+    assertThat(rows).hasSize(1_001).allMatch(row -> row.isAbridged() == (row.tracks().size() == 1));
+    assertThat(rows).filteredOn(row -> row.tracks().size() > 1_000).hasSizeBetween(1, 200);
+    assertThat(rows.get(1_000).tracks()).hasSize(3);
+    assertThat(troubles.current()).singleElement().asString().contains("no time");
+  }
+
+  @Test
+  void aDiskThatHangsHoldsUpNoCallerAndTakesOnlySoMuchMemory() {
+    CompletableFuture<Void> isBack = new CompletableFuture<>();
+    Disk disk =
+        new Disk(
+            () -> {
+              isBack.join();
+              throw new IOException("it is gone");
+            },
+            troubles);
+    List<Entry> megabyte = Collections.nCopies(1, new Entry("q", "", 0, 1, new byte[1 << 20]));
+
+    long queued =
+        IntStream.range(0, 1_000).filter(n -> !disk.append(Kind.BEATS, megabyte, 0).isDone()).count();
+
+    assertThat(queued).isBetween(1L, 129L);
+    assertThat(disk.append(Kind.TRANSITIONS, megabyte, 0)).isNotDone();
+    assertThat(troubles.current()).singleElement().asString().contains("too slow");
+    isBack.complete(null);
+    disk.close();
+  }
+}

@@ -1,0 +1,378 @@
+package io.leeway.server.timeline;
+
+import static io.leeway.server.timeline.Answers.BEAT;
+import static io.leeway.server.timeline.Answers.DAY;
+import static io.leeway.server.timeline.Answers.HOUR;
+import static io.leeway.server.timeline.Answers.MINUTE;
+import static io.leeway.server.timeline.Answers.SECOND;
+import static io.leeway.server.timeline.Answers.START;
+import static io.leeway.server.timeline.Answers.answer;
+import static io.leeway.server.timeline.Answers.bounded;
+import static io.leeway.server.timeline.Answers.firing;
+import static io.leeway.server.timeline.Answers.site;
+import static io.leeway.server.timeline.Answers.widened;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.leeway.catalog.state.HistoryId;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.server.series.Point;
+import io.leeway.server.series.Resolution;
+import io.leeway.server.series.Selection;
+import io.leeway.server.series.Steps;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TimelineTest {
+  @TempDir Path folder;
+  private Timelines all = new Timelines(Path.of(""));
+
+  @BeforeEach
+  void start() {
+    all = new Timelines(folder);
+    all.start("c1");
+  }
+
+  @AfterEach
+  void stop() {
+    all.close();
+  }
+
+  @Test
+  void anyCoordinatorGivesWhatOthersAnsweredBeforeTheyWereRestarted() {
+    all.start("c2");
+    all.start("c3");
+    beats("c1", 0, 3 * MINUTE, at -> answer("q", at, bounded(at)));
+    beats("c2", 3 * MINUTE, 6 * MINUTE, at -> answer("q", at, bounded(at)));
+    for (String id : List.of("c1", "c2")) {
+      all.stop(id);
+      all.start(id);
+    }
+
+    assertThat(points("c3", Resolution.BEAT))
+        .hasSize(200)
+        .allMatch(point -> requireNonNull(point.lo()) == point.timestampUs() - 1);
+  }
+
+  @Test
+  void ofTwoCoordinatorsAnswersForAnInstantTheBetterIsGiven() {
+    all.start("c2");
+    all.start("c3");
+    all.give("c1", List.of(answer("q", START, widened(5))));
+    all.give("c2", List.of(answer("q", START, bounded(5))));
+    all.settle();
+
+    assertThat(points("c3", Resolution.BEAT)).map(Point::status).containsExactly(Status.BOUNDED);
+    assertThat(all.evaluateAt("c3", "leeway_query_hi{query='q'}", START + SECOND)).hasSize(1);
+  }
+
+  @Test
+  void aCoordinatorThatIsDownIsNamedUnlessNothingIsLacking() {
+    all.start("c2");
+    beats("c1", 0, MINUTE, at -> answer("q", at, bounded(1)));
+    all.stop("c2");
+
+    assertThat(status("c1", START, START + 50 * SECOND).warnings()).isEmpty();
+    assertThat(status("c1", START - MINUTE, START + 50 * SECOND).warnings())
+        .singleElement()
+        .asString()
+        .endsWith("c2");
+  }
+
+  @Test
+  void oneWidenedBeatKeepsItsOwnTimeAndSpoilsNoOther() {
+    long badUs = START + 1_010 * BEAT;
+    beats("c1", 0, HOUR + 5 * MINUTE, at -> answer("q", at, at == badUs ? widened(9) : bounded(9)));
+
+    assertThat(points("c1", Resolution.HOUR))
+        .extracting(Point::timestampUs, Point::status, Point::hi, Point::isMixed)
+        .containsExactly(
+            tuple(START, Status.BOUNDED, 10.0, false),
+            tuple(badUs, Status.WIDENED, 509.0, false),
+            tuple(badUs + BEAT, Status.BOUNDED, 10.0, false),
+            tuple(START + HOUR, Status.BOUNDED, 10.0, false));
+  }
+
+  @Test
+  void answersThatKeepChangingAreOnePointWhichClaimsOnlyWhatHeldThroughout() {
+    Result none = Result.unavailable(Reason.OVERLOADED);
+    beats("c1", 0, 3 * MINUTE, at -> answer("q", at, at / BEAT % 2 == 0 ? none : bounded(9)));
+
+    Point first = points("c1", Resolution.MINUTE).get(0);
+
+    assertThat(points("c1", Resolution.MINUTE)).hasSize(3);
+    assertThat(first.summary()).isEqualTo(new Point.Summary(34, 17, new Point.Ends(8, 10), 9.0, true));
+    assertThat(first)
+        .extracting(Point::status, Point::reason, Point::hi, Point::actOn)
+        .containsExactly(Status.WIDENED, Reason.OVERLOADED, Double.POSITIVE_INFINITY, null);
+  }
+
+  @Test
+  void aSummaryIsNeverOfTwoRevisions() {
+    beats(
+        "c1",
+        0,
+        MINUTE,
+        at -> new Answer("q", at < START + 9 * SECOND ? 1 : 2, at, at + 3 * SECOND, bounded(1), List.of()));
+
+    assertThat(points("c1", Resolution.HOUR)).map(Point::revision).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void whatAnotherHistoryOfTheCatalogAnsweredDoesNotPassForAPresentRevision() {
+    all.give("c1", List.of(answer("q", START, bounded(1))));
+    all.stop("c1");
+    all.history = new HistoryId(Timelines.HISTORY.foundedAtMs(), 1);
+    all.start("c1");
+    all.give("c1", List.of(answer("q", START + MINUTE, bounded(2))));
+
+    assertThat(points("c1", Resolution.BEAT)).map(Point::revision).containsExactly(0L, 7L);
+    assertThat(transitions("c1")).map(Transition::revision).containsExactly(0L, 7L);
+  }
+
+  /** The truth is a function of time, and beats are an hour apart so that the test is short. */
+  @Test
+  void everyIntervalOfAMonthHoldsTheTruthThroughRestartsAndALostDisk() throws IOException {
+    long beatUs = HOUR;
+    long endUs = START + 37 * DAY;
+    long outageUs = START + 20 * DAY;
+    LongFunction<Double> truth = at -> 1_000 + 900 * Math.sin((double) (at / beatUs) / 4);
+    SplittableRandom random = new SplittableRandom(79);
+    List<String> ids = List.of("c1", "c2", "c3");
+    all.start("c2");
+    all.start("c3");
+    String home = "c1";
+    for (long fromUs = START; fromUs < endUs; fromUs += 6 * HOUR) {
+      for (long at = fromUs; at < fromUs + 6 * HOUR; at += beatUs) {
+        Result result = random.nextInt(20) == 0 ? widened(truth.apply(at)) : bounded(truth.apply(at));
+        List<Answer.Group> groups = List.of(site("ams", result));
+        if (at < outageUs || at >= outageUs + HOUR) {
+          all.give(home, List.of(new Answer("q", 7, at, at + beatUs, result, groups)));
+        }
+      }
+      all.settle();
+      if (random.nextInt(10) == 0) {
+        all.stop(home);
+        all.start(home);
+        home = ids.get(random.nextInt(ids.size()));
+      }
+      if (fromUs == START + 30 * DAY) {
+        home = "c2";
+      } else if (fromUs == START + 30 * DAY + 6 * HOUR) {
+        all.stop("c1");
+        deleteAllIn(all.folderOf("c1"));
+        all.start("c1");
+      }
+    }
+    all.settle();
+
+    Steps steps = new Steps(endUs - 35 * DAY, endUs - beatUs, 10 * MINUTE);
+    for (String id : ids) {
+      List<Selection.Value> los = valuesOf(id, "leeway_query_lo{query='q',site='ams'}", steps);
+      assertThat(los).allMatch(lo -> lo.value() <= truth.apply(lo.instantUs()));
+      assertThat(valuesOf(id, "leeway_query_hi{query='q',site='ams'}", steps))
+          .allMatch(hi -> hi.value() >= truth.apply(hi.instantUs()) && hi.value() < 2_500);
+      assertThat(los)
+          .hasSize(steps.count() - 6)
+          .noneMatch(lo -> lo.instantUs() >= outageUs && lo.instantUs() < outageUs + HOUR);
+    }
+  }
+
+  @Test
+  void eachResolutionIsKeptForItsOwnTime() {
+    for (long at = START; at < START + 37 * DAY; at += at < START + 34 * DAY ? 12 * HOUR : HOUR) {
+      all.give("c1", List.of(answer("q", at, bounded(1))));
+      all.settle();
+    }
+    beats("c1", 37 * DAY, 37 * DAY + 130 * MINUTE, at -> answer("q", at, bounded(1)));
+
+    long nowUs = START + 37 * DAY + 130 * MINUTE;
+    List<Point> points = points("c1", Resolution.BEAT);
+    assertThat(nowUs - points.get(0).timestampUs()).isBetween(35 * DAY, 36 * DAY);
+    assertThat(points.stream().filter(point -> point.summary() == null).findFirst().orElseThrow())
+        .matches(first -> Math.abs(nowUs - first.timestampUs() - 122 * MINUTE) <= 2 * MINUTE);
+  }
+
+  @Test
+  void aClockThatJumpsAheadByYearsErasesNothing() {
+    beats("c1", 0, 10 * MINUTE, at -> answer("q", at, bounded(1)));
+    beats("c1", 3_650 * DAY, 3_650 * DAY + 5 * MINUTE, at -> answer("q", at, bounded(1)));
+
+    assertThat(points("c1", Resolution.BEAT).get(0))
+        .extracting(Point::timestampUs, Point::summary)
+        .containsExactly(START, null);
+  }
+
+  @Test
+  void oneTokensManyQueriesDoNotShortenAnothersHistory() {
+    all.stop("c1");
+    all.maxBytes = 1 << 20;
+    Timeline small = all.start("c1");
+    IntStream.range(0, 100).forEach(n -> small.listener().onCharged("greedy" + n, "greedy"));
+    small.listener().onCharged("q", "another");
+    SplittableRandom random = new SplittableRandom(1);
+
+    for (long at = START; at < START + 1_000 * BEAT; at += BEAT) {
+      List<Answer> answers = new ArrayList<>(List.of(answer("q", at, bounded(1))));
+      for (int n = 0; n < 100; n++) {
+        answers.add(answer("greedy" + n, at, bounded(random.nextDouble())));
+      }
+      all.give("c1", answers);
+      if (at % (50 * BEAT) == 0) {
+        all.settle();
+      }
+    }
+    all.settle();
+
+    assertThat(small.bytes()).isLessThanOrEqualTo(all.maxBytes);
+    assertThat(small.troubles()).singleElement().asString().contains("history_size");
+    assertThat(points("c1", Resolution.BEAT)).hasSize(1_000);
+    List<Point> ofGreedy = all.points("c1", "greedy0", Map.of(), Resolution.BEAT);
+    assertThat(ofGreedy.get(0).summary()).isNotNull();
+    assertThat(ofGreedy.get(ofGreedy.size() - 1).summary()).isNull();
+  }
+
+  @Test
+  void groupsThatAreNewAtEveryBeatCostNoSteadyTrackItsPoints() {
+    beats(
+        "c1",
+        0,
+        5 * MINUTE,
+        at -> answer("q", at, bounded(1), site("new" + at, bounded(1)), site("ams", bounded(2))));
+
+    assertThat(all.points("c1", "q", Map.of("site", "ams"), Resolution.MINUTE))
+        .hasSize(5)
+        .noneMatch(Point::isMixed);
+  }
+
+  @Test
+  void aDamagedFileCostsOnlyItsOwnAnswersAndIsReported() throws IOException {
+    beats("c1", 0, 7 * MINUTE, at -> answer("q", at, bounded(at)));
+    all.stop("c1");
+    try (Stream<Path> files = Files.list(all.folderOf("c1").resolve("beats"))) {
+      Path first = files.sorted().findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(first);
+      bytes[100] ^= 1;
+      Files.write(first, bytes);
+    }
+    Timeline restarted = all.start("c1");
+
+    List<Point> points = points("c1", Resolution.BEAT);
+
+    assertThat(points.subList(0, 2)).allMatch(point -> point.summary() != null);
+    assertThat(points.subList(2, points.size()))
+        .hasSize(167)
+        .allMatch(point -> requireNonNull(point.lo()) == point.timestampUs() - 1);
+    assertThat(restarted.troubles()).singleElement().asString().contains("damaged");
+    assertThat(status("c1", START, START + MINUTE).warnings()).anyMatch(one -> one.endsWith("c1"));
+  }
+
+  @Test
+  void thePresentIsReadWithoutADisk() throws IOException {
+    Files.writeString(all.folderOf("c2"), "a file stands where the folder should be");
+    Timeline diskless = all.start("c2");
+    beats("c2", 0, MINUTE, at -> answer("q", at, bounded(1)));
+
+    assertThat(all.evaluateAt("c2", "leeway_query_hi{query='q'}", START + MINUTE)).hasSize(1);
+    assertThat(diskless.troubles()).singleElement().asString().startsWith("keeps no history");
+    assertThatThrownBy(() -> all.evaluateAt("c2", "leeway_query_hi{query='q'}", START))
+        .isInstanceOf(Selection.NoUsableInterval.class);
+  }
+
+  @Test
+  void transitionsAreGivenOnceAndOutlastTheDiskThatRecordedThem() throws IOException {
+    all.start("c2");
+    all.start("c3");
+    LongFunction<Answer> answers =
+        at -> answer("q", at, at / MINUTE % 2 == 1 ? widened(1) : bounded(1));
+    beats("c1", 0, 3 * MINUTE, answers);
+    beats("c2", 0, 3 * MINUTE, answers);
+    assertThat(transitions("c3")).hasSize(3);
+
+    for (String id : List.of("c1", "c2")) {
+      all.stop(id);
+      deleteAllIn(all.folderOf(id));
+    }
+
+    assertThat(transitions("c3"))
+        .extracting(one -> (one.timestampUs() - START) / MINUTE, one -> one.state().status())
+        .containsExactly(
+            tuple(0L, Status.BOUNDED), tuple(1L, Status.WIDENED), tuple(2L, Status.BOUNDED));
+  }
+
+  @Test
+  void aStatusThatFlapsIsLimitedInRateAndHidesNoVerdict() {
+    long firesUs = START + 500 * BEAT;
+    beats(
+        "c1",
+        0,
+        HOUR,
+        at -> {
+          Result ams = firing(bounded(1), at >= firesUs);
+          Result whole = at / BEAT % 2 == 0 || at > firesUs + BEAT ? bounded(1) : widened(1);
+          return answer("q", at, firing(whole, at >= firesUs), site("ams", ams));
+        });
+
+    List<Transition> transitions = transitions("c1");
+
+    assertThat(transitions).hasSizeLessThan(30);
+    assertThat(transitions.stream().mapToInt(one -> 1 + one.skipped()).sum()).isEqualTo(503);
+    assertThat(transitions.get(transitions.size() - 1).state().status()).isEqualTo(Status.BOUNDED);
+    assertThat(transitions.stream().filter(one -> one.state().alert() == AlertState.FIRING))
+        .first()
+        .extracting(Transition::timestampUs, one -> one.groups().get(0).labels())
+        .containsExactly(firesUs, Map.of("site", "ams"));
+  }
+
+  private void beats(String id, long afterUs, long untilUs, LongFunction<Answer> answers) {
+    for (long at = START + afterUs; at < START + untilUs; at += BEAT) {
+      all.give(id, List.of(answers.apply(at)));
+    }
+    all.settle();
+  }
+
+  private List<Point> points(String id, Resolution finest) {
+    return all.points(id, "q", Map.of(), finest);
+  }
+
+  private Selection.Results status(String id, long fromUs, long untilUs) {
+    return all.evaluate(id, "leeway_query_status{query='q'}", new Steps(fromUs, untilUs, SECOND));
+  }
+
+  private List<Selection.Value> valuesOf(String id, String selector, Steps steps) {
+    return all.evaluate(id, selector, steps).series().get(0).values();
+  }
+
+  private List<Transition> transitions(String id) {
+    all.settle();
+    return all.get(id).transitions(Set.of(), 0, Long.MAX_VALUE, 1_000).join().all();
+  }
+
+  private static void deleteAllIn(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.leeway.server.timeline;
+
+import io.leeway.catalog.state.HistoryId;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.time.Clock;
+import io.leeway.server.series.Point;
+import io.leeway.server.series.Recall;
+import io.leeway.server.series.Resolution;
+import io.leeway.server.series.Selection;
+import io.leeway.server.series.Series;
+import io.leeway.server.series.Steps;
+import io.leeway.server.series.TrackFilter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Some real timelines, on real files, that call each other directly and go by the answers' time. */
+public final class Timelines implements AutoCloseable {
+  public static final String FIRST = "c1";
+  static final HistoryId HISTORY = new HistoryId(1_700_000_000_000L, 0);
+
+  final AtomicLong bytesSent = new AtomicLong();
+  volatile HistoryId history = HISTORY;
+  long maxBytes = Timeline.DEFAULT_MAX_BYTES;
+
+  private final Path folder;
+  private final Map<String, Timeline> running = new ConcurrentHashMap<>();
+  private final Map<String, Boolean> known = new ConcurrentHashMap<>();
+  private volatile long nowUs;
+
+  public Timelines(Path folder) {
+    this.folder = folder;
+  }
+
+  Path folderOf(String id) {
+    return folder.resolve(id);
+  }
+
+  public Timeline start(String id) {
+    Peers peers =
+        new Peers() {
+          @Override
+          public SortedSet<String> ids() {
+            SortedSet<String> others = new TreeSet<>(known.keySet());
+            others.remove(id);
+            return others;
+          }
+
+          @Override
+          public CompletableFuture<byte[]> ask(String other, byte[] request) {
+            Timeline peer = running.get(other);
+            bytesSent.addAndGet(request.length);
+            return peer == null
+                ? CompletableFuture.failedFuture(new IOException("it is down"))
+                : peer.serve(request).whenComplete((reply, no) -> bytesSent.addAndGet(reply.length));
+          }
+        };
+    Clock clock =
+        new Clock() {
+          @Override
+          public long monotonicUs() {
+            return nowUs;
+          }
+
+          @Override
+          public long wallUs() {
+            return nowUs;
+          }
+        };
+    Timeline timeline = new Timeline(id, folderOf(id), maxBytes, peers, () -> history, clock);
+    known.put(id, true);
+    running.put(id, timeline);
+    return timeline;
+  }
+
+  void stop(String id) {
+    get(id).close();
+    running.remove(id);
+  }
+
+  public Timeline get(String id) {
+    return Objects.requireNonNull(running.get(id));
+  }
+
+  public void give(String id, List<Answer> answers) {
+    answers.forEach(answer -> nowUs = Math.max(nowUs, answer.timestampUs()));
+    get(id).listener().onAnswers(answers);
+  }
+
+  /** Waits until all has been written, sealed and copied. */
+  public void settle() {
+    running.values().forEach(timeline -> timeline.whenSettled().join());
+  }
+
+  public Recall read(String id, Read read) {
+    get(id).whenWritten().join();
+    try {
+      return get(id).read(read).join();
+    } catch (CompletionException e) {
+      throw (RuntimeException) Objects.requireNonNull(e.getCause());
+    }
+  }
+
+  /** Returns all the points of a group, or with no labels those of the whole query. */
+  public List<Point> points(String id, String query, Map<String, String> labels, Resolution finest) {
+    TrackFilter filter = TrackFilter.exactly(Series.trackOf(query, labels));
+    return read(id, Read.between(query, filter, finest, 0, nowUs + 1))
+        .points(query, labels.isEmpty());
+  }
+
+  public Selection.Results evaluate(String id, String selector, Steps steps) {
+    Selection selection = Selection.parse(selector, WorkMeter.unlimited());
+    return selection.evaluate(
+        read(id, Read.at(selection.queries(), selection.filter(), steps)), steps);
+  }
+
+  public List<Selection.Result> evaluateAt(String id, String selector, long atUs) {
+    Selection selection = Selection.parse(selector, WorkMeter.unlimited());
+    Read read = Read.at(selection.queries(), selection.filter(), Steps.only(atUs));
+    return selection.evaluateAt(read(id, read), atUs).series();
+  }
+
+  @Override
+  public void close() {
+    running.values().forEach(Timeline::close);
+  }
+}
