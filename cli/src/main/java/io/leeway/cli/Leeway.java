@@ -1,11 +1,11 @@
 package io.leeway.cli;
 
-import io.leeway.cli.client.HistoryCommand;
 import io.leeway.cli.client.ApplyCommand;
 import io.leeway.cli.client.AskCommand;
 import io.leeway.cli.client.BackupCommand;
 import io.leeway.cli.client.DrainCommand;
 import io.leeway.cli.client.ExplainCommand;
+import io.leeway.cli.client.HistoryCommand;
 import io.leeway.cli.client.InventoryCommand;
 import io.leeway.cli.client.MaintenanceCommand;
 import io.leeway.cli.client.MetricCommand;

@@ -56,7 +56,8 @@ final class HistoryText {
       }
       history.gaps().stream()
           .filter(gap -> !found.cut() || gap.untilUs() > firstUs)
-          .forEach(gap -> lines.add(new Line(gap.fromUs(), history.query(), "no record", until(gap))));
+          .forEach(
+              gap -> lines.add(new Line(gap.fromUs(), history.query(), "no record", until(gap))));
     }
     return table(lines, "Nothing changed in that time.", "TIME", "QUERY", "STATE", "");
   }

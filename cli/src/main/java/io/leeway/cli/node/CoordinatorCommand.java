@@ -1,7 +1,5 @@
 package io.leeway.cli.node;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import io.leeway.cli.LoopbackRule;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.share.Answering;
@@ -27,6 +25,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -105,8 +105,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
   // journal/sharing-the-queries.md.
   @Option(
       names = "--answer-all",
-      description =
-          "Answer every query even with over five coordinators or 500 queries.")
+      description = "Answer every query even with over five coordinators or 500 queries.")
   boolean answerAll;
 
   // equal gains only a baseline that shows what reallocation saves. It is off by default because it
@@ -242,7 +241,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
     } catch (IOException e) {
       LoggerFactory.getLogger(CoordinatorCommand.class)
           .warn(
-              "No history is kept, and old catalog disks may go unnoticed, until you give a --state-dir: {}", e.toString());
+              "No history is kept, and old catalog disks may go unnoticed, until you give a --state-dir: {}",
+              e.toString());
       return null;
     }
   }

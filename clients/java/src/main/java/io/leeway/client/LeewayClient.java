@@ -1,7 +1,5 @@
 package io.leeway.client;
 
-import java.time.Instant;
-import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.client.LatestAnswers.Held;
@@ -11,9 +9,11 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;

@@ -57,7 +57,7 @@ public final class CoordinatorHost implements AutoCloseable {
               registry -> {
                 new TrafficMetrics(meter, loops.malformedInput()).bindTo(registry);
                 alerting.bindTo(registry);
-timeline.bindTo(registry);
+                timeline.bindTo(registry);
               });
       closers.push(api::close);
       config = startCoordinator(options, loops, meter);

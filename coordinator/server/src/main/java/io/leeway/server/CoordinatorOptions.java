@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param externalZooKeeper they are the operator's own, and know nothing of the credentials
  * @param clockError how far this host's clock is trusted to be from true time
  * @param spread over how long after a beat the sources report
- * @param stateDir where to keep the history of answers, and what shows that the catalog has lost writes, or null for nowhere
+ * @param stateDir where to keep the history of answers, and what shows that the catalog has lost
+ *     writes, or null for nowhere
  * @param historyBytes the most that the history may take there
  * @param credentials null to run without security
  */

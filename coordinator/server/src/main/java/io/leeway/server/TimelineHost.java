@@ -60,7 +60,8 @@ final class TimelineHost implements MeterBinder, AutoCloseable {
         .description("What this coordinator's history takes on its disk.")
         .register(registry);
     Gauge.builder("leeway.history.troubles", timeline, own -> own.troubles().size())
-        .description("How many kinds of trouble have lately cost it history. The status names them.")
+        .description(
+            "How many kinds of trouble have lately cost it history. The status names them.")
         .register(registry);
   }
 

@@ -1,6 +1,5 @@
 package io.leeway.server;
 
-import io.leeway.server.timeline.Timeline;
 import io.leeway.agent.Agent;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.zookeeper.CatalogMember;
@@ -15,6 +14,7 @@ import io.leeway.protocol.time.ClockError;
 import io.leeway.relay.RelayConfig;
 import io.leeway.relay.host.RelayHost;
 import io.leeway.server.alerting.AlertingOptions;
+import io.leeway.server.timeline.Timeline;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;

@@ -1,6 +1,5 @@
 package io.leeway.server;
 
-import io.leeway.server.timeline.Timeline;
 import static io.leeway.server.Cluster.ANY_PORT;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
@@ -18,6 +17,7 @@ import io.leeway.security.Role;
 import io.leeway.security.authority.Authority;
 import io.leeway.security.authority.KeyFolder;
 import io.leeway.server.alerting.AlertingOptions;
+import io.leeway.server.timeline.Timeline;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

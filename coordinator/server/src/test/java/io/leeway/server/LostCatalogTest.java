@@ -51,7 +51,7 @@ class LostCatalogTest {
       String reason = a.coordinator("c1", strangers).failure().get(40, TimeUnit.SECONDS);
 
       assertThat(reason).contains("not one ensemble").doesNotContain("saved as");
-      assertThat(a.stateDir("c1")).doesNotExist();
+      assertThat(a.stateDir("c1").toFile().list()).containsExactly("timeline");
     }
   }
 

@@ -1,8 +1,5 @@
 package io.leeway.server.http;
 
-import io.leeway.server.timeline.Timeline;
-import io.leeway.server.http.gateway.TimelineGateway;
-import io.leeway.server.http.answers.HistoryEndpoints;
 import io.leeway.catalog.zookeeper.MemberHealth;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -15,6 +12,7 @@ import io.leeway.security.Credentials;
 import io.leeway.server.alerting.AlertOnsets;
 import io.leeway.server.http.answers.AnswerEndpoints;
 import io.leeway.server.http.answers.FreshReads;
+import io.leeway.server.http.answers.HistoryEndpoints;
 import io.leeway.server.http.catalog.BackupEndpoints;
 import io.leeway.server.http.catalog.CatalogEndpoints;
 import io.leeway.server.http.catalog.ExplainEndpoints;
@@ -27,6 +25,7 @@ import io.leeway.server.http.console.ConsoleFiles;
 import io.leeway.server.http.gateway.AnswerFeed;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.RedundancyChecks;
+import io.leeway.server.http.gateway.TimelineGateway;
 import io.leeway.server.http.prometheus.Meters;
 import io.leeway.server.http.prometheus.PrometheusEndpoints;
 import io.leeway.server.http.prometheus.ScrapeEndpoints;
@@ -45,6 +44,7 @@ import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.http.watch.Heartbeats;
 import io.leeway.server.http.watch.WatchEndpoints;
 import io.leeway.server.http.watch.WatchStreams;
+import io.leeway.server.timeline.Timeline;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.core.Context;
@@ -137,7 +137,9 @@ public final class HttpApi implements AutoCloseable {
     timeline = new TimelineGateway(history, loop);
     feed =
         new AnswerFeed(
-            loop, List.of(streams, freshReads, history.listener(), onsets, meters), streams::closeAll);
+            loop,
+            List.of(streams, freshReads, history.listener(), onsets, meters),
+            streams::closeAll);
   }
 
   /** Binds a port and returns its number. Requests are turned away until {@link #serve}. */
@@ -222,9 +224,7 @@ public final class HttpApi implements AutoCloseable {
     ConsoleFiles.addTo(table);
     new ScrapeEndpoints(gateway, redundancy, meters, streams, clock).addTo(table);
     new QuestionEndpoints(new Asker(gateway, table), warnings, clock).addTo(table);
-    new PrometheusEndpoints(
-            gateway, table, timeline, questionHistory, clock)
-        .addRoutes(onsets);
+    new PrometheusEndpoints(gateway, table, timeline, questionHistory, clock).addRoutes(onsets);
     Reply description = description();
     table.add(HttpMethod.GET, "/v1/openapi.yaml", request -> Future.succeededFuture(description));
     table.closeConnectionsWhile(gateway::wasAtFault);

@@ -1,8 +1,7 @@
 package io.leeway.server.redundancy;
 
-import java.util.function.Function;
-import io.leeway.coordinator.frame.SurveyReply;
 import io.leeway.catalog.zookeeper.MemberHealth;
+import io.leeway.coordinator.frame.SurveyReply;
 import io.leeway.coordinator.frame.SurveyReply.Duty;
 import io.leeway.coordinator.survey.Survey;
 import io.leeway.protocol.seal.Expiry;
@@ -11,14 +10,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Every process of the cluster, and what an operator should know about them.
  *
  * @param problems redundancy that has been lost or cannot be seen, and keys that have expired
- * @param warnings redundancy that there never was, zones that need a clock or pins, history that
- *     is being lost, and keys that expire soon
+ * @param warnings redundancy that there never was, zones that need a clock or pins, history that is
+ *     being lost, and keys that expire soon
  */
 public record Redundancy(
     List<ProcessStatus> processes, List<String> problems, List<String> warnings) {

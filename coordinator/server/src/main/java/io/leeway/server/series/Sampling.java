@@ -119,8 +119,7 @@ final class Sampling {
       shownFirst.add(shown);
     }
     if (shown.row().isAbridged() && warnings.size() < MAX_WARNINGS) {
-      warnings.add(
-          "the history had no room for some series of the query " + shown.row().query());
+      warnings.add("the history had no room for some series of the query " + shown.row().query());
     }
     if (shown.row().resolution() != Resolution.BEAT) {
       summarisedUntilUs = Math.max(summarisedUntilUs, atUs);

@@ -9,19 +9,12 @@ import io.leeway.protocol.number.Range;
 import io.leeway.server.series.Recall.Shown;
 import io.leeway.server.series.Row.Track;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -188,10 +181,7 @@ public final class Selection {
 
   private void requireKnownName() {
     String name = requiredValueOf(Series.NAME_LABEL);
-    List<String> known =
-        MetricFamily.all().stream()
-            .map(MetricFamily::metricName)
-            .toList();
+    List<String> known = MetricFamily.all().stream().map(MetricFamily::metricName).toList();
     if (name != null && !known.contains(name)) {
       throw new IllegalArgumentException(
           "answers have no series named %s; use one of %s"
@@ -289,8 +279,7 @@ public final class Selection {
               inOrder.put(match.track() + " " + inOrder.size(), new Result(match, values));
             }
           });
-      return new Results(
-          List.copyOf(inOrder.values()), sampling.warnings("the least or the most"));
+      return new Results(List.copyOf(inOrder.values()), sampling.warnings("the least or the most"));
     }
   }
 }

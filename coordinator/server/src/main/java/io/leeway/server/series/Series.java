@@ -156,7 +156,8 @@ public enum Series implements MetricFamily {
     return switch (this) {
       case LO -> point.lo();
       case HI -> point.hi();
-      case TIMESTAMP_SECONDS -> point.lo() == null || point.summary() != null ? null : point.timestampUs() / 1e6;
+      case TIMESTAMP_SECONDS ->
+          point.lo() == null || point.summary() != null ? null : point.timestampUs() / 1e6;
       case MEMBERS -> point.members() == 0 ? null : (double) point.members();
       case MISSING -> point.members() == 0 ? null : (double) point.missing();
       case EXCLUDED -> point.members() + point.excluded() == 0 ? null : (double) point.excluded();

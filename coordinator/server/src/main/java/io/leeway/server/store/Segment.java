@@ -14,6 +14,4 @@ interface Segment {
 
   /** Shows a key's entries in the order of their starts, and then of their arrival. */
   void read(String key, Entry.Visitor visitor) throws IOException;
-
-
 }

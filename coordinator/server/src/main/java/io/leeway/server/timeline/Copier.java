@@ -56,23 +56,24 @@ final class Copier {
   /** Sends the next batch, unless one is on its way, and completes when that has been tried. */
   synchronized CompletableFuture<?> poll() {
     List<Entry> batch = new ArrayList<>();
-      SortedSet<String> ids = peers.get();
-      if (!sending.isDone() || waiting.isEmpty() || ids.isEmpty()) {
-        return sending;
+    SortedSet<String> ids = peers.get();
+    if (!sending.isDone() || waiting.isEmpty() || ids.isEmpty()) {
+      return sending;
+    }
+    String peer = ids.tailSet(target).isEmpty() ? ids.first() : ids.tailSet(target).first();
+    int bytes = 0;
+    for (Entry entry : waiting) {
+      batch.add(entry);
+      bytes += entry.bytes();
+      if (bytes >= BATCH_BYTES) {
+        break;
       }
-      String peer = ids.tailSet(target).isEmpty() ? ids.first() : ids.tailSet(target).first();
-      int bytes = 0;
-      for (Entry entry : waiting) {
-        batch.add(entry);
-        bytes += entry.bytes();
-        if (bytes >= BATCH_BYTES) {
-          break;
-        }
-      }
-    sending = sender
-        .send(peer, batch)
-        .exceptionally(failure -> false)
-        .thenAccept(isWritten -> onSent(peer, batch, isWritten));
+    }
+    sending =
+        sender
+            .send(peer, batch)
+            .exceptionally(failure -> false)
+            .thenAccept(isWritten -> onSent(peer, batch, isWritten));
     return sending;
   }
 

@@ -88,7 +88,8 @@ public record Read(
         (query, rows) ->
             rest.put(
                 query,
-                without(wantedOf(query), rows.stream().filter(row -> isBest(row, nowUs)).toList())));
+                without(
+                    wantedOf(query), rows.stream().filter(row -> isBest(row, nowUs)).toList())));
     return new Read(queries, filter, finest, firstUs, stepUs, steps, lingers, rest);
   }
 

@@ -99,7 +99,8 @@ final class RowCodec {
     int bits = States.bitsOf(point.status(), point.actOn(), point.alert());
     out.octet(point.withinBound() ? bits | WITHIN_BOUND : bits).text(States.nameOf(point.reason()));
     out.unsigned(point.members()).unsigned(point.missing()).unsigned(point.excluded());
-    Ends certain = point.lo() == null || point.hi() == null ? null : new Ends(point.lo(), point.hi());
+    Ends certain =
+        point.lo() == null || point.hi() == null ? null : new Ends(point.lo(), point.hi());
     write(certain, null, out);
     write(point.reported(), certain, out);
     Summary summary = point.summary();
@@ -129,7 +130,8 @@ final class RowCodec {
       int usableAnswers = in.index();
       boolean mixed = in.flag();
       Ends usable = readEnds(in, reported == null ? certain : reported);
-      summary = new Summary(answers, usableAnswers, usable, in.optional(WireReader::float64), mixed);
+      summary =
+          new Summary(answers, usableAnswers, usable, in.optional(WireReader::float64), mixed);
     }
     return new Point(
         fromUs,

@@ -74,7 +74,8 @@ final class RowSearch {
   Found inMemory(Recorder recorder) {
     for (String query : selected(recorder.recentQueries())) {
       QuerySearch search = new QuerySearch(query);
-      QuerySearch.Scan scan = search.new Scan(read.lingers() ? Recall.LOOKBACK_US : 0, search::keep);
+      QuerySearch.Scan scan =
+          search.new Scan(read.lingers() ? Recall.LOOKBACK_US : 0, search::keep);
       recorder.recentOf(query).forEach(scan::visit);
       scan.finish();
     }
@@ -203,7 +204,8 @@ final class RowSearch {
 
       private void end(long endUs) {
         if (pending != null
-            && read.wants(wanted, pending.fromUs(), Math.min(endUs, pending.untilUs() + lingerUs))) {
+            && read.wants(
+                wanted, pending.fromUs(), Math.min(endUs, pending.untilUs() + lingerUs))) {
           action.accept(RowCodec.decode(pending, this::isWanted, history));
         }
         pending = null;

@@ -89,7 +89,12 @@ final class Run {
     if (!staysUnavailable && (isBroken || status != next.status)) {
       status = Status.WIDENED;
     }
-    reason = graver(reason, isBroken && next.reason == null && reason == null ? Reason.NO_CURRENT_ANSWER : next.reason);
+    reason =
+        graver(
+            reason,
+            isBroken && next.reason == null && reason == null
+                ? Reason.NO_CURRENT_ANSWER
+                : next.reason);
     alert = graver(alert, next.alert);
     alert = isBroken && alert == AlertState.CLEAR ? AlertState.UNKNOWN : alert;
     actOn = isBroken || actOn == null || next.actOn == null ? null : graver(actOn, next.actOn);

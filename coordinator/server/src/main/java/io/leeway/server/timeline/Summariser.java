@@ -16,8 +16,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sums up one query's rows by the minute or the hour. Answers that are alike become one point, so
- * a single widened beat keeps its own time and interval, and spoils no others. Only short runs that
+ * Sums up one query's rows by the minute or the hour. Answers that are alike become one point, so a
+ * single widened beat keeps its own time and interval, and spoils no others. Only short runs that
  * follow each other are mixed, which leaves a track that keeps changing with about one point.
  */
 final class Summariser {
@@ -164,7 +164,9 @@ final class Summariser {
     boolean followsShort = false;
     for (Run run : runs) {
       boolean isShort = run.untilUs - run.fromUs < shortUs;
-      if (isShort && followsShort && run.fromUs - kept.get(kept.size() - 1).untilUs <= shortBreakUs) {
+      if (isShort
+          && followsShort
+          && run.fromUs - kept.get(kept.size() - 1).untilUs <= shortBreakUs) {
         kept.get(kept.size() - 1).add(run);
       } else {
         kept.add(run);

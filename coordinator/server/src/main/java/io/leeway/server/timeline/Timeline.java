@@ -136,7 +136,9 @@ public final class Timeline implements AutoCloseable {
         .thenCompose(sentEarlier -> copy());
   }
 
-  /** Returns what has lately cost history, each as the rest of a sentence about this coordinator. */
+  /**
+   * Returns what has lately cost history, each as the rest of a sentence about this coordinator.
+   */
   public List<String> troubles() {
     return troubles.current();
   }
@@ -195,7 +197,10 @@ public final class Timeline implements AutoCloseable {
 
   @Override
   public void close() {
-    whenRecorded().thenCompose(done -> copy()).completeOnTimeout(null, CLOSE_MS, MILLISECONDS).join();
+    whenRecorded()
+        .thenCompose(done -> copy())
+        .completeOnTimeout(null, CLOSE_MS, MILLISECONDS)
+        .join();
     recording.shutdownNow();
     workers.shutdownNow();
     disk.close();
@@ -252,7 +257,9 @@ public final class Timeline implements AutoCloseable {
 
   /** A read of summaries leaves out memory, whose rows are not summed up. */
   private CompletableFuture<Found> readOwn(Read read) {
-    return (read.finest().spanUs() == 0 ? inMemory(read) : completedFuture(new Found(Map.of(), true)))
+    return (read.finest().spanUs() == 0
+            ? inMemory(read)
+            : completedFuture(new Found(Map.of(), true)))
         .thenCompose(
             recent -> {
               Read rest = read.without(recent.rows(), clock.wallUs());

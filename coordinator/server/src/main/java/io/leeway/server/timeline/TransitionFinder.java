@@ -65,7 +65,9 @@ final class TransitionFinder {
     recorded = answer.timestampUs() > expiresUs + BREAK_US ? null : recorded;
     expiresUs = answer.expiresUs();
     boolean isDue =
-        recorded == null || changes > 0 || Transition.differsMuch(answer.missing(), recordedMissing);
+        recorded == null
+            || changes > 0
+            || Transition.differsMuch(answer.missing(), recordedMissing);
     boolean isOfVerdict = recorded == null || recorded.verdicts != verdicts;
     if (!isDue
         || !((isOfVerdict && ofVerdicts.tryTake(answer.timestampUs()))

@@ -176,7 +176,9 @@ class RedundancyRulesTest {
 
   private static Survey.Coordinator replying(String id) {
     return new Survey.Coordinator(
-        entry(id), true, new SurveyReply(1, true, List.of(), List.of(), List.of(), List.of(), List.of()));
+        entry(id),
+        true,
+        new SurveyReply(1, true, List.of(), List.of(), List.of(), List.of(), List.of()));
   }
 
   private static CoordinatorEntry entry(String id) {

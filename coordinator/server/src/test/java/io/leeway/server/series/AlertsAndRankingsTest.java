@@ -1,14 +1,6 @@
 package io.leeway.server.series;
 
 import static io.leeway.server.timeline.Timelines.FIRST;
-import io.leeway.server.timeline.Timelines;
-import java.nio.file.Path;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
-import io.leeway.catalog.state.HistoryId;
-import io.leeway.server.timeline.Read;
-import java.util.Set;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,9 +16,9 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.answer.UnlistedAlerts;
-import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
-import java.util.ArrayList;
+import io.leeway.server.timeline.Timelines;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,7 +27,10 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What the scrape and the Prometheus API show of an answer besides its interval. */
 class AlertsAndRankingsTest {
@@ -198,7 +193,8 @@ class AlertsAndRankingsTest {
     Result silent = Result.unavailable(Reason.ZONE_SILENT);
     UnlistedAlerts.Others ofB =
         new UnlistedAlerts.Others(new TreeMap<>(Map.of("site", "b")), silent);
-    history.give(FIRST, 
+    history.give(
+        FIRST,
         List.of(
             new Answer(
                 "q",

@@ -1,18 +1,11 @@
 package io.leeway.server.series;
 
 import static io.leeway.server.timeline.Timelines.FIRST;
-import io.leeway.server.timeline.Timelines;
-import java.nio.file.Path;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
-import io.leeway.catalog.state.HistoryId;
-import io.leeway.server.timeline.Read;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.catalog.state.HistoryId;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Coverage;
@@ -23,16 +16,19 @@ import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import io.leeway.server.timeline.Read;
+import io.leeway.server.timeline.Timelines;
+import java.nio.file.Path;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -359,7 +355,9 @@ class HistoryTest {
 
   /** As second=value, for each second up to the tenth. */
   private List<String> values(String selector) {
-    return history.evaluate(FIRST, selector, new Steps(0, 10 * SECOND + 1, SECOND)).series()
+    return history
+        .evaluate(FIRST, selector, new Steps(0, 10 * SECOND + 1, SECOND))
+        .series()
         .stream()
         .flatMap(result -> result.values().stream())
         .map(value -> value.instantUs() / SECOND + "=" + (long) value.value())

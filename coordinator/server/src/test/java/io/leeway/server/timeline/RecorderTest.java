@@ -34,7 +34,9 @@ class RecorderTest {
                 made.forEach(row -> rows.add(RowCodec.decode(row, track -> true))),
             troubles);
     Answer.Group[] many =
-        IntStream.range(0, 1_000).mapToObj(n -> site("s" + n, bounded(1))).toArray(Answer.Group[]::new);
+        IntStream.range(0, 1_000)
+            .mapToObj(n -> site("s" + n, bounded(1)))
+            .toArray(Answer.Group[]::new);
     for (int n = 0; n < 1_000; n++) {
       recorder.onAnswers(List.of(answer("wide", n * SECOND, bounded(1), many)));
     }
@@ -60,7 +62,9 @@ class RecorderTest {
     List<Entry> megabyte = Collections.nCopies(1, new Entry("q", "", 0, 1, new byte[1 << 20]));
 
     long queued =
-        IntStream.range(0, 1_000).filter(n -> !disk.append(Kind.BEATS, megabyte, 0).isDone()).count();
+        IntStream.range(0, 1_000)
+            .filter(n -> !disk.append(Kind.BEATS, megabyte, 0).isDone())
+            .count();
 
     assertThat(queued).isBetween(1L, 129L);
     assertThat(disk.append(Kind.TRANSITIONS, megabyte, 0)).isNotDone();

@@ -121,7 +121,8 @@ class TimelineTest {
     Point first = points("c1", Resolution.MINUTE).get(0);
 
     assertThat(points("c1", Resolution.MINUTE)).hasSize(3);
-    assertThat(first.summary()).isEqualTo(new Point.Summary(34, 17, new Point.Ends(8, 10), 9.0, true));
+    assertThat(first.summary())
+        .isEqualTo(new Point.Summary(34, 17, new Point.Ends(8, 10), 9.0, true));
     assertThat(first)
         .extracting(Point::status, Point::reason, Point::hi, Point::actOn)
         .containsExactly(Status.WIDENED, Reason.OVERLOADED, Double.POSITIVE_INFINITY, null);
@@ -133,7 +134,9 @@ class TimelineTest {
         "c1",
         0,
         MINUTE,
-        at -> new Answer("q", at < START + 9 * SECOND ? 1 : 2, at, at + 3 * SECOND, bounded(1), List.of()));
+        at ->
+            new Answer(
+                "q", at < START + 9 * SECOND ? 1 : 2, at, at + 3 * SECOND, bounded(1), List.of()));
 
     assertThat(points("c1", Resolution.HOUR)).map(Point::revision).containsExactly(1L, 2L);
   }
@@ -164,7 +167,8 @@ class TimelineTest {
     String home = "c1";
     for (long fromUs = START; fromUs < endUs; fromUs += 6 * HOUR) {
       for (long at = fromUs; at < fromUs + 6 * HOUR; at += beatUs) {
-        Result result = random.nextInt(20) == 0 ? widened(truth.apply(at)) : bounded(truth.apply(at));
+        Result result =
+            random.nextInt(20) == 0 ? widened(truth.apply(at)) : bounded(truth.apply(at));
         List<Answer.Group> groups = List.of(site("ams", result));
         if (at < outageUs || at >= outageUs + HOUR) {
           all.give(home, List.of(new Answer("q", 7, at, at + beatUs, result, groups)));

@@ -23,7 +23,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Some real timelines, on real files, that call each other directly and go by the answers' time. */
+/**
+ * Some real timelines, on real files, that call each other directly and go by the answers' time.
+ */
 public final class Timelines implements AutoCloseable {
   public static final String FIRST = "c1";
   static final HistoryId HISTORY = new HistoryId(1_700_000_000_000L, 0);
@@ -61,7 +63,8 @@ public final class Timelines implements AutoCloseable {
             bytesSent.addAndGet(request.length);
             return peer == null
                 ? CompletableFuture.failedFuture(new IOException("it is down"))
-                : peer.serve(request).whenComplete((reply, no) -> bytesSent.addAndGet(reply.length));
+                : peer.serve(request)
+                    .whenComplete((reply, no) -> bytesSent.addAndGet(reply.length));
           }
         };
     Clock clock =
@@ -111,7 +114,8 @@ public final class Timelines implements AutoCloseable {
   }
 
   /** Returns all the points of a group, or with no labels those of the whole query. */
-  public List<Point> points(String id, String query, Map<String, String> labels, Resolution finest) {
+  public List<Point> points(
+      String id, String query, Map<String, String> labels, Resolution finest) {
     TrackFilter filter = TrackFilter.exactly(Series.trackOf(query, labels));
     return read(id, Read.between(query, filter, finest, 0, nowUs + 1))
         .points(query, labels.isEmpty());

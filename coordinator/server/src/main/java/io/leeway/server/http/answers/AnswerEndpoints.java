@@ -15,15 +15,11 @@ import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
-import io.leeway.server.series.Point;
-import io.leeway.server.series.Series;
 import io.vertx.core.Future;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.Callable;
 
 /** Gives a query's current answer, a fresh one, or who is missing. */
 public final class AnswerEndpoints {

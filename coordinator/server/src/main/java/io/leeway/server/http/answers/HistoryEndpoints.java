@@ -28,7 +28,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives a query's past answers, and the transitions of some queries or of all. */
-public record HistoryEndpoints(CoordinatorGateway gateway, TimelineGateway timeline, Routes routes) {
+public record HistoryEndpoints(
+    CoordinatorGateway gateway, TimelineGateway timeline, Routes routes) {
   private static final int DEFAULT_POINTS = 1_000;
   private static final int DEFAULT_TRANSITIONS = 100;
   private static final int MAX_LIMIT = 10_000;
@@ -170,7 +171,8 @@ public record HistoryEndpoints(CoordinatorGateway gateway, TimelineGateway timel
     /** A summary counts if any of its time is asked for, and an answer if its instant is. */
     private List<Point> pointsIn(Recall recall) {
       return recall.points(id, labels.isEmpty()).stream()
-          .filter(one -> (one.summary() == null ? one.timestampUs() : one.expiresUs() - 1) >= fromUs)
+          .filter(
+              one -> (one.summary() == null ? one.timestampUs() : one.expiresUs() - 1) >= fromUs)
           .filter(one -> one.timestampUs() <= untilUs)
           .toList();
     }

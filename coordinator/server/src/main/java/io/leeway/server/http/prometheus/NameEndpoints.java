@@ -1,25 +1,24 @@
 package io.leeway.server.http.prometheus;
 
-import io.leeway.server.timeline.Read;
-import io.leeway.server.series.TrackFilter;
-import io.leeway.server.series.Steps;
-import io.leeway.server.series.RecordedSelection;
-import java.util.Set;
-import java.util.function.Supplier;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.server.http.question.FleetNames;
 import io.leeway.server.http.question.Words;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.series.ExportedLabels;
+import io.leeway.server.series.RecordedSelection;
 import io.leeway.server.series.Selection;
 import io.leeway.server.series.Selection.Match;
+import io.leeway.server.series.Steps;
+import io.leeway.server.series.TrackFilter;
+import io.leeway.server.timeline.Read;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Lists series, the names of their labels, and those labels' values. */

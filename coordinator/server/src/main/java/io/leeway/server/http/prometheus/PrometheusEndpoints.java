@@ -1,11 +1,10 @@
 package io.leeway.server.http.prometheus;
 
-import io.leeway.server.http.gateway.TimelineGateway;
-import io.leeway.server.timeline.Read;
 import io.leeway.model.query.Tolerance;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.server.alerting.AlertOnsets;
 import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.gateway.TimelineGateway;
 import io.leeway.server.http.prometheus.Envelope.Line;
 import io.leeway.server.http.question.Asker;
 import io.leeway.server.http.question.FleetNames;
@@ -17,16 +16,17 @@ import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.series.MetricFamily;
 import io.leeway.server.series.Selection;
 import io.leeway.server.series.Steps;
+import io.leeway.server.timeline.Read;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * As much of Prometheus's HTTP API as Grafana, KEDA and promtool need. PromQL about the fleet is
- * asked as a question, and the answers of standing queries and recording rules are read from their history.
+ * asked as a question, and the answers of standing queries and recording rules are read from their
+ * history.
  */
 public final class PrometheusEndpoints {
   /** What Grafana asks when it tests a data source. */

@@ -1,30 +1,28 @@
 package io.leeway.server.http.prometheus;
 
-import io.leeway.server.http.gateway.TimelineGateway;
-import io.leeway.server.http.gateway.Snapshot;
-import io.leeway.server.timeline.Read;
-import io.leeway.server.series.Recall;
-import java.util.Set;
-import java.util.function.Function;
-import io.leeway.coordinator.answer.Answer;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.gateway.Snapshot;
+import io.leeway.server.http.gateway.TimelineGateway;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.series.Recall;
 import io.leeway.server.series.Selection;
+import io.leeway.server.timeline.Read;
 import io.vertx.core.Future;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** Adds endpoints that take Prometheus's parameters, and fail in its style. */
-record PrometheusRoutes(
-    Routes routes, CoordinatorGateway gateway, TimelineGateway timeline) {
+record PrometheusRoutes(Routes routes, CoordinatorGateway gateway, TimelineGateway timeline) {
   /** About two seconds of a worker, in which a request can test every series of a full history. */
   static final long MAX_STEPS = 20_000_000;
 

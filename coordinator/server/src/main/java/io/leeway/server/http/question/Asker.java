@@ -1,6 +1,5 @@
 package io.leeway.server.http.question;
 
-import java.util.stream.Stream;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts clients' questions to the coordinator. Use it on the API's loop. */
