@@ -365,6 +365,8 @@ A second reader has accepted these.
 | `UnreadInputsTest.anUnreadInputOfAnotherJobOnAnotherServerCostsNothing` (3100) | Its unread feed now has a `Claim`, as a daemon's has. What it asserts is the same. |
 ## With the values of labels in profiles
 
+## With the timeline
+
 These await a second reader.
 
 | check | change |
@@ -372,3 +374,6 @@ These await a second reader.
 | `TrueTolerances` | It is stricter. A missing server counts in its app whether or not a last report of it can have been kept. |
 | `OtlpSendersTest.anotherInstanceOfAJobLeavesTheProfileAsItIs` | Its second instance has another value of a label, which a profile now lists. A third, with the same value, must leave the whole profile as it is, and the second its names. |
 | `PrometheusInputTest.aJobIsUnreadInItsProfileUntilItsPageComesAndKeepsItsNamesThroughAFailure` | It expects the same names, and the values of labels too. |
+| `LostCatalogTest.aCoordinatorThatHasReadNothingSavesNoBackup` | It required that the `state_dir` did not exist. Every coordinator now makes `timeline` there, so it requires that nothing else is in it. |
+| `AlertsAndRankingsTest.anEntryEndsWhenTheNextRankingLacksItOrItsAnswerExpires` | It required that a deleted query's past rankings vanish. They are now kept like its other series, so it requires only that they end. |
+| The tests of the rings in memory, in `HistoryTest`, and `TrackKeyTest` | They went with that code. `HistorySizeTest` checks the same promises of the disk: those of bugs 1642, 2320, 2410 and 2482. |

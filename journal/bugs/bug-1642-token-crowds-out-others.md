@@ -20,3 +20,5 @@ that are allowed, with 60,000 servers, and would be refused.
 **A failed attempt.** A prototype of `TermRegistry` held a new query back while its members were found a zone at a time. With six zones of 10,000 servers and a pattern of 1.9 million steps, its longest turn fell from about 325 ms of processor time to 55 to 72, in four runs.
 That meets the test's condition, but a user would gain nothing. Admission makes the same search in one turn before the put (292 to 341 ms), and so does the catalog when it applies a put with `by` (312 to 365 ms).
 The catalog's verdict must come in log order, so it cannot be put off without holding up every later entry. The prototype was dropped.
+
+**Test today.** `HistorySizeTest.oneTokensManyQueriesDoNotShortenAnothersHistory`, since the history is now on disk.

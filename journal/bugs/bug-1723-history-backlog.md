@@ -12,3 +12,5 @@ reads of those are warned.
 **Test.** `AlertsAndRankingsTest.aHistoryThatIsBehindGivesUpTheGroupsOfTheWidestAnswersAndSaysSo`.
 
 **Cost.** A history that is behind has holes in the groups of the widest queries.
+
+**Test today.** `RecorderTest.aHistoryThatIsBehindGivesUpTheGroupsOfTheWidestAnswersAndSaysSo`, since the history is now on disk.

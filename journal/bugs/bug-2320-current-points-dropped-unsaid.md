@@ -18,3 +18,5 @@ failed before.
 
 **Failed attempt.** At first a modest token could still take a page back from the busy one in place of overwriting its own older points. The
 script's reads were then whole or refused, but up to 5 of 30 were refused.
+
+**Test today.** `HistorySizeTest.aBusyTokenKeepsItsLatestAnswersWithNoGap` and `TimelineTest.thePresentIsReadWithoutADisk`, since the history is now on disk.

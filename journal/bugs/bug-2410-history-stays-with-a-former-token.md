@@ -11,3 +11,5 @@ Found by a review of the fix of [bug 1642](bug-1642-token-crowds-out-others.md).
 **Test.** `HistoryTest.aQueryThatChangesHandsIsNoLongerShortenedByItsFormerToken`.
 
 **Cost.** Two references for each track. Points from before a query's last eight changes of hands are lost.
+
+**Test today.** `HistorySizeTest.aQueryThatChangesHandsIsNoLongerShortenedByItsFormerToken`, since the history is now on disk.

@@ -11,3 +11,5 @@ Found by an independent test of the fixes of bugs 2320 and 2410. Version 10 has 
 **Test.** `HistoryTest.theOldestAnswerIsWholeOrGoneOrWarnedOf`.
 
 **Cost.** A full history reaches back one answer less.
+
+**Test today.** `HistorySizeTest.theOldestAnswerIsWholeOrGone`, since the history is now on disk.

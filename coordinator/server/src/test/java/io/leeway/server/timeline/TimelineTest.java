@@ -29,14 +29,12 @@ import io.leeway.server.series.Steps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -225,35 +223,6 @@ class TimelineTest {
     assertThat(points("c1", Resolution.BEAT).get(0))
         .extracting(Point::timestampUs, Point::summary)
         .containsExactly(START, null);
-  }
-
-  @Test
-  void oneTokensManyQueriesDoNotShortenAnothersHistory() {
-    all.stop("c1");
-    all.maxBytes = 1 << 20;
-    Timeline small = all.start("c1");
-    IntStream.range(0, 100).forEach(n -> small.listener().onCharged("greedy" + n, "greedy"));
-    small.listener().onCharged("q", "another");
-    SplittableRandom random = new SplittableRandom(1);
-
-    for (long at = START; at < START + 1_000 * BEAT; at += BEAT) {
-      List<Answer> answers = new ArrayList<>(List.of(answer("q", at, bounded(1))));
-      for (int n = 0; n < 100; n++) {
-        answers.add(answer("greedy" + n, at, bounded(random.nextDouble())));
-      }
-      all.give("c1", answers);
-      if (at % (50 * BEAT) == 0) {
-        all.settle();
-      }
-    }
-    all.settle();
-
-    assertThat(small.bytes()).isLessThanOrEqualTo(all.maxBytes);
-    assertThat(small.troubles()).singleElement().asString().contains("history_size");
-    assertThat(points("c1", Resolution.BEAT)).hasSize(1_000);
-    List<Point> ofGreedy = all.points("c1", "greedy0", Map.of(), Resolution.BEAT);
-    assertThat(ofGreedy.get(0).summary()).isNotNull();
-    assertThat(ofGreedy.get(ofGreedy.size() - 1).summary()).isNull();
   }
 
   @Test
