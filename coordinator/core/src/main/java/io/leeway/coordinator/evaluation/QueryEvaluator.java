@@ -66,7 +66,6 @@ public final class QueryEvaluator {
 
   private Roster roster;
 
-  private long narrowAgainAtUs = Long.MAX_VALUE;
   private long lateReportsAtUs;
   private long findRunsAtUs = Long.MIN_VALUE;
   private boolean hasBacklog;
@@ -261,10 +260,7 @@ public final class QueryEvaluator {
       return Math.min(findRunsAtUs, tuner.flush(nowUs));
     }
     boolean hadNewsOfRuns = certifier.hasNewsOfRuns();
-    if (nowUs >= narrowAgainAtUs) {
-      narrowAgainAtUs = Long.MAX_VALUE;
-      queue.addTooWide();
-    }
+    queue.addDue(nowUs);
 
     long dueUs = instantUs + times.dueUs();
     long beatDueUs =
@@ -298,7 +294,7 @@ public final class QueryEvaluator {
       findRunsAtUs = nowUs + AnswerTimes.restAfterRunsUs(certifier.runs().members().zone().size());
     }
     hasBacklog = hasTurn && !queue.isEmpty();
-    long nextUs = Math.min(narrowAgainAtUs, tuner.flush(nowUs));
+    long nextUs = Math.min(queue.nextDueUs(), tuner.flush(nowUs));
     return hasBacklog ? nowUs + 1 : Math.min(nextUs, lists.endsAtUs(now, beatDueUs, dueUs));
   }
 
@@ -364,7 +360,10 @@ public final class QueryEvaluator {
   }
 
   private void narrow(LiveTerm term, TermResult result, AnswerBuilder builder, Pacing pacing) {
-    narrowAgainAtUs = Math.min(narrowAgainAtUs, tuner.narrow(term, result, builder, queue, pacing));
+    long againAtUs = tuner.narrow(term, result, builder, queue, pacing);
+    if (againAtUs != Long.MAX_VALUE) {
+      term.groups().forEach(group -> queue.addIfTooWideAt(againAtUs, group.query().number()));
+    }
   }
 
   private void answerOrGiveUp(LiveQuery query, AnswerBuilder builder, Pacing pacing) {
@@ -454,9 +453,9 @@ public final class QueryEvaluator {
       boolean bounded = draft.answer().status() == Status.BOUNDED;
       if (awaitsARetry(query, draft, pacing)) {
         // The beat may close meanwhile, since the retry has a round of its own.
-        narrowAgainAtUs = Math.min(narrowAgainAtUs, pacing.deadlineAtUs());
+        queue.addIfTooWideAt(pacing.deadlineAtUs(), query.number());
       } else if (pacing.nowUs() < lateReportsAtUs && lacksALateReport(standing, draft.answer())) {
-        narrowAgainAtUs = Math.min(narrowAgainAtUs, lateReportsAtUs);
+        queue.addIfTooWideAt(lateReportsAtUs, query.number());
         queue.markTooWide(query.number());
       } else if (mayWait
           && !bounded

@@ -41,6 +41,9 @@ final class QueryQueue {
   /** The queries that wait for all of a lower {@linkplain TimeBudget#rankOf rank}, by their own. */
   private final NavigableMap<Integer, BitSet> postponed = new TreeMap<>();
 
+  /** By a time on the monotonic clock, the queries to look at again if they are still too wide. */
+  private final NavigableMap<Long, BitSet> tooWideUntilUs = new TreeMap<>();
+
   /** Where the last turn left off, so that a query that is put back does not jump the queue. */
   private int cursor;
 
@@ -68,8 +71,22 @@ final class QueryQueue {
     watched.set(query);
   }
 
-  void addTooWide() {
-    addAll(tooWide);
+  /** Has a query looked at again at some time, if it is too wide then. */
+  void addIfTooWideAt(long atUs, int query) {
+    tooWideUntilUs.computeIfAbsent(atUs, first -> new BitSet()).set(query);
+  }
+
+  /** Adds the queries whose time has come. */
+  void addDue(long nowUs) {
+    while (!tooWideUntilUs.isEmpty() && tooWideUntilUs.firstKey() <= nowUs) {
+      BitSet due = tooWideUntilUs.pollFirstEntry().getValue();
+      due.and(tooWide);
+      addAll(due);
+    }
+  }
+
+  long nextDueUs() {
+    return tooWideUntilUs.isEmpty() ? Long.MAX_VALUE : tooWideUntilUs.firstKey();
   }
 
   /** The query has been revised, or its number has gone to another. */

@@ -34,6 +34,23 @@ class QueryQueueTest {
         .containsExactly(0, 10, 110, 510);
   }
 
+  @Test
+  void aQueryThatIsTooWideIsTakenAgainOnlyAtItsOwnTime() {
+    LiveQuery early = put("early", 1, 0);
+    LiveQuery late = put("late", 1, 0);
+    LiveQuery mended = put("mended", 1, 0);
+    queue.markTooWide(early.number());
+    queue.markTooWide(late.number());
+    queue.addIfTooWideAt(10, early.number());
+    queue.addIfTooWideAt(10, mended.number());
+    queue.addIfTooWideAt(20, late.number());
+
+    queue.addDue(15);
+
+    assertThat(queue.takeSome(registry)).containsExactly(early);
+    assertThat(queue.nextDueUs()).isEqualTo(20);
+  }
+
   /** Returns the last of them. */
   private LiveQuery put(String owner, int queries, long steps) {
     List<LiveQuery> added = new ArrayList<>();
