@@ -282,9 +282,9 @@ public final class CoordinatorApi {
         || health.mayBeEvicted(wallClock.read().monotonicUs());
   }
 
-  /** Returns the ids of the queries of which it is the home. Each query has one. */
+  /** Returns the ids of the queries that are anchored in its zones. Each query is in one zone. */
   public Set<String> queriesAtHome() {
-    return sharing.answered().atHome().stream()
+    return sharing.answered().anchoredHere().stream()
         .map(query -> query.standing().id())
         .collect(Collectors.toSet());
   }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.frame.HomeOffer;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.cluster.Health;
@@ -75,6 +76,8 @@ record PeerFrameRouter(
       estimator.onSubscribed(subscription.added());
     } else if (frame instanceof WatchedQueries watched) {
       shedding.onWatched(peer, watched);
+    } else if (frame instanceof HomeOffer offer) {
+      sharing.answered().onOffer(peer, offer);
     } else if (frame instanceof AnswerCounts counts) {
       sharing.counts().onCounts(peer, counts);
     } else if (frame instanceof PeerMoves moves) {

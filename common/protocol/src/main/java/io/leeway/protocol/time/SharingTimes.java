@@ -17,6 +17,9 @@ public final class SharingTimes {
   /** Feedback that asks for no probe waits this long for more to go with it. */
   public static final long FEEDBACK_BATCH_US = 100_000;
 
+  /** A coordinator may be a query's home in place of another that is within this round trip. */
+  public static final long NEAR_ROUND_TRIP_US = 10_000;
+
   /** For busy peers to send their summaries of a new subscription, and for them to be merged. */
   private static final long CATCH_UP_WORK_US = 500_000;
 

@@ -191,6 +191,12 @@ public final class Peers {
     return !isAlone() && peers.values().stream().noneMatch(peer -> peer.hasSpokenSince(instantUs));
   }
 
+  /** Returns whether a peer has been reached, and is within a round trip. */
+  public boolean isWithin(String id, long roundTripUs) {
+    long measuredUs = peers.containsKey(id) ? peer(id).measuredRoundTripUs() : 0;
+    return measuredUs > 0 && measuredUs <= roundTripUs;
+  }
+
   /** To the farthest coordinator that is in touch, or zero. */
   public long longestRoundTripUs(long nowUs) {
     return peers.keySet().stream()

@@ -100,7 +100,11 @@ final class TermTuner {
               ? context.retries().worthTrying(queue.tooWideAmong(term.groups()))
               : List.of();
       maybeRetry(term, result, tooWide);
-      feedback.addResult(term, result, tooWide, pacing.nowUs());
+      if (context.answered().tellsOf(term)
+          || builder.isTooWide(term)
+          || term.statistics().needsPlan()) {
+        feedback.addResult(term, result, tooWide, pacing.nowUs());
+      }
     }
     return againAtUs;
   }

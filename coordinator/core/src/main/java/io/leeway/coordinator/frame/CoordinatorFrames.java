@@ -21,6 +21,7 @@ public final class CoordinatorFrames {
           .with(59, ListOfRuns.class, ListOfRuns::read)
           .with(60, Subscription.class, Subscription::read)
           .with(61, Feedback.class, Feedback::read)
+          .with(220, HomeOffer.class, HomeOffer::read)
           .with(62, AnswerCounts.class, AnswerCounts::read)
           .with(69, Confirmation.class, Confirmation::read)
           .with(70, SurveyRequest.class, SurveyRequest::read)

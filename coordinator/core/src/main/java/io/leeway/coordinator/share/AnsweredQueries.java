@@ -1,5 +1,7 @@
 package io.leeway.coordinator.share;
 
+import java.util.function.Predicate;
+import io.leeway.coordinator.frame.HomeOffer;
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -61,6 +63,7 @@ public final class AnsweredQueries {
   /** The queries that may be wanted here although nobody has asked, since they are new. */
   private final BitSet unreviewed = new BitSet();
 
+  private HomeOffer offer = HomeOffer.NONE;
   private boolean reviewDue = true;
   private boolean placementChanged;
   private long homesRegistryVersion = -1;
@@ -113,6 +116,11 @@ public final class AnsweredQueries {
     return homes.includes(term);
   }
 
+  /** Returns whether it is the one of a term's homes that sends its routine feedback. */
+  public boolean tellsOf(LiveTerm term) {
+    return homes.tellsOf(term);
+  }
+
   Subscription subscription() {
     return subscription.whole();
   }
@@ -143,6 +151,32 @@ public final class AnsweredQueries {
     if (query != null && !includes(query) && pages.mustFollow(query.standing())) {
       requested.set(query.number());
     }
+  }
+
+  public void onOffer(String coordinator, HomeOffer latest) {
+    homes.onOffer(coordinator, latest);
+  }
+
+  /** Returns this coordinator's last offer. */
+  HomeOffer offer() {
+    return offer;
+  }
+
+  /**
+   * Works out its offer afresh, and returns whether that has changed.
+   *
+   * @param untilUs a query is offered only if it will still be wanted then, on the monotonic clock
+   */
+  boolean reviewOffer(Predicate<String> isNear, long untilUs) {
+    HomeOffer latest =
+        homes.offerAmong(
+            areAll() ? new BitSet() : share, id -> interest.includesAt(id, untilUs), isNear);
+    if (latest.idHashes().equals(offer.idHashes())) {
+      return false;
+    }
+    offer = latest;
+    onOffer(self, offer);
+    return true;
   }
 
   public void onPlacementChanged() {
@@ -194,11 +228,11 @@ public final class AnsweredQueries {
       }
       if (areAll() || !share.equals(before) || subscribedVersion != registry.groupChanges()) {
         subscribedVersion = registry.groupChanges();
-        subscription.changeTo(termsOf(share));
+        subscription.changeTo(homes.termsOf(share));
       }
     } else {
       share.or(requested);
-      subscription.add(termsOf(requested));
+      subscription.add(homes.termsOf(requested));
     }
     reviewDue = false;
     requested.clear();
@@ -224,6 +258,11 @@ public final class AnsweredQueries {
   /** Returns whether it plans and probes by all its answers, and not only by those at home. */
   public boolean tunesAll() {
     return areAll() || probesForItself();
+  }
+
+  /** Returns its part of a division of all the queries, which does not change as clients move. */
+  public List<LiveQuery> anchoredHere() {
+    return homes.anchoredHere();
   }
 
   /** With many queries, nearly all have members here, and answering them costs more than a hop. */
@@ -268,14 +307,5 @@ public final class AnsweredQueries {
           query.terms().stream().anyMatch(term -> term.resolveMembers(roster).touches(zones)));
     }
     return found;
-  }
-
-  private LongSet termsOf(BitSet queries) {
-    LongSet terms = new LongOpenHashSet();
-    queries.stream()
-        .mapToObj(registry::withNumber)
-        .filter(Objects::nonNull)
-        .forEach(query -> query.terms().forEach(term -> terms.add(term.key())));
-    return terms;
   }
 }

@@ -30,6 +30,11 @@ final class ClientInterest {
     return nowUs < allUntilUs;
   }
 
+  /** Returns whether a query will be wanted at some time, unless its watches end. */
+  boolean includesAt(String query, long atUs) {
+    return clients.isWatched(query) || untilUsByQuery.getOrDefault(query, atUs) > atUs;
+  }
+
   boolean includes(String query) {
     return clients.isWatched(query) || untilUsByQuery.containsKey(query);
   }

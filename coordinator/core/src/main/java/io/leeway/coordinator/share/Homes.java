@@ -1,5 +1,13 @@
 package io.leeway.coordinator.share;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.HashSet;
+import java.util.Set;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.function.Predicate;
+import io.leeway.coordinator.frame.HomeOffer;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Placement;
@@ -23,13 +31,19 @@ import org.jspecify.annotations.Nullable;
  * The queries of which this coordinator is the home. It answers them even if no client asks, and
  * sends the others the feedback that they need to probe and to plan.
  *
- * <p>A query's home is the owner of one of the zones that it has members in. So a query over one
- * zone needs nothing from any peer, a regional query has a home in its region, and homes fail over
- * with their zones. The first coordinator stands in for an owner while there is none. Coordinators
- * may disagree about a home for a while. That costs only messages, or a probe that is not made.
+ * <p>A query is <i>anchored</i> in one of the zones that it has members in, and its home is that
+ * zone's owner. So a query over one zone needs nothing from any peer, a regional query has a home in
+ * its region, and homes fail over with their zones. The first coordinator stands in for an owner
+ * while there is none. Coordinators may disagree about a home for a while. That costs only
+ * messages, or a probe that is not made.
  *
- * <p>An alert is also answered by that zone's successor, so that it misses no beat when its home
- * fails. If the zone has no successor, every coordinator stands in for one.
+ * <p>A coordinator near the owner whose clients want the query answers it anyway. It therefore
+ * offers to be the home, which spares the owner. Queries with the same terms may then have different
+ * homes. Each has the others probe, but only one <i>tells</i> them the results that they plan by.
+ *
+ * <p>An alert is also answered by a second coordinator, so that it misses no beat when its home
+ * fails. That is the zone's owner, or its successor if the owner is the home. If the zone has no
+ * successor, every coordinator stands in for one.
  *
  * <p>Among many queries, only an alert follows each roster. The others take turns, at the same
  * beats and by the same rosters at every coordinator.
@@ -52,6 +66,15 @@ final class Homes {
     /** A hash of the keys that it picks from shared terms. */
     final int picks;
 
+    final int idHash;
+    final long[] keys;
+
+    /** A hash of all its terms' keys. */
+    final long family;
+
+    /** Of one family's queries, the home of the one with the least tells. Alerts are shed last. */
+    final long precedence;
+
     /** Its turn comes at the beats that leave the same remainder as this. */
     final long lot;
 
@@ -60,6 +83,8 @@ final class Homes {
 
     int zone = -1;
 
+    boolean isAtHome;
+
     Anchor(LiveQuery query) {
       this.query = query;
       this.terms = query.terms();
@@ -67,10 +92,16 @@ final class Homes {
           query.standing().query().expression().picks().values().stream()
               .mapToInt(pick -> pick.key().hashCode())
               .sum();
+      this.idHash = query.standing().id().hashCode();
+      this.keys = terms.stream().mapToLong(LiveTerm::key).toArray();
+      this.family = Arrays.stream(keys).sum();
       this.followsRoster = query.followsRoster();
       this.least = terms.stream().min(Comparator.comparingLong(LiveTerm::key)).orElse(null);
       this.lot = least == null ? 0 : least.key() >> 1;
       this.isAlert = query.standing().query().alert() != null;
+      this.precedence =
+          (query.standing().isQuestion() ? 2L : isAlert ? 0 : 1) << Integer.SIZE
+              | Integer.toUnsignedLong(HashCommon.mix(idHash));
     }
 
     void moveTo(Roster roster) {
@@ -86,13 +117,20 @@ final class Homes {
   private final String self;
   private final TermRegistry registry;
   private final List<LiveQuery> queries = new ArrayList<>();
+  private final List<LiveQuery> anchoredHere = new ArrayList<>();
+  private final HomeOffers offers = new HomeOffers();
   private final BitSet numbers = new BitSet();
   private final LongSet terms = new LongOpenHashSet();
+  private final LongSet told = new LongOpenHashSet();
 
   /** By the numbers of the queries. */
   private @Nullable Anchor[] anchors = {};
 
+  /** By zone, its owner at the last update, or null if it had none. */
+  private @Nullable String[] owners = {};
+
   private long registryVersion = -1;
+  private boolean haveOffersChanged;
 
   /* These are the number and the roster of the last closed beat, and the last whose turn was taken. */
   private long closedBeat;
@@ -108,6 +146,37 @@ final class Homes {
     return queries;
   }
 
+  /** Returns the queries that are anchored in its zones, whoever their homes are. */
+  List<LiveQuery> anchoredHere() {
+    return anchoredHere;
+  }
+
+  void onOffer(String coordinator, HomeOffer offer) {
+    offers.put(coordinator, offer);
+  }
+
+  /** Returns an offer for those of some queries that are wanted here, and are anchored nearby. */
+  HomeOffer offerAmong(BitSet queries, Predicate<String> isWanted, Predicate<String> isNear) {
+    BitSet nearZones = new BitSet();
+    for (int zone = 0; zone < owners.length; zone++) {
+      String owner = owners[zone];
+      nearZones.set(zone, owner != null && (owner.equals(self) || isNear.test(owner)));
+    }
+    List<Integer> offered = new ArrayList<>();
+    for (int number = queries.nextSetBit(0);
+        number >= 0 && number < anchors.length;
+        number = queries.nextSetBit(number + 1)) {
+      Anchor anchor = anchors[number];
+      if (anchor != null
+          && nearZones.get(anchor.zone)
+          && !anchor.query.standing().isQuestion()
+          && isWanted.test(anchor.query.standing().id())) {
+        offered.add(anchor.idHash);
+      }
+    }
+    return new HomeOffer(closedBeat, offered);
+  }
+
   /**
    * Returns the numbers of its own queries, and of the alerts that it answers beside their homes.
    */
@@ -119,13 +188,18 @@ final class Homes {
     return terms.contains(term.key());
   }
 
+  boolean tellsOf(LiveTerm term) {
+    return told.contains(term.key());
+  }
+
   void onBeatClosed(long beat, Roster roster) {
     closedBeat = beat;
     closedRoster = roster;
+    haveOffersChanged |= offers.onBeatClosed(beat);
   }
 
   boolean isTurnDue() {
-    return turns() > 1 && followedBeat != closedBeat;
+    return haveOffersChanged || (turns() > 1 && followedBeat != closedBeat);
   }
 
   private int turns() {
@@ -135,20 +209,32 @@ final class Homes {
   /** Returns the numbers of the queries that are new since the last call. */
   BitSet update(Roster roster, Placement placement) {
     queries.clear();
+    haveOffersChanged = false;
+    anchoredHere.clear();
     terms.clear();
     numbers.clear();
     boolean isFirst =
         placement.coordinators().stream().limit(1).anyMatch(first -> first.id().equals(self));
     BitSet owned = new BitSet();
     BitSet succeeded = new BitSet();
-    for (int zone = 0; zone < Math.max(1, roster.zones().size()); zone++) {
+    offers.keepThoseIn(placement);
+    Set<String> active = new HashSet<>();
+    placement.coordinators().stream()
+        .map(entry -> entry.id())
+        .filter(placement::isActive)
+        .forEach(active::add);
+    Predicate<String> isActive = active::contains;
+    owners = new String[Math.max(1, roster.zones().size())];
+    for (int zone = 0; zone < owners.length; zone++) {
       boolean isOwned = zone < roster.zones().size() && placement.ownerOf(zone) != null;
+      owners[zone] = isOwned ? placement.of(roster.zones().get(zone)).owner() : null;
       owned.set(zone, isOwned ? placement.owns(self, zone) : isFirst);
       String successor = isOwned ? placement.of(roster.zones().get(zone)).successor() : self;
       succeeded.set(zone, successor.equals(self) || !placement.isActive(successor));
     }
     BitSet added = registry.version() == registryVersion ? new BitSet() : followQueries();
     int turns = turns();
+    Long2ObjectMap<Anchor> tellers = new Long2ObjectOpenHashMap<>(anchors.length);
     for (int number = 0; number < anchors.length; number++) {
       Anchor anchor = anchors[number];
       if (anchor != null && anchor.followsRoster && anchor.terms != anchor.query.terms()) {
@@ -161,16 +247,57 @@ final class Homes {
           && Math.floorMod(closedBeat - anchor.lot, turns) < closedBeat - followedBeat) {
         anchor.moveTo(closedRoster);
       }
-      if (anchor != null && owned.get(anchor.zone)) {
+      if (anchor == null) {
+        continue;
+      }
+      String owner = anchor.zone < owners.length ? owners[anchor.zone] : null;
+      String home = owner == null ? null : offers.homeOf(anchor.idHash, owner, isActive);
+      boolean isOwnersOwn = home == null || home.equals(owner);
+      if (owned.get(anchor.zone)) {
+        anchoredHere.add(anchor.query);
+      }
+      anchor.isAtHome = isOwnersOwn ? owned.get(anchor.zone) : self.equals(home);
+      Anchor teller = tellers.get(anchor.family);
+      if (teller == null || anchor.precedence < teller.precedence) {
+        tellers.put(anchor.family, anchor);
+      }
+      if (anchor.isAtHome) {
         queries.add(anchor.query);
         numbers.set(number);
-        anchor.terms.forEach(term -> terms.add(term.key()));
-      } else if (anchor != null && anchor.isAlert && succeeded.get(anchor.zone)) {
+        addTo(terms, anchor);
+      } else if (anchor.isAlert && (isOwnersOwn ? succeeded : owned).get(anchor.zone)) {
         numbers.set(number);
+      }
+    }
+    told.clear();
+    for (Anchor teller : tellers.values()) {
+      if (teller.isAtHome) {
+        addTo(told, teller);
       }
     }
     followedBeat = closedBeat;
     return added;
+  }
+
+  /** Returns the keys of some queries' terms. */
+  LongSet termsOf(BitSet queries) {
+    LongSet keys = new LongOpenHashSet(2 * queries.cardinality());
+    for (int number = queries.nextSetBit(0); number >= 0; number = queries.nextSetBit(number + 1)) {
+      LiveQuery query = registry.withNumber(number);
+      Anchor anchor = number < anchors.length ? anchors[number] : null;
+      if (query != null && anchor != null && anchor.terms == query.terms()) {
+        addTo(keys, anchor);
+      } else if (query != null) {
+        query.terms().forEach(term -> keys.add(term.key()));
+      }
+    }
+    return keys;
+  }
+
+  private static void addTo(LongSet terms, Anchor anchor) {
+    for (long key : anchor.keys) {
+      terms.add(key);
+    }
   }
 
   private BitSet followQueries() {

@@ -74,7 +74,7 @@ public final class Sharing {
 
   /** What a peer on a new link needs first. Amendments alone would mean nothing to it. */
   public List<Frame> greeting(String peer, List<Partial> published) {
-    List<Frame> frames = new ArrayList<>(List.of(answered.subscription(), counts.own()));
+    List<Frame> frames = new ArrayList<>(List.of(answered.subscription(), answered.offer(), counts.own()));
     frames.addAll(subscribers.onNewLink(peer, published));
     return frames;
   }
@@ -102,6 +102,12 @@ public final class Sharing {
         beatUs / catalog.settings().timetable().beatUs(),
         Objects.requireNonNullElse(catalog.rosters().at(beatUs), catalog.rosters().latest()));
     counts.onBeatClosed(now);
+    // An offer counts from the next beat's close until that of the beat after.
+    long offeredUntilUs = now.monotonicUs() + 2 * catalog.settings().timetable().beatUs();
+    if (answered.reviewOffer(
+        peer -> peers.isWithin(peer, SharingTimes.NEAR_ROUND_TRIP_US), offeredUntilUs)) {
+      peers.broadcast(answered.offer());
+    }
   }
 
   /** Brings the subscription up to date, and returns the queries that are newly answered. */

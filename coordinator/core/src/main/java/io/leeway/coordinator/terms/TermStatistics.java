@@ -316,8 +316,9 @@ public final class TermStatistics {
   }
 
   /**
-   * Whether a beat's evidence was sharp enough. Only the first call for a beat counts, since it
-   * comes before any probe.
+   * Whether a beat's evidence was sharp enough. The first call for a beat counts, since it comes
+   * before any probe. A later one counts only if it is the first to say no, as a stricter query's
+   * home may.
    *
    * @param shareOfAllowed its width as a share of what is allowed; NaN if nothing is allowed
    */
@@ -330,6 +331,10 @@ public final class TermStatistics {
       latestWidth = new Width(fitted, shareOfAllowed);
       wasTooWide |= !fitted;
       learn(fitted, shareOfAllowed);
+    } else if (beatUs == measuredUs && latestWidth.fitted() && !fitted) {
+      latestWidth = new Width(false, latestWidth.shareOfAllowed());
+      wasTooWide = true;
+      learn(false, Double.NaN);
     }
   }
 

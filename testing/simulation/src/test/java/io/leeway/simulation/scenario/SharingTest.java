@@ -83,6 +83,60 @@ class SharingTest {
   }
 
   @Test
+  void aNearReaderIsTheHomeUntilItsInterestLapses() {
+    List<Host> owner = answerers(scene.run(BEAT_US), "all");
+    CoordinatorHost idle = withoutAnswers();
+
+    idle.request(api -> api.keepAnswering(Set.of("all")));
+    scene.run(3 * BEAT_US);
+
+    List<Told> told = scene.run(2 * PlanningTimes.BEATS_PER_FULL_PLAN * BEAT_US);
+    assertThat(answerers(told, "all")).containsExactly(idle);
+    assertThat(answersTo("all", told)).allMatch(answer -> answer.status() == Status.BOUNDED);
+    assertThat(idle.coordinatorApi().queriesAtHome()).isEmpty();
+    assertThat(withoutAnswers().coordinatorApi().overview().answers())
+        .containsEntry(Status.BOUNDED, 5);
+    scene.run(SharingTimes.KEEP_READ_US);
+    assertThat(answerers(scene.run(BEAT_US), "all")).isEqualTo(owner);
+  }
+
+  @Test
+  void aFarReaderLeavesTheHomeWhereItIs() {
+    List<Host> owner = answerers(scene.run(BEAT_US), "all");
+    CoordinatorHost idle = withoutAnswers();
+    scene.world.network().impair((from, to) -> from == idle, Conditions.delayed(30_000, 0));
+    scene.run(20 * BEAT_US);
+
+    idle.request(api -> api.keepAnswering(Set.of("all")));
+    scene.run(3 * BEAT_US);
+
+    assertThat(answerers(scene.run(BEAT_US), "all")).containsExactlyInAnyOrder(owner.get(0), idle);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anAlertWhoseReaderIsItsHomeMissesNoBeatWhenEitherOfItsTwoDies(int victim) {
+    scene.put("high", "max(load) > 5000 for 4s within 1");
+    scene.run(2 * BEAT_US);
+    CoordinatorHost idle = withoutAnswers();
+    idle.request(api -> api.keepAnswering(Set.of("high")));
+    scene.run(3 * BEAT_US);
+    List<Host> both = answerers(scene.run(BEAT_US), "high");
+    assertThat(both).hasSize(2).contains(idle);
+
+    long killedUs = scene.nowUs();
+    both.get(victim).kill();
+
+    assertThat(
+            answersTo("high", scene.run(4 * BEAT_US)).stream()
+                .map(Answer::timestampUs)
+                .filter(atUs -> atUs > killedUs)
+                .distinct())
+        .hasSize(4);
+    assertThat(answerers(scene.run(BEAT_US), "high")).hasSize(2);
+  }
+
+  @Test
   void aReadJustAfterItsInterestHasLapsedGivesThePresentBeat() {
     CoordinatorHost idle = withoutAnswers();
     scene.runPastBeat(BEAT_US - 100_000);
@@ -112,12 +166,16 @@ class SharingTest {
         .allMatch(one -> one.answer().status() == Status.BOUNDED);
   }
 
-  @Test
-  void theHomeHasTheOthersProbeForATighterBound() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theHomeHasTheOthersProbeForATighterBound(boolean isAReader) {
     for (String site : List.of("a", "b", "c", "d")) {
       IntStream.range(0, 4).forEach(number -> scene.startRun(site + "-steady" + number, site, 1));
     }
     scene.put("steady", "sum(load{run='r1'}) within 50%");
+    if (isAReader) {
+      withoutAnswers().request(api -> api.keepAnswering(Set.of("steady")));
+    }
     scene.run(10 * BEAT_US);
     scene.runPastBeat(BEAT_US - 50_000);
 
