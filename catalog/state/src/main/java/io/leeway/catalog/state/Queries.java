@@ -34,6 +34,10 @@ final class Queries {
   private final SortedMap<String, StandingQuery> byId = new TreeMap<>();
 
   private final SortedMap<String, StandingQuery> questions = new TreeMap<>();
+
+  /** The queries and the questions again, since every answer is held against the catalog's. */
+  private final Map<String, StandingQuery> everyById = new HashMap<>();
+
   private final SortedMap<String, StandingQuery> alertsAndRankings = new TreeMap<>();
   private final Map<String, Integer> countByOwner = new HashMap<>();
   private final Map<String, Query> frequent = new HashMap<>();
@@ -102,8 +106,7 @@ final class Queries {
   }
 
   @Nullable StandingQuery queryOrQuestion(String id) {
-    StandingQuery query = byId.get(id);
-    return query == null ? questions.get(id) : query;
+    return everyById.get(id);
   }
 
   /** Whether there is such a query, and it is no alert's ranking. */
@@ -181,6 +184,7 @@ final class Queries {
     StandingQuery query = compiled(written);
     remove(query.id());
     (query.isQuestion() ? questions : byId).put(query.id(), query);
+    everyById.put(query.id(), query);
     if (!query.isQuestion() && (query.query().alert() != null || query.isAlertRanking())) {
       alertsAndRankings.put(query.id(), query);
     }
@@ -205,6 +209,7 @@ final class Queries {
     redate(byId, revision, sinceUs);
     redate(questions, revision, sinceUs);
     redate(alertsAndRankings, revision, sinceUs);
+    redate(everyById, revision, sinceUs);
   }
 
   private void redate(Map<String, StandingQuery> some, long revision, long sinceUs) {
@@ -220,6 +225,7 @@ final class Queries {
   void remove(String id) {
     alertsAndRankings.remove(id);
     StandingQuery old = (questions.containsKey(id) ? questions : byId).remove(id);
+    everyById.remove(id);
     if (old != null) {
       countReader(old, -1);
       countByOwner.computeIfPresent(old.owner(), (owner, count) -> count > 1 ? count - 1 : null);

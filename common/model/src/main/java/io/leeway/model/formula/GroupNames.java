@@ -43,9 +43,9 @@ final class GroupNames {
     this.keys = keys;
     this.naming = naming;
     long steps = 1;
+    int labelsOfEach = keys.size() == 0 ? 0 : keys.key(0).size();
     for (int place = 0; place < keys.size(); place++) {
-      Key key = keys.key(place);
-      steps += Labels.stepsToRead(keys.key(0).values().size(), key.length());
+      steps += Labels.stepsToRead(labelsOfEach, keys.key(place).length());
     }
     this.stepsToRead = steps;
   }
@@ -90,8 +90,9 @@ final class GroupNames {
     if (others == this) {
       return place;
     }
-    return naming != null && naming == others.naming
-        ? keys.find(others.key(place))
-        : placeOf(others.get(place));
+    if (naming == null || naming != others.naming) {
+      return placeOf(others.get(place));
+    }
+    return keys.sharesKeysWith(others.keys) ? place : keys.find(others.key(place));
   }
 }

@@ -87,8 +87,10 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells)
     Map<Labels, Sample> quantiles = new HashMap<>();
     List<String> labels = labels();
     for (CellSum sum : CellSum.byHistogram(buckets.size(), buckets::key, buckets::sample)) {
-      boolean exists =
-          sum.places().intStream().anyMatch(at -> buckets.sample(at).exists() == Truth.TRUE);
+      boolean exists = false;
+      for (int index = 0; index < sum.places().size() && !exists; index++) {
+        exists = buckets.sample(sum.places().getInt(index)).exists() == Truth.TRUE;
+      }
       quantiles.put(
           buckets.labels(sum.places().getInt(0)).only(labels),
           quantileOf(
@@ -106,7 +108,9 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells)
   @Override
   public List<String> labels() {
     String ofBuckets = bucketLabel(operand.labels());
-    return operand.labels().stream().filter(label -> !label.equals(ofBuckets)).toList();
+    List<String> others = new ArrayList<>(operand.labels());
+    others.remove(ofBuckets);
+    return List.copyOf(others);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.leeway.model.keyed;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -38,11 +39,16 @@ public final class KeyedSummary {
   /** For each cell: its two ends, its sure holders and its possible holders. */
   private final double[] cells;
 
-  private volatile @Nullable Map<Key, Integer> cellByKey;
+  /** An open hash table of the cells plus one, in which zero marks a free slot. */
+  private volatile int @Nullable [] index;
 
   private KeyedSummary(int size) {
-    this.keys = new Key[size];
-    this.cells = new double[4 * (size + 1)];
+    this(new Key[size]);
+  }
+
+  private KeyedSummary(Key[] keys) {
+    this.keys = keys;
+    this.cells = new double[4 * (keys.length + 1)];
   }
 
   /** Takes what any other key may be, or null if no server has another. */
@@ -148,7 +154,9 @@ public final class KeyedSummary {
   /** Returns a key's cell, which is the rest if it is not listed. The first call makes an index. */
   public int find(Key key) {
     if (size() > FEW_KEYS) {
-      return index().getOrDefault(key, rest());
+      int[] slots = index();
+      int slot = slotOf(key, slots);
+      return slots[slot] == 0 ? rest() : slots[slot] - 1;
     }
     int cell = 0;
     while (cell < size() && !keys[cell].equals(key)) {
@@ -185,7 +193,40 @@ public final class KeyedSummary {
 
   /** Returns the same summary without the keys that no server has. Its rest then covers them. */
   public KeyedSummary withPossibleKeys() {
-    return only(cell -> possibly(cell) > 0);
+    for (int cell = 0; cell < size(); cell++) {
+      if (possibly(cell) == 0) {
+        return only(other -> possibly(other) > 0);
+      }
+    }
+    return this;
+  }
+
+  /** Returns whether both are known to list the same keys in the same cells. */
+  public boolean sharesKeysWith(KeyedSummary other) {
+    return keys == other.keys;
+  }
+
+  /**
+   * Returns its values together with those of some other servers, which may have any keys. It is
+   * what a {@link Combiner} makes of the two, but it looks no key up.
+   *
+   * @param others what those servers give to each key. The combination must not keep servers apart
+   */
+  public KeyedSummary withUnlisted(Combination how, KeyedValue others) {
+    KeyedSummary both = new KeyedSummary(keys);
+    for (int cell = 0; cell <= size(); cell++) {
+      double lo = others.lo();
+      double hi = others.hi();
+      if (possibly(cell) > 0) {
+        lo = how.lower(lo(cell), others.lo());
+        hi = how.upper(hi(cell), others.hi());
+        lo = Math.min(surely(cell) == 0 ? Math.min(lo, others.lo()) : lo, lo(cell));
+        hi = Math.max(surely(cell) == 0 ? Math.max(hi, others.hi()) : hi, hi(cell));
+      }
+      int holders = Math.min(KeyedValue.MAX_HOLDERS, possibly(cell) + others.possibly());
+      both.set(cell, lo + 0.0, hi + 0.0, surely(cell), holders);
+    }
+    return both;
   }
 
   /** Returns the same summary with only some cells listed. Its rest covers the others too. */
@@ -205,6 +246,23 @@ public final class KeyedSummary {
       } else if (possibly(from) > 0) {
         fewer.widenRest(lo(from), hi(from), possibly(from));
       }
+    }
+    return fewer;
+  }
+
+  /**
+   * Returns some cells with the same rest, which then <i>does not</i> cover the others.
+   *
+   * @param alike what this gave for a summary that shares these keys, or null
+   */
+  public KeyedSummary keepingOnly(IntList kept, @Nullable KeyedSummary alike) {
+    KeyedSummary fewer = new KeyedSummary(alike == null ? new Key[kept.size()] : alike.keys);
+    for (int cell = 0; cell <= kept.size(); cell++) {
+      int from = cell < kept.size() ? kept.getInt(cell) : rest();
+      if (alike == null && from < size()) {
+        fewer.keys[cell] = keys[from];
+      }
+      fewer.set(cell, lo(from), hi(from), surely(from), possibly(from));
     }
     return fewer;
   }
@@ -247,15 +305,24 @@ public final class KeyedSummary {
     cells[4 * cell + 3] = possibly;
   }
 
-  private Map<Key, Integer> index() {
-    Map<Key, Integer> index = cellByKey;
-    if (index == null) {
-      index = new HashMap<>(2 * size());
-      for (int cell = 0; cell < size(); cell++) {
-        index.putIfAbsent(keys[cell], cell);
+  private int[] index() {
+    int[] slots = index;
+    if (slots == null) {
+      slots = new int[4 * Integer.highestOneBit(size())];
+      for (int cell = size() - 1; cell >= 0; cell--) {
+        slots[slotOf(keys[cell], slots)] = cell + 1;
       }
-      cellByKey = index;
+      index = slots;
     }
-    return index;
+    return slots;
+  }
+
+  /** Returns the slot that has a key, or else the free one that it would have. */
+  private int slotOf(Key key, int[] slots) {
+    int slot = key.scatter() & (slots.length - 1);
+    while (slots[slot] != 0 && !keys[slots[slot] - 1].equals(key)) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    return slot;
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.model.profile;
 
+import org.jspecify.annotations.Nullable;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Zone;
@@ -24,6 +25,9 @@ final class HolderIndex {
 
   private record Kind(List<Profile> profiles, List<Profile> former, MemberMetrics gauges) {}
 
+  /** All that the kind of a server with no former profile follows from, which is quicker to find. */
+  private record Plain(Profile listed, MemberMetrics gauges) {}
+
   private final Zone zone;
   private final Map<Kind, BitSet> byKind = new HashMap<>();
   private final Set<String> labels = new HashSet<>();
@@ -38,12 +42,17 @@ final class HolderIndex {
   HolderIndex(Zone zone, ZoneProfiles profiles) {
     this.zone = zone;
     this.profiles = profiles;
+    Map<Plain, BitSet> byPlain = new HashMap<>();
     for (int position = 0; position < zone.slots(); position++) {
       Member member = zone.occupant(position);
       if (member != null) {
-        Kind kind =
-            new Kind(profilesOf(member, profiles), formerOf(member, profiles), member.metrics());
-        byKind.computeIfAbsent(kind, first -> new BitSet()).set(position);
+        ProfileRecord known = profiles.of(member.id());
+        BitSet alike =
+            known == null || !known.former().isEmpty()
+                ? positionsOf(member, known)
+                : byPlain.computeIfAbsent(
+                    new Plain(known.listed().withoutValues(), member.metrics()), first -> positionsOf(member, known));
+        alike.set(position);
       }
     }
     for (Kind kind : byKind.keySet()) {
@@ -127,16 +136,17 @@ final class HolderIndex {
     return found;
   }
 
-  private static List<Profile> formerOf(Member member, ZoneProfiles profiles) {
-    ProfileRecord known = profiles.of(member.id());
-    return known == null
-        ? List.of()
-        : known.profiles().skip(1).map(Profile::withoutValues).toList();
+  private BitSet positionsOf(Member member, @Nullable ProfileRecord known) {
+    Kind kind = new Kind(profilesOf(member, known), formerOf(known), member.metrics());
+    return byKind.computeIfAbsent(kind, first -> new BitSet());
+  }
+
+  private static List<Profile> formerOf(@Nullable ProfileRecord known) {
+    return known == null ? List.of() : known.profiles().skip(1).map(Profile::withoutValues).toList();
   }
 
   /** An agent with no inputs sends no profile, since the roster already lists its gauges. */
-  private static List<Profile> profilesOf(Member member, ZoneProfiles profiles) {
-    ProfileRecord known = profiles.of(member.id());
+  private static List<Profile> profilesOf(Member member, @Nullable ProfileRecord known) {
     if (known != null) {
       return known.current().map(Profile::withoutValues).toList();
     }

@@ -1,5 +1,6 @@
 package io.leeway.model.roster;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.metric.Metric;
@@ -449,6 +450,26 @@ public final class Zone {
   }
 
   /** Finds an id in {@link #slotsById}, and answers as {@link Arrays#binarySearch} does. */
+  /** Shows the ids of some members in their order, for as long as the visitor returns true. */
+  public void visitIds(Positions members, Predicate<String> visitor) {
+    if (members.size() <= size() / SHARE_THAT_IS_FEW / SHARE_THAT_IS_FEW + 1) {
+      String[] ids = new String[members.size()];
+      Arrays.setAll(ids, index -> member(members.get(index)).id());
+      Arrays.sort(ids);
+      for (int index = 0; index < ids.length && visitor.test(ids[index]); ) {
+        index++;
+      }
+      return;
+    }
+    BitSet wanted = new BitSet(slots());
+    members.addTo(wanted);
+    for (int slot : slotsById) {
+      if (wanted.get(slot) && !visitor.test(member(slot).id())) {
+        return;
+      }
+    }
+  }
+
   private int rankOf(String id) {
     int low = 0;
     int high = size() - 1;

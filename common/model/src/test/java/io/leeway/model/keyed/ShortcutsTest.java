@@ -32,6 +32,22 @@ class ShortcutsTest {
   }
 
   @Test
+  void serversWithAnyKeysAreAddedAsACombinerAddsThem() {
+    for (Combination how : List.of(Combination.SUM, Combination.MAX, Combination.MIN)) {
+      for (int trial = 0; trial < 1_000; trial++) {
+        KeyedSummary row = anyRow();
+        int lo = random.nextInt(-2, 3);
+        KeyedValue others = new KeyedValue(Key.NONE, lo, lo + random.nextInt(5), 0, 2);
+        Combiner both = new Combiner(how);
+        both.add(row);
+        both.add(new KeyedSummary(List.of(), others));
+
+        assertThat(row.withUnlisted(how, others)).isEqualTo(both.uncut());
+      }
+    }
+  }
+
+  @Test
   void aQuantileIsTheSameOnceTheOtherBinsAreJoined() {
     for (int trial = 0; trial < 1_000; trial++) {
       Combiner counts = new Combiner(Combination.DISTRIBUTION);

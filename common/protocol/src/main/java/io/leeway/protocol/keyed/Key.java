@@ -243,7 +243,7 @@ public final class Key implements Comparable<Key> {
   /**
    * Returns a hash that differs from process to process. Only the speed of a search rests on it.
    */
-  int scatter() {
+  public int scatter() {
     return scatter;
   }
 

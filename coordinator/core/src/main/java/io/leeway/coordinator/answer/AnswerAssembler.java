@@ -62,7 +62,12 @@ public final class AnswerAssembler {
   }
 
   private boolean hasListedData(List<Part> parts, int term) {
-    return parts.stream().anyMatch(part -> part.evaluation().hasData(indexIn(part.labels(), term)));
+    for (Part part : parts) {
+      if (part.evaluation().hasData(indexIn(part.labels(), term))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** For an instant whose roster and queries are confirmed. */
@@ -118,9 +123,10 @@ public final class AnswerAssembler {
 
   /** Whether every term that the query needs has data in some group. */
   private boolean hasData(List<Part> parts) {
-    boolean any =
-        standing.query().manner().allowsNoSeries()
-            || parts.stream().anyMatch(part -> !part.evaluation().values().isEmpty());
+    boolean any = standing.query().manner().allowsNoSeries();
+    for (int index = 0; index < parts.size() && !any; index++) {
+      any = !parts.get(index).evaluation().values().isEmpty();
+    }
     for (int term = 0; term < expression.uses().size(); term++) {
       boolean has = unlistedData.get(term) || hasListedData(parts, term);
       if (!has && expression.uses().get(term).need() == Need.REQUIRED) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import org.jspecify.annotations.Nullable;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
@@ -16,7 +17,41 @@ import java.util.Map;
 public final class FillingWindows {
   private record Place(int zone, String metric) {}
 
-  private Map<Place, Part> filling = Map.of();
+  /** The members that some answers lack, by place. The queries of a shared term have the same. */
+  static final class Filling {
+    private static final Filling NOBODY = new Filling(List.of());
+
+    private final Map<Place, Part> byPlace;
+
+    /** It stands for this in a later one, which must not keep all the earlier ones alive. */
+    private final Object token = new Object();
+
+    private @Nullable Object comparedWith;
+    private boolean hadNewcomer;
+
+    Filling(List<Part> parts) {
+      byPlace = new HashMap<>(2 * parts.size());
+      for (Part part : parts) {
+        Place place = new Place(part.zone().number(), part.assumed().name());
+        byPlace.merge(place, part, FillingWindows::union);
+      }
+    }
+
+    /** Returns whether any member has begun to fill its windows since an earlier answer. */
+    private boolean hasNewcomerSince(Filling before) {
+      if (comparedWith != before.token) {
+        comparedWith = before.token;
+        hadNewcomer = false;
+        for (Map.Entry<Place, Part> some : byPlace.entrySet()) {
+          Part earlier = before.byPlace.get(some.getKey());
+          hadNewcomer = hadNewcomer || earlier == null || !includes(earlier, some.getValue());
+        }
+      }
+      return hadNewcomer;
+    }
+  }
+
+  private Filling filling = Filling.NOBODY;
   private long untilUs;
 
   /**
@@ -27,12 +62,14 @@ public final class FillingWindows {
   public Answer dated(Answer answer, long reachUs) {
     Coverage coverage = answer.result().coverage();
     if (reachUs == 0 || coverage.isComplete()) {
-      filling = Map.of();
+      filling = Filling.NOBODY;
       return answer;
     } else if (coverage.missing().reason() != Reason.WARMING_UP) {
       return answer;
     }
-    if (follow(coverage.missing().parts()) || untilUs < answer.timestampUs()) {
+    Filling before = filling;
+    filling = coverage.missing().filling();
+    if (filling.hasNewcomerSince(before) || untilUs < answer.timestampUs()) {
       untilUs = answer.expiresUs() + reachUs;
     }
     return new Answer(
@@ -43,20 +80,6 @@ public final class FillingWindows {
         answer.result().withCoverage(coverage.fillingUntil(untilUs)),
         answer.groups(),
         answer.unlisted());
-  }
-
-  /** Takes the members that are filling now, and returns whether any has just begun to. */
-  private boolean follow(List<Part> parts) {
-    Map<Place, Part> before = filling;
-    filling = new HashMap<>();
-    boolean hasNewcomer = false;
-    for (Part part : parts) {
-      Place place = new Place(part.zone().number(), part.assumed().name());
-      Part earlier = before.get(place);
-      hasNewcomer = hasNewcomer || earlier == null || !includes(earlier, part);
-      filling.merge(place, part, FillingWindows::union);
-    }
-    return hasNewcomer;
   }
 
   /** A server keeps its position in every version of its zone, but may have left it to another. */

@@ -422,7 +422,12 @@ final class FormulaResult {
   }
 
   private boolean isAnyBlank() {
-    return operands.stream().anyMatch(Operand::isBlank);
+    for (int term = 0; term < operands.size(); term++) {
+      if (operands.get(term).isBlank()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** It is bounded if there is certainly no other group. */

@@ -147,6 +147,7 @@ public final class MissingMembers {
   private volatile @Nullable List<MissingMembers> byDifferingReason;
   private volatile @Nullable Set<String> sources;
   private @Nullable Servers @Nullable [] servers;
+  private FillingWindows.@Nullable Filling filling;
   private @Nullable Overlap lastOverlap;
   private @Nullable Recount lastRecount;
 
@@ -205,7 +206,7 @@ public final class MissingMembers {
 
   /** Of values that have no member in common. */
   public static MissingMembers ofDisjoint(List<MissingMembers> all) {
-    List<MissingMembers> some = new ArrayList<>();
+    List<MissingMembers> some = new ArrayList<>(0);
     int count = 0;
     int later = 0;
     boolean hasLater = false;
@@ -261,6 +262,13 @@ public final class MissingMembers {
   /** Returns whether any server is heard, but does not know its value. */
   public boolean isAnyLiving() {
     return (reasons() & LIVING) != 0;
+  }
+
+  FillingWindows.Filling filling() {
+    if (filling == null) {
+      filling = new FillingWindows.Filling(parts());
+    }
+    return filling;
   }
 
   private Servers serversAt(int index, @Nullable Reason reason) {
@@ -320,12 +328,7 @@ public final class MissingMembers {
       for (Iterator<Part> rest = list(MAX_NAMES).iterator();
           rest.hasNext() && first.size() < MAX_NAMES; ) {
         Part part = rest.next();
-        String[] ids = new String[part.sources().size()];
-        Arrays.setAll(ids, part::id);
-        Arrays.sort(ids);
-        for (int index = 0; index < ids.length && first.size() < MAX_NAMES; index++) {
-          first.add(ids[index]);
-        }
+        part.zone().visitIds(part.sources(), id -> !first.add(id) || first.size() < MAX_NAMES);
       }
       known = List.copyOf(first);
       names = known;

@@ -51,7 +51,8 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
   static List<Operand> ofAll(List<TermResult> terms, Expression expression) {
     List<Operand> operands = new ArrayList<>(terms.size());
     for (int index = 0; index < terms.size(); index++) {
-      operands.add(of(terms.get(index), expression, index));
+      TermResult term = terms.get(index);
+      operands.add(of(index == 0 ? Contenders.of(term, expression) : term, expression, index));
     }
     return expression.isPlain() && !expression.isOfGauges() && terms.size() > 1
         ? withZerosOfEmptyGroups(operands, expression)

@@ -119,7 +119,7 @@ public final class Silence {
   public static Silence ofOwnMembers(
       Query query,
       List<TermResult> terms,
-      List<Function<Zone, Question>> questions,
+      IntFunction<Function<Zone, Question>> questions,
       Map<Term, Pick> picks,
       Supplier<List<Witnesses>> witnesses) {
     IntFunction<Origin> own =
@@ -128,7 +128,7 @@ public final class Silence {
                 Role.OWN,
                 terms.get(index).missingMembers(),
                 query.expression().terms().get(index),
-                questions.get(index),
+                questions.apply(index),
                 terms.get(index).lastReported().byServer(),
                 UnaryOperator.identity());
     return new Silence(

@@ -77,8 +77,12 @@ final class AwaitedMembers {
   }
 
   boolean isAnyAwaited(LiveQuery query, Roster roster) {
-    return query.terms().stream()
-        .anyMatch(term -> term.existsIn(roster) && !areAllAccountedFor(term, roster));
+    for (LiveTerm term : query.terms()) {
+      if (term.existsIn(roster) && !areAllAccountedFor(term, roster)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether some members' coordinator has spoken for their zone without knowing of the query. */

@@ -390,13 +390,11 @@ public final class QueryEvaluator {
     try {
       AnswerBuilder.Draft draft = builder.of(standing, groups, meter);
       if (standing.query().alert() != null) {
-        registry
-            .time()
-            .recordFiring(
-                standing,
-                draft.answer().groups().stream()
-                    .filter(group -> group.result().alert() == AlertState.FIRING)
-                    .count());
+        int firing = 0;
+        for (Answer.Group group : draft.answer().groups()) {
+          firing += group.result().alert() == AlertState.FIRING ? 1 : 0;
+        }
+        registry.time().recordFiring(standing, firing);
       }
       return draft;
     } finally {

@@ -710,7 +710,7 @@ public final class Certifier {
       return Silence.ofOwnMembers(
           asked,
           terms,
-          group.terms().stream().map(ResolvedTerm::questions).toList(),
+          index -> group.terms().get(index).questions(),
           picksOf(group, asked),
           () ->
               group.terms().stream()

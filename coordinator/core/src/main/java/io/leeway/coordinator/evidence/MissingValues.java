@@ -30,7 +30,7 @@ final class MissingValues {
 
   private final ResolvedTerm term;
   private final Summariser summariser;
-  private final Map<Assumed, Integer> membersByRange = new LinkedHashMap<>();
+  private final Map<Assumed, Integer> membersByRange = new LinkedHashMap<>(2);
 
   MissingValues(ResolvedTerm term, Summariser summariser) {
     this.summariser = summariser;
@@ -98,7 +98,11 @@ final class MissingValues {
     List<KeyedSummary> parts = new ArrayList<>(1 + membersByRange.size());
     parts.add(reported);
     membersByRange.forEach((assumed, members) -> parts.add(summaryOf(assumed, members)));
-    return summariser.combine(term.question().combination(), parts).withPossibleKeys();
+    Combination combination = term.question().combination();
+    KeyedValue ofAnyKey = parts.size() == 2 ? parts.get(1).unlisted() : null;
+    return ofAnyKey != null && !combination.keepsServersApart()
+        ? reported.withUnlisted(combination, ofAnyKey)
+        : summariser.combine(combination, parts).withPossibleKeys();
   }
 
   private KeyedSummary quantileWith(KeyedSummary reported, Quantile quantile) {

@@ -168,6 +168,11 @@ public class ResolvedTerm {
     return membership;
   }
 
+  /** Returns the metric that its members must be able to have. */
+  final String metricOfMembers() {
+    return metricOfMembers;
+  }
+
   /** Returns what relays are asked of the members that have all that it names. */
   public final Question question() {
     return question;
@@ -199,7 +204,8 @@ public class ResolvedTerm {
 
   /** How many sources its selector picks that are in maintenance or do not have its metric. */
   final int countExcluded(Roster in) {
-    return membership.resolve(in).members() - resolveMembers(in).members();
+    MemberSet selected = membership.resolve(in);
+    return selected.members() - selected.countingFor(metricOfMembers).members();
   }
 
   /**

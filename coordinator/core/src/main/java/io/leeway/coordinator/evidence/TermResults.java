@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import io.leeway.model.roster.MemberSetCache;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
@@ -39,6 +41,8 @@ final class TermResults {
   /** The same ranges are assumed for all terms of one kind. */
   private record Kind(List<Metric> metrics, boolean ofSeries) {}
 
+  private record Members(MemberSetCache ofSelector, String withMetric) {}
+
   private final long instantUs;
   private final Roster roster;
   private final Roster next;
@@ -46,7 +50,8 @@ final class TermResults {
   private final PartialMerger merger;
   private final CommonRanges commonRanges;
   private final AbsentZones absentZones;
-  private final Map<ResolvedTerm, TermResult> results = new HashMap<>();
+  private final Map<ResolvedTerm, TermResult> results = new Object2ObjectOpenHashMap<>();
+  private final Map<Members, Positions> runsByMembers = new HashMap<>();
   private final Map<Kind, AssumedRanges> assumedByKind = new HashMap<>();
   private @Nullable KnownReports lastReports;
 
@@ -71,12 +76,16 @@ final class TermResults {
   }
 
   TermResult of(ResolvedTerm term) {
-    return results.computeIfAbsent(
-        term, absent -> complete(term, summaryOf(term), MissingMembers.NONE));
+    TermResult result = results.get(term);
+    if (result == null) {
+      MemberSet scope = term.resolveMembers(roster);
+      result = complete(term, scope, summaryOf(term, scope), MissingMembers.NONE);
+      results.put(term, result);
+    }
+    return result;
   }
 
-  private TermSummary summaryOf(ResolvedTerm term) {
-    MemberSet scope = term.resolveMembers(roster);
+  private TermSummary summaryOf(ResolvedTerm term, MemberSet scope) {
     TermSummary merged = merger.mergeNamingAll(term, scope);
     return term.isOfLeases
         ? LeaseSeries.of(term.term(), scope.slicesIn(merger.coveredZones()), merged)
@@ -85,7 +94,7 @@ final class TermResults {
 
   /** The same with some more missing members, of which nothing is assumed. */
   TermResult withGuests(ResolvedTerm term, MissingMembers guests) {
-    return guests.count() == 0 ? of(term) : complete(term, of(term).summary(), guests);
+    return guests.count() == 0 ? of(term) : complete(term, term.resolveMembers(roster), of(term).summary(), guests);
   }
 
   /** Returns the undescribed runs that one term misses, of servers that another does not. */
@@ -103,6 +112,16 @@ final class TermResults {
     return new MissingMembers(runs.size(), parts);
   }
 
+  /** Many terms have one selector, and so miss the same runs. */
+  private Positions runsMissedBy(ResolvedTerm term) {
+    if (undescribed.zone().size() == 0) {
+      return Positions.NONE;
+    }
+    return runsByMembers.computeIfAbsent(
+        new Members(term.membership(), term.metricOfMembers()),
+        first -> undescribed.missedBy(term.term()));
+  }
+
   private static Reason reasonOf(boolean isDuplicate) {
     return isDuplicate ? Reason.DUPLICATE_SOURCE : Reason.NOT_ENROLLED;
   }
@@ -115,9 +134,9 @@ final class TermResults {
     MemberSet scope = term.resolveMembers(roster);
     int listed = merged.reporting() + merged.givenUp();
     boolean lacksNobody =
-        merged.reporting() == scope.members() && undescribed.missedBy(term.term()).size() == 0;
+        merged.reporting() == scope.members() && runsMissedBy(term).size() == 0;
     boolean fits = lacksNobody || listed == scope.membersIn(merger.coveredZones());
-    return fits ? complete(term, merged, MissingMembers.NONE) : null;
+    return fits ? complete(term, scope, merged, MissingMembers.NONE) : null;
   }
 
   /** Completes such a summary whoever it lacks, as if all of them were in their usual range. */
@@ -145,9 +164,8 @@ final class TermResults {
    * Adds the members that the summary lists as absent, those in zones that it does not cover, the
    * undescribed runs and the guests.
    */
-  private TermResult complete(ResolvedTerm term, TermSummary summary, MissingMembers guests) {
-    MemberSet scope = term.resolveMembers(roster);
-    Positions pending = undescribed.missedBy(term.term());
+  private TermResult complete(ResolvedTerm term, MemberSet scope, TermSummary summary, MissingMembers guests) {
+    Positions pending = runsMissedBy(term);
     int members = scope.members() - summary.withNone() + pending.size() + guests.count();
     int missing = members - summary.reporting();
     MissingValues values = new MissingValues(term, merger.summariser());
@@ -333,8 +351,11 @@ final class TermResults {
 
   /** Only a new term is warming up where it has no tally. Any other's zone is late. */
   private List<Absence> blamingLateZones(ResolvedTerm term, List<Absence> absences) {
-    if (absences.stream().noneMatch(Absence::areUntallied)
-        || term.sinceUs() >= instantUs - AnswerTimes.NEW_TERM_US) {
+    boolean isAnyUntallied = false;
+    for (Absence absence : absences) {
+      isAnyUntallied |= absence.areUntallied();
+    }
+    if (!isAnyUntallied || term.sinceUs() >= instantUs - AnswerTimes.NEW_TERM_US) {
       return absences;
     }
     return absences.stream()
@@ -351,7 +372,7 @@ final class TermResults {
     List<Absence> absences = new ArrayList<>(summary.absences());
     absences.removeIf(Absence::haveNone);
     boolean awaited = absentZones == AbsentZones.AWAITED;
-    for (Slice slice : scope.slicesIn(uncovered)) {
+    for (Slice slice : uncovered.isEmpty() ? List.<Slice>of() : scope.slicesIn(uncovered)) {
       int zone = slice.zone().number();
       absences.add(
           slice.zone().isOfUnenrolled()

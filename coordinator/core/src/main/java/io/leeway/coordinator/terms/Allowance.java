@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import java.util.Iterator;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.model.keyed.KeyedSummary;
@@ -79,10 +80,13 @@ public record Allowance(Map<Key, HalfWidth> byKey) {
   private int widestCellOf(KeyedSummary values) {
     int widest = -1;
     double most = 0;
-    for (int cell = 0; cell < values.size() && !byKey.isEmpty(); cell++) {
-      double allowed = widthOf(values, cell);
+    // A ranking has many more values than allowances.
+    Iterator<Key> keys = byKey.size() < values.size() / 2 ? byKey.keySet().iterator() : null;
+    for (int index = 0; keys == null ? index < values.size() : keys.hasNext(); index++) {
+      int cell = keys == null ? index : values.find(keys.next());
+      double allowed = cell == values.rest() ? 0 : widthOf(values, cell);
       double share = (values.hi(cell) - values.lo(cell)) / allowed;
-      if (allowed > 0 && (widest < 0 || share > most)) {
+      if (allowed > 0 && (widest < 0 || share > most || (share == most && cell < widest))) {
         widest = cell;
         most = share;
       }
