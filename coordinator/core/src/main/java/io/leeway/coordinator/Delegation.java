@@ -98,6 +98,11 @@ final class Delegation implements EvaluatedQueries {
     return answered.isHomeOf(term);
   }
 
+  @Override
+  public boolean tellsOf(LiveTerm term) {
+    return answered.tellsOf(term);
+  }
+
   /** Returns a bit for each evaluator that needs the rows of the term with this key. */
   int lotsOfTerm(long key) {
     return lots.ofTerm(key);
@@ -230,6 +235,7 @@ final class Delegation implements EvaluatedQueries {
           new EvaluatorShare.Orders(
               idsOf(evaluator.answered),
               idsOf(both(ofLot, atHome)),
+              idsOf(both(ofLot, answered.telling())),
               idsOf(both(ofLot, orderedShed)),
               orderedTuningAll);
       evaluator.post(one -> one.onOrders(orders));

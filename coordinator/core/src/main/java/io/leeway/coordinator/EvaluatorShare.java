@@ -1,7 +1,6 @@
 package io.leeway.coordinator;
 
 import io.leeway.coordinator.share.EvaluatedQueries;
-import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -14,16 +13,23 @@ final class EvaluatorShare implements EvaluatedQueries {
    * What the coordinator says of them, by their ids.
    *
    * @param atHome those of which the coordinator is the home
+   * @param telling those of them on whose terms it sends the routine feedback
    * @param tunesAll whether it plans and probes by its own results of the others too
    */
-  record Orders(List<String> answered, List<String> atHome, List<String> shed, boolean tunesAll) {
-    static final Orders NONE = new Orders(List.of(), List.of(), List.of(), false);
+  record Orders(
+      List<String> answered,
+      List<String> atHome,
+      List<String> telling,
+      List<String> shed,
+      boolean tunesAll) {
+    static final Orders NONE = new Orders(List.of(), List.of(), List.of(), List.of(), false);
   }
 
   private final TermRegistry registry;
   private Orders orders = Orders.NONE;
   private BitSet answered = new BitSet();
   private BitSet atHome = new BitSet();
+  private BitSet telling = new BitSet();
 
   EvaluatorShare(TermRegistry registry) {
     this.registry = registry;
@@ -34,6 +40,7 @@ final class EvaluatorShare implements EvaluatedQueries {
     orders = next;
     answered = numbersOf(next.answered());
     atHome = numbersOf(next.atHome());
+    telling = numbersOf(next.telling());
     registry.setShed(numbersOf(next.shed()));
   }
 
@@ -41,6 +48,7 @@ final class EvaluatorShare implements EvaluatedQueries {
   void forgetDeleted() {
     answered.and(registry.numbers());
     atHome.and(registry.numbers());
+    telling.and(registry.numbers());
   }
 
   @Override
@@ -61,27 +69,23 @@ final class EvaluatorShare implements EvaluatedQueries {
   @Override
   public boolean needs(long key) {
     LiveTerm term = registry.withKey(key);
-    return term != null && isReadBy(term, answered);
+    return term != null && term.isReadByAnyOf(answered);
   }
 
   @Override
   public boolean isHomeOf(LiveTerm term) {
-    return orders.tunesAll() || isReadBy(term, atHome);
+    return orders.tunesAll() || term.isReadByAnyOf(atHome);
+  }
+
+  @Override
+  public boolean tellsOf(LiveTerm term) {
+    return orders.tunesAll() || term.isReadByAnyOf(telling);
   }
 
   /** Returns whether the other coordinators, and not only this one, are sent feedback on a term. */
   boolean tellsPeersOf(long key) {
     LiveTerm term = registry.withKey(key);
-    return term != null && isReadBy(term, atHome);
-  }
-
-  private static boolean isReadBy(LiveTerm term, BitSet queries) {
-    for (LiveGroup group : term.groups()) {
-      if (queries.get(group.query().number())) {
-        return true;
-      }
-    }
-    return false;
+    return term != null && term.isReadByAnyOf(atHome);
   }
 
   private BitSet numbersOf(List<String> ids) {

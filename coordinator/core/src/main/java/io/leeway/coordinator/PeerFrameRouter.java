@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.frame.HomeOffer;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.cluster.Health;
@@ -11,6 +10,7 @@ import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.frame.HomeOffer;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.coordinator.frame.PeerMoves;
 import io.leeway.coordinator.frame.StatisticsReply;

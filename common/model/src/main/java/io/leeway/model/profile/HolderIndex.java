@@ -1,6 +1,5 @@
 package io.leeway.model.profile;
 
-import org.jspecify.annotations.Nullable;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Zone;
@@ -25,7 +24,9 @@ final class HolderIndex {
 
   private record Kind(List<Profile> profiles, List<Profile> former, MemberMetrics gauges) {}
 
-  /** All that the kind of a server with no former profile follows from, which is quicker to find. */
+  /**
+   * All that the kind of a server with no former profile follows from, which is quicker to find.
+   */
   private record Plain(Profile listed, MemberMetrics gauges) {}
 
   private final Zone zone;
@@ -51,7 +52,8 @@ final class HolderIndex {
             known == null || !known.former().isEmpty()
                 ? positionsOf(member, known)
                 : byPlain.computeIfAbsent(
-                    new Plain(known.listed().withoutValues(), member.metrics()), first -> positionsOf(member, known));
+                    new Plain(known.listed().withoutValues(), member.metrics()),
+                    first -> positionsOf(member, known));
         alike.set(position);
       }
     }
@@ -142,7 +144,9 @@ final class HolderIndex {
   }
 
   private static List<Profile> formerOf(@Nullable ProfileRecord known) {
-    return known == null ? List.of() : known.profiles().skip(1).map(Profile::withoutValues).toList();
+    return known == null
+        ? List.of()
+        : known.profiles().skip(1).map(Profile::withoutValues).toList();
   }
 
   /** An agent with no inputs sends no profile, since the roster already lists its gauges. */

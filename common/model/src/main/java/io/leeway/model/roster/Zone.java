@@ -1,6 +1,5 @@
 package io.leeway.model.roster;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.metric.Metric;
@@ -33,6 +32,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

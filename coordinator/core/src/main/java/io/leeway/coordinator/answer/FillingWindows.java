@@ -1,6 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import org.jspecify.annotations.Nullable;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
@@ -8,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out when the windows of one query's missing members will have filled. A window that is

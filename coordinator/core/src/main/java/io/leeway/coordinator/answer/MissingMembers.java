@@ -9,7 +9,6 @@ import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumMap;

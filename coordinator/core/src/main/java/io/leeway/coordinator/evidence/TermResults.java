@@ -1,7 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import io.leeway.model.roster.MemberSetCache;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
@@ -20,11 +18,13 @@ import io.leeway.model.query.Term;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.AnswerTimes;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -94,7 +94,9 @@ final class TermResults {
 
   /** The same with some more missing members, of which nothing is assumed. */
   TermResult withGuests(ResolvedTerm term, MissingMembers guests) {
-    return guests.count() == 0 ? of(term) : complete(term, term.resolveMembers(roster), of(term).summary(), guests);
+    return guests.count() == 0
+        ? of(term)
+        : complete(term, term.resolveMembers(roster), of(term).summary(), guests);
   }
 
   /** Returns the undescribed runs that one term misses, of servers that another does not. */
@@ -133,8 +135,7 @@ final class TermResults {
   @Nullable TermResult of(ResolvedTerm term, TermSummary merged) {
     MemberSet scope = term.resolveMembers(roster);
     int listed = merged.reporting() + merged.givenUp();
-    boolean lacksNobody =
-        merged.reporting() == scope.members() && runsMissedBy(term).size() == 0;
+    boolean lacksNobody = merged.reporting() == scope.members() && runsMissedBy(term).size() == 0;
     boolean fits = lacksNobody || listed == scope.membersIn(merger.coveredZones());
     return fits ? complete(term, scope, merged, MissingMembers.NONE) : null;
   }
@@ -164,7 +165,8 @@ final class TermResults {
    * Adds the members that the summary lists as absent, those in zones that it does not cover, the
    * undescribed runs and the guests.
    */
-  private TermResult complete(ResolvedTerm term, MemberSet scope, TermSummary summary, MissingMembers guests) {
+  private TermResult complete(
+      ResolvedTerm term, MemberSet scope, TermSummary summary, MissingMembers guests) {
     Positions pending = runsMissedBy(term);
     int members = scope.members() - summary.withNone() + pending.size() + guests.count();
     int missing = members - summary.reporting();

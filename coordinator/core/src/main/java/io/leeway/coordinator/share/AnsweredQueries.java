@@ -1,10 +1,9 @@
 package io.leeway.coordinator.share;
 
-import java.util.function.Predicate;
-import io.leeway.coordinator.frame.HomeOffer;
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.frame.HomeOffer;
 import io.leeway.coordinator.frame.Subscription;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -12,13 +11,12 @@ import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.SharingTimes;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -119,6 +117,11 @@ public final class AnsweredQueries {
   /** Returns whether it is the one of a term's homes that sends its routine feedback. */
   public boolean tellsOf(LiveTerm term) {
     return homes.tellsOf(term);
+  }
+
+  /** Returns the numbers of the queries on whose terms it does. They are not to be changed. */
+  public BitSet telling() {
+    return homes.telling();
   }
 
   Subscription subscription() {

@@ -19,4 +19,7 @@ public interface EvaluatedQueries {
 
   /** Returns whether this thread sends the feedback on a term. */
   boolean isHomeOf(LiveTerm term);
+
+  /** Returns whether it is the one of a term's homes that sends feedback even when all is well. */
+  boolean tellsOf(LiveTerm term);
 }

@@ -1,16 +1,15 @@
 package io.leeway.coordinator.share;
 
-import java.util.Iterator;
-import java.util.HashMap;
-import java.util.Map;
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.frame.HomeOffer;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Every coordinator's {@link HomeOffer}, this one's included. An offer counts from the close of the
@@ -35,11 +34,13 @@ final class HomeOffers {
 
   /** Returns whether other offers count than when the last beat closed. */
   boolean onBeatClosed(long beat) {
-    for (String coordinator : List.copyOf(pending.keySet())) {
-      if (pending.get(coordinator).beat() != beat) {
-        accept(coordinator, pending.remove(coordinator));
-      }
-    }
+    pending.forEach(
+        (coordinator, offer) -> {
+          if (offer.beat() != beat) {
+            accept(coordinator, offer);
+          }
+        });
+    pending.values().removeIf(offer -> offer.beat() != beat);
     boolean hadChanged = hasChanged;
     hasChanged = false;
     return hadChanged;
@@ -62,11 +63,11 @@ final class HomeOffers {
    * Returns the home of a query whose zone has this owner. It is the owner unless only others have
    * offered, and then one of those by lot.
    */
-  String homeOf(int idHash, String owner, Predicate<String> isActive) {
+  String homeOf(int idHash, String owner, Set<String> active) {
     String home = owner;
     long highest = Long.MIN_VALUE;
     for (Offer offer : offers) {
-      if (offer.idHashes().contains(idHash) && isActive.test(offer.coordinator())) {
+      if (offer.idHashes().contains(idHash) && active.contains(offer.coordinator())) {
         if (offer.coordinator().equals(owner)) {
           return owner;
         }

@@ -1,16 +1,11 @@
 package io.leeway.coordinator.share;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.HashSet;
-import java.util.Set;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.function.Predicate;
-import io.leeway.coordinator.frame.HomeOffer;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
+import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Placement;
+import io.leeway.coordinator.frame.HomeOffer;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -18,6 +13,8 @@ import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -25,6 +22,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,14 +32,15 @@ import org.jspecify.annotations.Nullable;
  * sends the others the feedback that they need to probe and to plan.
  *
  * <p>A query is <i>anchored</i> in one of the zones that it has members in, and its home is that
- * zone's owner. So a query over one zone needs nothing from any peer, a regional query has a home in
- * its region, and homes fail over with their zones. The first coordinator stands in for an owner
+ * zone's owner. So a query over one zone needs nothing from any peer, a regional query has a home
+ * in its region, and homes fail over with their zones. The first coordinator stands in for an owner
  * while there is none. Coordinators may disagree about a home for a while. That costs only
  * messages, or a probe that is not made.
  *
  * <p>A coordinator near the owner whose clients want the query answers it anyway. It therefore
- * offers to be the home, which spares the owner. Queries with the same terms may then have different
- * homes. Each has the others probe, but only one <i>tells</i> them the results that they plan by.
+ * offers to be the home, which spares the owner. Queries with the same terms may then have
+ * different homes. Each has the others probe, but only one <i>tells</i> them the results that they
+ * plan by.
  *
  * <p>An alert is also answered by a second coordinator, so that it misses no beat when its home
  * fails. That is the zone's owner, or its successor if the owner is the home. If the zone has no
@@ -83,7 +84,10 @@ final class Homes {
 
     int zone = -1;
 
-    boolean isAtHome;
+    /** The zone's owner when the home was last chosen, and that home. Both are null without one. */
+    @Nullable String owner;
+
+    @Nullable String home;
 
     Anchor(LiveQuery query) {
       this.query = query;
@@ -120,8 +124,14 @@ final class Homes {
   private final List<LiveQuery> anchoredHere = new ArrayList<>();
   private final HomeOffers offers = new HomeOffers();
   private final BitSet numbers = new BitSet();
-  private final LongSet terms = new LongOpenHashSet();
-  private final LongSet told = new LongOpenHashSet();
+  private final BitSet atHome = new BitSet();
+  private final BitSet telling = new BitSet();
+
+  /** The numbers of the queries whose homes tell of their families, wherever those homes are. */
+  private final BitSet foremost = new BitSet();
+
+  private boolean haveAnchorsChanged;
+  private Set<String> active = Set.of();
 
   /** By the numbers of the queries. */
   private @Nullable Anchor[] anchors = {};
@@ -185,11 +195,15 @@ final class Homes {
   }
 
   boolean includes(LiveTerm term) {
-    return terms.contains(term.key());
+    return term.isReadByAnyOf(atHome);
   }
 
   boolean tellsOf(LiveTerm term) {
-    return told.contains(term.key());
+    return term.isReadByAnyOf(telling);
+  }
+
+  BitSet telling() {
+    return telling;
   }
 
   void onBeatClosed(long beat, Roster roster) {
@@ -209,21 +223,22 @@ final class Homes {
   /** Returns the numbers of the queries that are new since the last call. */
   BitSet update(Roster roster, Placement placement) {
     queries.clear();
-    haveOffersChanged = false;
     anchoredHere.clear();
-    terms.clear();
+    atHome.clear();
     numbers.clear();
     boolean isFirst =
         placement.coordinators().stream().limit(1).anyMatch(first -> first.id().equals(self));
     BitSet owned = new BitSet();
     BitSet succeeded = new BitSet();
     offers.keepThoseIn(placement);
-    Set<String> active = new HashSet<>();
-    placement.coordinators().stream()
-        .map(entry -> entry.id())
-        .filter(placement::isActive)
-        .forEach(active::add);
-    Predicate<String> isActive = active::contains;
+    Set<String> activeBefore = active;
+    active =
+        placement.coordinators().stream()
+            .map(CoordinatorEntry::id)
+            .filter(placement::isActive)
+            .collect(toSet());
+    boolean mayAnyMove = haveOffersChanged || !active.equals(activeBefore);
+    haveOffersChanged = false;
     owners = new String[Math.max(1, roster.zones().size())];
     for (int zone = 0; zone < owners.length; zone++) {
       boolean isOwned = zone < roster.zones().size() && placement.ownerOf(zone) != null;
@@ -234,12 +249,12 @@ final class Homes {
     }
     BitSet added = registry.version() == registryVersion ? new BitSet() : followQueries();
     int turns = turns();
-    Long2ObjectMap<Anchor> tellers = new Long2ObjectOpenHashMap<>(anchors.length);
     for (int number = 0; number < anchors.length; number++) {
       Anchor anchor = anchors[number];
       if (anchor != null && anchor.followsRoster && anchor.terms != anchor.query.terms()) {
         anchor = new Anchor(anchor.query);
         anchors[number] = anchor;
+        haveAnchorsChanged = true;
       }
       if (anchor != null && (turns == 1 || anchor.isAlert || anchor.edition == null)) {
         anchor.moveTo(roster);
@@ -251,32 +266,46 @@ final class Homes {
         continue;
       }
       String owner = anchor.zone < owners.length ? owners[anchor.zone] : null;
-      String home = owner == null ? null : offers.homeOf(anchor.idHash, owner, isActive);
-      boolean isOwnersOwn = home == null || home.equals(owner);
+      if (mayAnyMove || !Objects.equals(owner, anchor.owner)) {
+        anchor.owner = owner;
+        anchor.home = owner == null ? null : offers.homeOf(anchor.idHash, owner, active);
+      }
+      boolean isOwnersOwn = Objects.equals(anchor.home, owner);
       if (owned.get(anchor.zone)) {
         anchoredHere.add(anchor.query);
       }
-      anchor.isAtHome = isOwnersOwn ? owned.get(anchor.zone) : self.equals(home);
-      Anchor teller = tellers.get(anchor.family);
-      if (teller == null || anchor.precedence < teller.precedence) {
-        tellers.put(anchor.family, anchor);
-      }
-      if (anchor.isAtHome) {
+      if (isOwnersOwn ? owned.get(anchor.zone) : self.equals(anchor.home)) {
         queries.add(anchor.query);
         numbers.set(number);
-        addTo(terms, anchor);
+        atHome.set(number);
       } else if (anchor.isAlert && (isOwnersOwn ? succeeded : owned).get(anchor.zone)) {
         numbers.set(number);
       }
     }
-    told.clear();
-    for (Anchor teller : tellers.values()) {
-      if (teller.isAtHome) {
-        addTo(told, teller);
-      }
+    if (haveAnchorsChanged) {
+      findForemost();
     }
+    telling.clear();
+    telling.or(foremost);
+    telling.and(atHome);
     followedBeat = closedBeat;
     return added;
+  }
+
+  private void findForemost() {
+    haveAnchorsChanged = false;
+    Long2IntMap byFamily = new Long2IntOpenHashMap(anchors.length);
+    for (int number = 0; number < anchors.length; number++) {
+      Anchor anchor = anchors[number];
+      if (anchor != null) {
+        int other = byFamily.getOrDefault(anchor.family, number);
+        if (anchor.precedence <= requireNonNull(anchors[other]).precedence) {
+          byFamily.put(anchor.family, number);
+        }
+      }
+    }
+    foremost.clear();
+    byFamily.values().forEach((int number) -> foremost.set(number));
   }
 
   /** Returns the keys of some queries' terms. */
@@ -286,7 +315,9 @@ final class Homes {
       LiveQuery query = registry.withNumber(number);
       Anchor anchor = number < anchors.length ? anchors[number] : null;
       if (query != null && anchor != null && anchor.terms == query.terms()) {
-        addTo(keys, anchor);
+        for (long key : anchor.keys) {
+          keys.add(key);
+        }
       } else if (query != null) {
         query.terms().forEach(term -> keys.add(term.key()));
       }
@@ -294,15 +325,10 @@ final class Homes {
     return keys;
   }
 
-  private static void addTo(LongSet terms, Anchor anchor) {
-    for (long key : anchor.keys) {
-      terms.add(key);
-    }
-  }
-
   private BitSet followQueries() {
     BitSet added = new BitSet();
     registryVersion = registry.version();
+    haveAnchorsChanged = true;
     anchors = Arrays.copyOf(anchors, registry.numbers().length());
     for (int number = 0; number < anchors.length; number++) {
       LiveQuery query = registry.withNumber(number);

@@ -74,7 +74,8 @@ public final class Sharing {
 
   /** What a peer on a new link needs first. Amendments alone would mean nothing to it. */
   public List<Frame> greeting(String peer, List<Partial> published) {
-    List<Frame> frames = new ArrayList<>(List.of(answered.subscription(), answered.offer(), counts.own()));
+    List<Frame> frames =
+        new ArrayList<>(List.of(answered.subscription(), answered.offer(), counts.own()));
     frames.addAll(subscribers.onNewLink(peer, published));
     return frames;
   }

@@ -1,12 +1,12 @@
 package io.leeway.coordinator.terms;
 
-import java.util.Iterator;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import java.util.Iterator;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -82,6 +82,16 @@ public final class LiveTerm extends ResolvedTerm {
     return groups.stream().map(LiveGroup::query);
   }
 
+  /** Takes the numbers of some queries. */
+  public boolean isReadByAnyOf(BitSet queries) {
+    for (LiveGroup group : groups) {
+      if (queries.get(group.query().number())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether every query that reads it is shed. */
   public boolean isShed() {
     return isShed;
