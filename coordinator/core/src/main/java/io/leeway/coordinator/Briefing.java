@@ -39,7 +39,7 @@ final class Briefing {
 
   /** Tells them of any change, given the present beat. */
   void update(long beatUs) {
-    if (evaluators.all().isEmpty()) {
+    if (evaluators.running().isEmpty()) {
       return;
     }
     // Until the catalog has been read, a coordinator seems to be alone.
@@ -68,7 +68,7 @@ final class Briefing {
 
   /** Has them do what follows a beat, and renews the waits that their next round begins with. */
   void onBeatClosed(long beatUs, boolean isPlanned, Supplier<Stream<String>> watched) {
-    if (!evaluators.all().isEmpty()) {
+    if (!evaluators.running().isEmpty()) {
       List<String> ids = watched.get().toList();
       evaluators.post(evaluator -> evaluator.onBeatClosed(beatUs, isPlanned, ids));
       timedBeatUs = Long.MIN_VALUE;

@@ -41,7 +41,6 @@ import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.RecordedZones;
-import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.load.Shedding;
 import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.notice.CatalogConfirmations;
@@ -83,6 +82,7 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.WallClock;
 import io.leeway.protocol.wire.MalformedMessageException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +116,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final BusyHeartbeats busyHeartbeats;
   private final Sharing sharing;
   private final Evaluators evaluators;
+  private final Staffing staffing;
   private final Delegation delegation;
   private final Briefing briefing;
   private final Shedding shedding;
@@ -143,6 +144,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final PeerFrameRouter peerFrames;
   private final CatalogChangeRouter catalogChanges;
   private final CoordinatorApi coordinatorApi;
+  private long staffedBeatUs = Long.MIN_VALUE;
   private long maintainedBeatUs = Long.MIN_VALUE;
 
   public Coordinator(
@@ -205,7 +207,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             decisions,
             new RosterUpdater(replica, clock.monotonicUs()),
             wiring);
-    this.digests = new DigestBatch(relayManager, threads.workers(), wallClock);
+    this.digests = new DigestBatch(relayManager, threads.workers(), wallClock, wiring::onProgress);
     this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager, steps);
     QueryBudget budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
     this.timeBudget = budget.time();
@@ -226,8 +228,10 @@ public final class Coordinator implements StateMachine, Link.Listener {
             answerListener,
             wiring,
             wiring::answerTimes);
-    this.delegation =
-        new Delegation(evaluators, threads.fewQueries(), registry, sharing.answered());
+    Lots lots = new Lots(registry, threads.evaluators());
+    this.staffing =
+        new Staffing(evaluators, lots, registry, budget, threads.fewQueries(), config.heapBytes());
+    this.delegation = new Delegation(evaluators, lots, registry, sharing.answered());
     PutPacer pacer = new PutPacer(budget);
     this.shedding = new Shedding(clock, peers, registry, sharing.answered(), pacer);
     shedding.countEvaluators(delegation::takeBusiestUs);
@@ -411,16 +415,26 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
   private List<Frame> greeting(String peer) {
     List<Frame> published = sharing.greeting(peer, rounds.ownPartials(term -> true));
-    Frame recorded =
-        new RecordedZones(outliers.recordedZones(replica.catalog().rosters().latest()));
     return Stream.of(
-            Stream.of(recorded),
+            knownOfAllZones(),
             shedding.greeting(),
-            rounds.listsInForce(),
             lastReports.greeting().stream(),
             published.stream())
         .<Frame>flatMap(frames -> frames)
         .toList();
+  }
+
+  /** Returns, by sender, what a new evaluator needs before any partial. */
+  private Map<String, List<Frame>> greetingsOfAll() {
+    Map<String, List<Frame>> greetings = lastReports.greetingsOfAll();
+    knownOfAllZones()
+        .forEach(greetings.computeIfAbsent(config.id(), first -> new ArrayList<>())::add);
+    return greetings;
+  }
+
+  private Stream<Frame> knownOfAllZones() {
+    Frame recorded = new RecordedZones(outliers.recordedZones(catalog().rosters().latest()));
+    return Stream.concat(Stream.of(recorded), rounds.listsInForce());
   }
 
   private void updateSubscription(TimeFix now) {
@@ -437,8 +451,12 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
   private void updateEvaluators(TimeFix now) {
     long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
+    if (beatUs != staffedBeatUs && health.isLoaded()) {
+      staffedBeatUs = beatUs;
+      staffing.onBeat(catalog(), lot -> evaluators.start(lot, replica, greetingsOfAll()));
+    }
     briefing.update(beatUs);
-    BitSet takenBack = delegation.update(beatUs, query -> pages.forget(query.id()));
+    BitSet takenBack = delegation.update(query -> pages.forget(query.id()));
     if (!takenBack.isEmpty()) {
       rounds.onSubscribed(takenBack);
     }
@@ -541,15 +559,6 @@ public final class Coordinator implements StateMachine, Link.Listener {
         rounds.onFeedback(feedback);
       } else {
         sharing.subscribers().send(coordinator, feedback);
-      }
-    }
-
-    /** An evaluator owns no zone, so it has nothing else to tell everyone. */
-    @Override
-    public void broadcast(Frame frame) {
-      if (frame instanceof Refresh refresh) {
-        peers.broadcast(refresh);
-        rounds.onRefresh(refresh, wallClock.read());
       }
     }
 

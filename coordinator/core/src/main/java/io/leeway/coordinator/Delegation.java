@@ -15,29 +15,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides which thread evaluates each query that a coordinator answers, and is the set of those
  * that are left to the coordinator's own.
  *
- * <p>Once there are many queries of series, each {@link Evaluator} answers those of its lot. It
- * must answer a roll call at every beat. While it is behind with those, the coordinator's thread
- * takes its queries back. No answer's truth rests on any of this, since every thread has all the
- * evidence for its queries, and all answers are put in order in one place.
+ * <p>Each {@link Evaluator} answers the queries of its lot. It must answer a roll call at every
+ * beat. While it is behind with those, the coordinator's thread takes its queries back. No answer's
+ * truth rests on any of this, since every thread has all the evidence for its queries, and all
+ * answers are put in order in one place.
  */
 final class Delegation implements EvaluatedQueries {
-  private static final Logger LOG = LoggerFactory.getLogger(Delegation.class);
-
   /** A pause of the whole process can leave one call unanswered at the next, but not two. */
   private static final int MOST_CALLS_UNANSWERED = 2;
 
-  /** What an evaluator has not taken in is held in memory, so it is not kept for ever. */
-  private static final int CALLS_UNTIL_DISMISSAL = 30;
-
   private final List<EvaluatorHandle> evaluators;
-  private final int fewQueries;
   private final TermRegistry registry;
   private final AnsweredQueries answered;
   private final Lots lots;
@@ -48,9 +40,7 @@ final class Delegation implements EvaluatedQueries {
   /** A bit for the lot of each evaluator that is given its queries. */
   private int working;
 
-  private boolean hasBegun;
   private long plannedBeatUs = Long.MIN_VALUE;
-  private long calledAtBeatUs = Long.MIN_VALUE;
 
   /* The last orders followed from these. */
   private BitSet orderedAnswered = new BitSet();
@@ -59,13 +49,11 @@ final class Delegation implements EvaluatedQueries {
   private long orderedHomes = -1;
   private boolean orderedTuningAll;
 
-  Delegation(
-      Evaluators evaluators, int fewQueries, TermRegistry registry, AnsweredQueries answered) {
-    this.evaluators = evaluators.all();
-    this.fewQueries = fewQueries;
+  Delegation(Evaluators evaluators, Lots lots, TermRegistry registry, AnsweredQueries answered) {
+    this.evaluators = evaluators.running();
+    this.lots = lots;
     this.registry = registry;
     this.answered = answered;
-    this.lots = new Lots(registry, this.evaluators.size());
   }
 
   @Override
@@ -112,13 +100,13 @@ final class Delegation implements EvaluatedQueries {
   boolean accepts(EvaluatorHandle evaluator, Answer answer) {
     LiveQuery query = registry.query(answer.query());
     return query != null
-        && evaluator.answered.get(query.number())
+        && evaluator.answered().get(query.number())
         && query.standing().revision() == answer.revision();
   }
 
   /** Returns whether some evaluator still waits to give answers for a beat. */
   boolean isOpen(long beatUs) {
-    return evaluators.stream().anyMatch(one -> !one.answered.isEmpty() && !one.hasClosed(beatUs));
+    return evaluators.stream().anyMatch(one -> !one.answered().isEmpty() && !one.hasClosed(beatUs));
   }
 
   /** Returns whether an evaluator has to go on answering an alert, for the sake of its pages. */
@@ -137,13 +125,7 @@ final class Delegation implements EvaluatedQueries {
    * @param handedOver is shown each query that the coordinator's thread no longer evaluates
    * @return the numbers of the queries that it has taken back
    */
-  BitSet update(long beatUs, Consumer<StandingQuery> handedOver) {
-    if (evaluators.isEmpty()) {
-      return new BitSet();
-    } else if (beatUs != calledAtBeatUs) {
-      calledAtBeatUs = beatUs;
-      callRoll();
-    }
+  BitSet update(Consumer<StandingQuery> handedOver) {
     int nowWorking = findWorking();
     if (nowWorking == working && (working == 0 || !areOrdersStale())) {
       return new BitSet();
@@ -176,36 +158,17 @@ final class Delegation implements EvaluatedQueries {
     evaluators.forEach(one -> one.post(evaluator -> evaluator.onPlanned(listings)));
   }
 
-  private void callRoll() {
-    for (EvaluatorHandle evaluator : evaluators) {
-      if (evaluator.isDismissed()) {
-        continue;
-      } else if (evaluator.unansweredCalls() == CALLS_UNTIL_DISMISSAL) {
-        LOG.error(
-            "A thread that answers queries has been stuck for {} beats. Its queries are answered"
-                + " without it until this coordinator is restarted. Please report this bug.",
-            CALLS_UNTIL_DISMISSAL);
-        evaluator.dismiss();
-      }
-      evaluator.callRoll();
-    }
-  }
-
   private int findWorking() {
-    int ofSeries = 0;
     int able = 0;
-    for (int lot = 0; lot < evaluators.size(); lot++) {
-      EvaluatorHandle evaluator = evaluators.get(lot);
-      ofSeries += hasBegun ? 0 : lots.numbersOf(lot).cardinality();
+    for (EvaluatorHandle evaluator : evaluators) {
+      int bit = 1 << evaluator.lot();
       // One that has fallen behind gets its queries again only when it has caught up.
-      int allowed = (working & 1 << lot) == 0 ? 0 : MOST_CALLS_UNANSWERED;
-      if (evaluator.hasAnsweredACall() && evaluator.unansweredCalls() <= allowed) {
-        able |= 1 << lot;
+      int allowed = (working & bit) == 0 ? 0 : MOST_CALLS_UNANSWERED;
+      if (evaluator.hasSeenAWholeBeat() && evaluator.unansweredCalls() <= allowed) {
+        able |= bit;
       }
     }
-    // It never goes back, since an alert's history does not move between threads.
-    hasBegun |= ofSeries > fewQueries;
-    return hasBegun ? able : 0;
+    return able;
   }
 
   private boolean areOrdersStale() {
@@ -224,32 +187,16 @@ final class Delegation implements EvaluatedQueries {
     orderedShed = (BitSet) registry.shed().clone();
     BitSet atHome = new BitSet();
     answered.atHome().forEach(query -> atHome.set(query.number()));
+    Duties all = new Duties(orderedAnswered, atHome, answered.telling(), orderedShed);
+    BitSet replaced = lots.takeReplaced();
 
     delegated = new BitSet();
-    for (int lot = 0; lot < evaluators.size(); lot++) {
-      EvaluatorHandle evaluator = evaluators.get(lot);
+    for (EvaluatorHandle evaluator : evaluators) {
+      int lot = evaluator.lot();
       BitSet ofLot = (working & 1 << lot) == 0 ? new BitSet() : lots.numbersOf(lot);
-      evaluator.answered = both(ofLot, orderedAnswered);
-      delegated.or(evaluator.answered);
-      EvaluatorShare.Orders orders =
-          new EvaluatorShare.Orders(
-              idsOf(evaluator.answered),
-              idsOf(both(ofLot, atHome)),
-              idsOf(both(ofLot, answered.telling())),
-              idsOf(both(ofLot, orderedShed)),
-              orderedTuningAll);
-      evaluator.post(one -> one.onOrders(orders));
+      evaluator.order(all.within(ofLot), replaced, orderedTuningAll, registry);
+      delegated.or(evaluator.answered());
     }
-  }
-
-  private static BitSet both(BitSet one, BitSet other) {
-    BitSet both = (BitSet) one.clone();
-    both.and(other);
-    return both;
-  }
-
-  private List<String> idsOf(BitSet numbers) {
-    return numbers.stream().mapToObj(number -> queryAt(number).standing().id()).toList();
   }
 
   private LiveQuery queryAt(int number) {

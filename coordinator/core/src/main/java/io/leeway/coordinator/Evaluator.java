@@ -92,9 +92,6 @@ final class Evaluator implements StateMachine {
     /** Sends feedback, which the caller gives up, to any coordinator. That may be this one. */
     void sendFeedback(String coordinator, Feedback feedback);
 
-    /** Sends a frame to every coordinator, this one included. */
-    void broadcast(Frame frame);
-
     void onFailure(String work, RuntimeException failure);
   }
 
@@ -166,7 +163,7 @@ final class Evaluator implements StateMachine {
         new PageKeeper(replica, config.id(), wiring, lastReports, wiring::latestTimeUs, wiring);
     this.latestAnswers = new LatestAnswers(wiring, clock, wallClock::steps);
     this.alerts = new Alerts(replica, pages, latestAnswers);
-    this.retries = new Retries(latestAnswers);
+    this.retries = Retries.ofOthers(latestAnswers);
     this.rounds = new Rounds(wiring, registry, latestAnswers);
     // With no zones it plans no filter, but the planner also says when a term's feedback is due.
     this.plans = new ZonePlans(registry, wiring);
@@ -205,9 +202,9 @@ final class Evaluator implements StateMachine {
     outlook = next;
   }
 
-  void onOrders(EvaluatorShare.Orders orders) {
-    BitSet before = share.numbers();
-    share.follow(orders);
+  void onOrders(List<EvaluatorShare.Order> orders, boolean tunesAll) {
+    BitSet before = (BitSet) share.numbers().clone();
+    share.follow(orders, tunesAll);
     BitSet added = (BitSet) share.numbers().clone();
     added.andNot(before);
     before.andNot(share.numbers());
@@ -402,9 +399,7 @@ final class Evaluator implements StateMachine {
     }
 
     @Override
-    public void sendToPeers(Frame frame) {
-      front.broadcast(frame);
-    }
+    public void sendToPeers(Frame frame) {}
 
     @Override
     public void publish(Partial partial) {}

@@ -4,24 +4,23 @@ import io.leeway.catalog.state.CatalogLog;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.frame.CoordinatorFrames;
 import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.thread.Mailbox;
-import io.leeway.coordinator.thread.Threads;
 import io.leeway.link.Frame;
 import io.leeway.model.roster.Progress;
-import io.leeway.protocol.time.StateMachine;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator's end of one {@link Evaluator}: the ways to it and back, and what it last said.
- * Frames cross as bytes, but for tables of rows, which are handed over. All but the inner classes
- * belong to the coordinator's thread.
+ * Frames cross as bytes, but for tables of rows, which are handed over. All but the inner class
+ * belongs to the coordinator's thread.
  */
 final class EvaluatorHandle {
   /** The rest of the coordinator, which acts for the evaluator on its own thread. */
@@ -38,8 +37,6 @@ final class EvaluatorHandle {
 
     void sendFeedback(String coordinator, Feedback feedback);
 
-    void broadcast(Frame frame);
-
     void onFailure(String work, RuntimeException failure);
 
     /** Notes that an event has come. */
@@ -48,32 +45,37 @@ final class EvaluatorHandle {
 
   private final Listener listener;
   private final Mailbox own;
-  private final Shell shell = new Shell();
-  private final Mailbox mailbox;
+  private final int lot;
+  private final EvaluatorThread thread;
 
-  /** The numbers of the queries that it has been told to answer. */
-  BitSet answered = new BitSet();
+  private Duties duties = Duties.NONE;
+  private boolean tunesAll;
 
   private int unansweredCalls;
-  private boolean hasAnswered;
+  private long answeredCalls;
   private boolean isDismissed;
   private long closedBeatUs = Long.MIN_VALUE;
   private Set<String> followed = Set.of();
   private long busyUs;
   private long busyWhenMeasuredUs;
 
+  /** Has a thread make an evaluator, which replies through the coordinator's own mailbox. */
   EvaluatorHandle(
-      Threads threads, Listener listener, BiFunction<Evaluator.Front, Progress, Evaluator> maker) {
+      int lot,
+      EvaluatorThread thread,
+      Mailbox own,
+      Listener listener,
+      BiFunction<Evaluator.Front, Progress, Evaluator> maker) {
+    this.lot = lot;
+    this.thread = thread;
+    this.own = own;
     this.listener = listener;
-    this.own = threads.own();
-    this.mailbox =
-        threads
-            .starter()
-            .start(
-                steps -> {
-                  shell.evaluator = maker.apply(new ToCoordinator(), steps);
-                  return shell;
-                });
+    Evaluator.Front front = new ToCoordinator();
+    thread.begin(steps -> maker.apply(front, steps));
+  }
+
+  int lot() {
+    return lot;
   }
 
   static byte[] encode(Frame frame) {
@@ -87,7 +89,33 @@ final class EvaluatorHandle {
   /** Has an event run on the evaluator's thread, unless it has been dismissed. */
   void post(Consumer<Evaluator> event) {
     if (!isDismissed) {
-      mailbox.post(() -> shell.handle(event));
+      thread.post(event);
+    }
+  }
+
+  /** Returns the numbers of the queries that it has been told to answer. */
+  BitSet answered() {
+    return duties.answered();
+  }
+
+  /**
+   * Tells it what has changed among its queries.
+   *
+   * @param replaced the numbers that may stand for other queries than at the last call
+   */
+  void order(Duties next, BitSet replaced, boolean nowTunesAll, TermRegistry registry) {
+    BitSet changed = next.differingFrom(duties);
+    changed.or(replaced);
+    duties = next;
+    List<EvaluatorShare.Order> orders =
+        changed.stream()
+            .mapToObj(registry::withNumber)
+            .filter(Objects::nonNull)
+            .map(next::orderFor)
+            .toList();
+    if (!orders.isEmpty() || tunesAll != nowTunesAll) {
+      tunesAll = nowTunesAll;
+      post(evaluator -> evaluator.onOrders(orders, nowTunesAll));
     }
   }
 
@@ -100,7 +128,7 @@ final class EvaluatorHandle {
           toCoordinator(
               () -> {
                 unansweredCalls--;
-                hasAnswered = true;
+                answeredCalls++;
                 busyUs = totalUs;
               });
         });
@@ -111,20 +139,15 @@ final class EvaluatorHandle {
     return unansweredCalls;
   }
 
-  boolean hasAnsweredACall() {
-    return hasAnswered;
+  /** Returns whether it has been told all of a beat, and so has what it needs to take over. */
+  boolean hasSeenAWholeBeat() {
+    return answeredCalls >= 2;
   }
 
-  /** Sends it nothing more, and has it give up its memory. */
+  /** Sends it nothing more, and ignores whatever it has yet to say. */
   void dismiss() {
-    if (!isDismissed) {
-      isDismissed = true;
-      mailbox.post(() -> shell.evaluator = null);
-    }
-  }
-
-  boolean isDismissed() {
-    return isDismissed;
+    isDismissed = true;
+    thread.end();
   }
 
   boolean hasClosed(long beatUs) {
@@ -132,7 +155,7 @@ final class EvaluatorHandle {
   }
 
   boolean mustFollow(String query) {
-    return followed.contains(query) && !answered.isEmpty();
+    return followed.contains(query) && !answered().isEmpty();
   }
 
   /** Returns for how long it has been busy since the last call, as far as it has said. */
@@ -151,23 +174,6 @@ final class EvaluatorHandle {
             event.run();
           }
         });
-  }
-
-  /** Holds the evaluator on its thread, until it is dismissed. */
-  private static final class Shell implements StateMachine {
-    @Nullable Evaluator evaluator;
-
-    void handle(Consumer<Evaluator> event) {
-      if (evaluator != null) {
-        evaluator.onWork();
-        event.accept(evaluator);
-      }
-    }
-
-    @Override
-    public long poll() {
-      return evaluator == null ? Long.MAX_VALUE : evaluator.poll();
-    }
   }
 
   /** The evaluator calls this on its own thread. */
@@ -239,12 +245,6 @@ final class EvaluatorHandle {
     @Override
     public void sendFeedback(String coordinator, Feedback feedback) {
       toCoordinator(() -> listener.sendFeedback(coordinator, feedback));
-    }
-
-    @Override
-    public void broadcast(Frame frame) {
-      byte[] bytes = encode(frame);
-      toCoordinator(() -> listener.broadcast(decode(bytes)));
     }
 
     @Override

@@ -10,38 +10,42 @@ import java.util.List;
 /** The queries of its lot that an {@link Evaluator} has been told to answer. */
 final class EvaluatorShare implements EvaluatedQueries {
   /**
-   * What the coordinator says of them, by their ids.
+   * What the coordinator now says of one query.
    *
-   * @param atHome those of which the coordinator is the home
-   * @param telling those of them on whose terms it sends the routine feedback
-   * @param tunesAll whether it plans and probes by its own results of the others too
+   * @param isAtHome whether the coordinator is its home
+   * @param isTelling whether it is the home that sends the routine feedback on its terms
    */
-  record Orders(
-      List<String> answered,
-      List<String> atHome,
-      List<String> telling,
-      List<String> shed,
-      boolean tunesAll) {
-    static final Orders NONE = new Orders(List.of(), List.of(), List.of(), List.of(), false);
-  }
+  record Order(
+      String query, boolean isAnswered, boolean isAtHome, boolean isTelling, boolean isShed) {}
 
   private final TermRegistry registry;
-  private Orders orders = Orders.NONE;
-  private BitSet answered = new BitSet();
-  private BitSet atHome = new BitSet();
-  private BitSet telling = new BitSet();
+  private final BitSet answered = new BitSet();
+  private final BitSet atHome = new BitSet();
+  private final BitSet telling = new BitSet();
+  private boolean tunesAll;
 
   EvaluatorShare(TermRegistry registry) {
     this.registry = registry;
   }
 
-  /** Follows new orders, and sheds the queries that they say to. */
-  void follow(Orders next) {
-    orders = next;
-    answered = numbersOf(next.answered());
-    atHome = numbersOf(next.atHome());
-    telling = numbersOf(next.telling());
-    registry.setShed(numbersOf(next.shed()));
+  /**
+   * Follows new orders, and sheds the queries that they say to.
+   *
+   * @param nowTunesAll whether the coordinator plans and probes by all its results
+   */
+  void follow(List<Order> orders, boolean nowTunesAll) {
+    tunesAll = nowTunesAll;
+    BitSet shed = (BitSet) registry.shed().clone();
+    for (Order order : orders) {
+      LiveQuery query = registry.query(order.query());
+      if (query != null) {
+        answered.set(query.number(), order.isAnswered());
+        atHome.set(query.number(), order.isAtHome());
+        telling.set(query.number(), order.isTelling());
+        shed.set(query.number(), order.isShed());
+      }
+    }
+    registry.setShed(shed);
   }
 
   /** Forgets the numbers of deleted queries, which others may be given. */
@@ -53,7 +57,7 @@ final class EvaluatorShare implements EvaluatedQueries {
 
   @Override
   public boolean areAll() {
-    return orders.tunesAll();
+    return tunesAll;
   }
 
   @Override
@@ -74,28 +78,17 @@ final class EvaluatorShare implements EvaluatedQueries {
 
   @Override
   public boolean isHomeOf(LiveTerm term) {
-    return orders.tunesAll() || term.isReadByAnyOf(atHome);
+    return tunesAll || term.isReadByAnyOf(atHome);
   }
 
   @Override
   public boolean tellsOf(LiveTerm term) {
-    return orders.tunesAll() || term.isReadByAnyOf(telling);
+    return tunesAll || term.isReadByAnyOf(telling);
   }
 
   /** Returns whether the other coordinators, and not only this one, are sent feedback on a term. */
   boolean tellsPeersOf(long key) {
     LiveTerm term = registry.withKey(key);
     return term != null && term.isReadByAnyOf(atHome);
-  }
-
-  private BitSet numbersOf(List<String> ids) {
-    BitSet numbers = new BitSet();
-    for (String id : ids) {
-      LiveQuery query = registry.query(id);
-      if (query != null) {
-        numbers.set(query.number());
-      }
-    }
-    return numbers;
   }
 }

@@ -4,6 +4,9 @@ import static io.leeway.coordinator.EvaluatorHandle.decode;
 import static io.leeway.coordinator.EvaluatorHandle.encode;
 
 import io.leeway.catalog.state.CatalogLog;
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.HistoryId;
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.Summaries;
 import io.leeway.coordinator.frame.Confirmation;
@@ -13,19 +16,30 @@ import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a coordinator's {@link Evaluator}s, and gives each a copy of all that answers are made
  * from, in the order in which the coordinator has it. {@link Delegation} says what they answer.
  */
 final class Evaluators {
+  private final CoordinatorConfig config;
   private final String self;
-  private final List<EvaluatorHandle> all = new ArrayList<>();
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final Threads threads;
+  private final EvaluatorHandle.Listener listener;
+  private final Map<Integer, EvaluatorThread> threadsByLot = new HashMap<>();
+  private final List<EvaluatorHandle> running = new ArrayList<>();
   private Evaluator.Outlook outlook = Evaluator.Outlook.NONE;
 
   Evaluators(
@@ -34,28 +48,70 @@ final class Evaluators {
       RandomGenerator random,
       Threads threads,
       EvaluatorHandle.Listener listener) {
+    this.config = config;
     this.self = config.id();
-    int count = threads.evaluators();
-    for (int index = 0; index < count; index++) {
-      int lot = index;
-      RandomGenerator own = new SplittableRandom(random.nextLong());
-      all.add(
-          new EvaluatorHandle(
-              threads,
-              listener,
-              (front, steps) ->
-                  new Evaluator(
-                      config, clock, own, query -> Lots.of(query, count) == lot, front, steps)));
-    }
+    this.clock = clock;
+    this.random = random;
+    this.threads = threads;
+    this.listener = listener;
   }
 
-  /** Returns them in the order of their lots. */
-  List<EvaluatorHandle> all() {
-    return all;
+  List<EvaluatorHandle> running() {
+    return running;
+  }
+
+  /** Returns null if the lot has none. */
+  @Nullable EvaluatorHandle of(int lot) {
+    return running.stream().filter(one -> one.lot() == lot).findAny().orElse(null);
+  }
+
+  /**
+   * Starts a lot's evaluator from the replica as it stands. Like a coordinator that has restarted,
+   * it learns the rest from greetings, and from the partials of the beats to come.
+   *
+   * @param greetings by sender, the frames that stand for all that it has said so far
+   */
+  void start(int lot, CatalogReplica replica, Map<String, List<Frame>> greetings) {
+    EvaluatorHandle started = newEvaluator(lot);
+    running.add(started);
+
+    HistoryId history = replica.history();
+    Supplier<byte[]> snapshot = replica.snapshotLater();
+    Evaluator.Outlook present = outlook;
+    started.post(
+        evaluator -> {
+          evaluator.logListener().onHistory(history);
+          evaluator.logListener().onSnapshot(0, snapshot.get());
+          evaluator.onOutlook(present);
+        });
+    greetings.forEach(
+        (sender, frames) -> {
+          for (Frame frame : frames) {
+            byte[] bytes = encode(frame);
+            started.post(evaluator -> evaluator.onEvidence(sender, decode(bytes), true));
+          }
+        });
+  }
+
+  void dismiss(EvaluatorHandle evaluator) {
+    running.remove(evaluator);
+    evaluator.dismiss();
+  }
+
+  private EvaluatorHandle newEvaluator(int lot) {
+    int count = threads.evaluators();
+    RandomGenerator own = new SplittableRandom(random.nextLong());
+    Predicate<StandingQuery> isOfLot = query -> Lots.of(query, count) == lot;
+    return new EvaluatorHandle(
+        lot,
+        threadsByLot.computeIfAbsent(lot, first -> new EvaluatorThread(threads.starter())),
+        threads.own(),
+        listener,
+        (front, steps) -> new Evaluator(config, clock, own, isOfLot, front, steps));
   }
 
   void post(Consumer<Evaluator> event) {
-    all.forEach(evaluator -> evaluator.post(event));
+    running.forEach(evaluator -> evaluator.post(event));
   }
 
   /** Returns what passes the log's entries and snapshots on to them. */
@@ -77,7 +133,7 @@ final class Evaluators {
    * @param lotsOfTerm gives a bit for each evaluator that needs the term with some key
    */
   void onPartial(String sender, Partial partial, LongToIntFunction lotsOfTerm) {
-    if (all.isEmpty()) {
+    if (running.isEmpty()) {
       return;
     }
     Summaries summaries = partial.summaries();
@@ -87,19 +143,18 @@ final class Evaluators {
     }
 
     byte[] zones = encode(partial.with(new Summaries()));
-    for (int lot = 0; lot < all.size(); lot++) {
-      int bit = 1 << lot;
+    for (EvaluatorHandle reader : running) {
+      int bit = 1 << reader.lot();
       Summaries rows = summaries.detach(row -> (lots[row] & bit) != 0);
       if (partial.first() || !partial.zones().isEmpty() || rows.size() > 0) {
-        all.get(lot)
-            .post(evaluator -> evaluator.onPartial(sender, ((Partial) decode(zones)).with(rows)));
+        reader.post(evaluator -> evaluator.onPartial(sender, ((Partial) decode(zones)).with(rows)));
       }
     }
   }
 
   /** Takes a frame that the {@link EvidenceRouter} takes. */
   void onEvidence(String sender, Frame frame, boolean sharesHistory) {
-    if (!all.isEmpty()) {
+    if (!running.isEmpty()) {
       byte[] bytes = encode(frame);
       post(evaluator -> evaluator.onEvidence(sender, decode(bytes), sharesHistory));
     }
@@ -130,7 +185,7 @@ final class Evaluators {
 
   /** Takes a relay's reply to what an alert has asked, of whichever thread. */
   void onReply(int zone, Frame reply) {
-    if (!all.isEmpty()) {
+    if (!running.isEmpty()) {
       byte[] bytes = encode(reply);
       post(evaluator -> evaluator.onReply(zone, decode(bytes)));
     }

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class Lots {
   private @Nullable LiveQuery[] dealt = {};
   private int[] lots = {};
 
+  private BitSet replaced = new BitSet();
   private long dealtVersion = -1;
   private long termsVersion = -1;
 
@@ -56,10 +58,28 @@ final class Lots {
         HashCommon.murmurHash3(terms.get(0).selector().toString().hashCode()), count);
   }
 
+  /** Returns how many lots there are. */
+  int count() {
+    return numbers.length;
+  }
+
+  /** Returns how many queries they have in all. */
+  int size() {
+    return IntStream.range(0, count()).map(lot -> numbersOf(lot).cardinality()).sum();
+  }
+
   /** Returns the numbers of a lot's queries, but for suspended ones. It is not to be changed. */
   BitSet numbersOf(int lot) {
     deal();
     return numbers[lot];
+  }
+
+  /** Returns the numbers that have gone to another query, or expression, since the last call. */
+  BitSet takeReplaced() {
+    deal();
+    BitSet taken = replaced;
+    replaced = new BitSet();
+    return taken;
   }
 
   /** Returns a bit for each lot that has the term with this key. An unknown term may be in any. */
@@ -91,6 +111,7 @@ final class Lots {
       LiveQuery query = registry.withNumber(number);
       if (query != null && query != dealt[number]) {
         lots[number] = of(query.standing(), numbers.length);
+        replaced.set(number);
       }
       dealt[number] = query;
       if (query != null && lots[number] != NONE && !query.isSuspended()) {

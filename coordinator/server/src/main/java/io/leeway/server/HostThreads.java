@@ -11,7 +11,7 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The threads that a coordinator gets beside its own, by the cores and the heap of its process. */
+/** The threads that a coordinator gets beside its own, by the cores of its process. */
 final class HostThreads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HostThreads.class);
 
@@ -20,10 +20,8 @@ final class HostThreads implements AutoCloseable {
 
   private static final int MOST_EVALUATORS = 4;
 
-  /** Each evaluator keeps its own copy of the roster, which takes time and memory. */
+  /** Each evaluator keeps its own copy of the roster, which takes time. */
   private static final int CORES_PER_EVALUATOR = 2;
-
-  private static final long HEAP_BYTES_PER_EVALUATOR = 1L << 30;
 
   private final WorkerPool workers;
   private final EventLoops evaluatorLoops;
@@ -31,18 +29,14 @@ final class HostThreads implements AutoCloseable {
 
   HostThreads(MachineRunner coordinator, EventLoops loops) {
     int cores = Runtime.getRuntime().availableProcessors();
-    int evaluators = evaluatorsFor(cores, Runtime.getRuntime().maxMemory());
+    int evaluators = Math.min(MOST_EVALUATORS, cores / CORES_PER_EVALUATOR);
     this.workers = new WorkerPool(Math.min(MOST_WORKERS, cores - 1));
     this.evaluatorLoops = loops.more("evaluator", Math.max(1, evaluators));
     this.threads =
         new Threads(
             workers, evaluators, AnsweredQueries.FEW_QUERIES, this::start, coordinator::execute);
-    LOG.info("Using {} workers and {} evaluators, on {} cores", workers.count(), evaluators, cores);
-  }
-
-  private static int evaluatorsFor(int cores, long heapBytes) {
-    long fitting = Math.min(cores / CORES_PER_EVALUATOR, heapBytes / HEAP_BYTES_PER_EVALUATOR);
-    return (int) Math.min(MOST_EVALUATORS, fitting);
+    LOG.info(
+        "Can use {} workers and {} evaluators, on {} cores", workers.count(), evaluators, cores);
   }
 
   Threads forCoordinator() {

@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** One coordinator's copy of the catalog, and its way of changing it and proving it current. */
@@ -134,6 +135,11 @@ public final class CatalogReplica implements CatalogLog.Listener {
   /** The local copy, which may lack the latest entries. */
   public Catalog catalog() {
     return catalog;
+  }
+
+  /** Returns a snapshot of the local copy as it stands, which any one thread may encode later. */
+  public Supplier<byte[]> snapshotLater() {
+    return catalog.draftSnapshot()::finish;
   }
 
   /** The local copy's {@link Catalog#writeSequence}. Any thread may call this. */
@@ -437,7 +443,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     }
     waits.poll(catalog, clock.monotonicUs());
     if (isCut || compaction.onEntry(entry.ticket(), bytes.length, catalog)) {
-      log.compactLater(index, catalog.draftSnapshot()::finish);
+      log.compactLater(index, snapshotLater());
     }
   }
 

@@ -93,6 +93,12 @@ public final class QueryBudget {
     return cost == null ? 0 : cost.aloneBytes();
   }
 
+  /** Returns the part of that which each thread needs that evaluates the query. */
+  public long bytesOfResults(String id) {
+    Cost cost = costOf(id);
+    return cost == null ? 0 : cost.ownBytes();
+  }
+
   public TimeBudget time() {
     return time;
   }

@@ -25,6 +25,7 @@ public final class Retries {
   private record Candidate(LiveQuery query, int members, int queriesHelped) {}
 
   private final LatestAnswers latestAnswers;
+  private final boolean proposes;
   private final RetryBudget budget = new RetryBudget();
   private final Set<String> retried = new HashSet<>();
   private final List<Candidate> candidates = new ArrayList<>();
@@ -32,6 +33,16 @@ public final class Retries {
   private long beats;
 
   public Retries(LatestAnswers latestAnswers) {
+    this(latestAnswers, true);
+  }
+
+  /** Returns one that only follows the retries that others ask for. */
+  public static Retries ofOthers(LatestAnswers latestAnswers) {
+    return new Retries(latestAnswers, false);
+  }
+
+  private Retries(LatestAnswers latestAnswers, boolean proposes) {
+    this.proposes = proposes;
     this.latestAnswers = latestAnswers;
   }
 
@@ -81,7 +92,7 @@ public final class Retries {
 
   /** These queries share a term, which the readings at that beat keep too wide. */
   void propose(List<LiveQuery> queries, long tooWideAtUs, Roster roster) {
-    if (tooWideAtUs == beatUs) {
+    if (proposes && tooWideAtUs == beatUs) {
       for (LiveQuery query : queries) {
         candidates.add(new Candidate(query, query.membersIn(roster), queries.size()));
       }

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,9 +77,27 @@ public final class LastReportStore {
 
   /** Returns what a peer on a new link needs before any partial. */
   public List<Frame> greeting() {
+    return greetingOf(self, ownZones::containsKey);
+  }
+
+  /** Returns all that it knows, as each coordinator would tell its own part on a new link. */
+  public Map<String, List<Frame>> greetingsOfAll() {
+    IntFunction<String> speakerOf =
+        zone -> speakers.containsKey(zone) ? speakers.get(zone).coordinator() : self;
+    Map<String, List<Frame>> greetings = new TreeMap<>();
+    Stream.concat(bySender.keySet().stream(), silent.keySet().stream().map(speakerOf::apply))
+        .forEach(
+            sender ->
+                greetings.computeIfAbsent(
+                    sender,
+                    first -> greetingOf(first, zone -> first.equals(speakerOf.apply(zone)))));
+    return greetings;
+  }
+
+  private List<Frame> greetingOf(String sender, IntPredicate zones) {
     List<Frame> frames = new ArrayList<>();
     frames.add(new ReportChanges(/* first= */ true, 0, LastReports.Changes.NONE));
-    of(self)
+    of(sender)
         .forEach(
             (zone, reports) ->
                 frames.add(
@@ -85,7 +105,7 @@ public final class LastReportStore {
                         /* first= */ false, zone, reports.changesSince(LastReports.NONE))));
     silent.values().stream()
         .map(SilentZone::tallies)
-        .filter(tallies -> ownZones.containsKey(tallies.zone()))
+        .filter(tallies -> zones.test(tallies.zone()))
         .forEach(frames::add);
     return frames;
   }

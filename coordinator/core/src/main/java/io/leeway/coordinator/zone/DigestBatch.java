@@ -5,6 +5,7 @@ import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.Stamp;
 import io.leeway.link.evidence.Digest;
+import io.leeway.model.roster.Progress;
 import io.leeway.protocol.time.WallClock;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,14 +20,19 @@ public final class DigestBatch {
   /** Waking a thread is worth it for about a millisecond of work. */
   private static final long STEPS_PER_HELPER = 10_000;
 
+  /** No heartbeat is sent while the workers are waited for, so they take only so many at once. */
+  private static final int DIGESTS_PER_THREAD = 8;
+
   private final RelayManager relays;
   private final Workers workers;
   private final WallClock clock;
+  private final Progress progress;
 
   /** Each list has a digest, and then whatever its link has brought since. */
   private Map<Link, List<Frame>> held = new LinkedHashMap<>();
 
-  public DigestBatch(RelayManager relays, Workers workers, WallClock clock) {
+  public DigestBatch(RelayManager relays, Workers workers, WallClock clock, Progress progress) {
+    this.progress = progress;
     this.relays = relays;
     this.workers = workers;
     this.clock = clock;
@@ -50,27 +56,34 @@ public final class DigestBatch {
     if (held.isEmpty()) {
       return;
     }
-    Map<Link, List<Frame>> batch = held;
+    List<Map.Entry<Link, List<Frame>>> all = List.copyOf(held.entrySet());
     held = new LinkedHashMap<>();
+    int most = DIGESTS_PER_THREAD * (1 + workers.count());
+    for (int from = 0; from < all.size(); from += most) {
+      release(all.subList(from, Math.min(all.size(), from + most)));
+    }
+  }
 
+  private void release(List<Map.Entry<Link, List<Frame>>> batch) {
     long[] spentUs = applyFirstDigests(batch);
     int index = 0;
-    for (Map.Entry<Link, List<Frame>> ofLink : batch.entrySet()) {
+    for (Map.Entry<Link, List<Frame>> ofLink : batch) {
       Link link = ofLink.getKey();
       long unchargedUs = spentUs[index++];
       for (Frame frame : ofLink.getValue()) {
         link.resume(unchargedUs, () -> relays.onFrame(link, frame, clock.read()));
         unchargedUs = 0;
+        progress.onStep();
       }
     }
   }
 
   /** A zone has one session and a session has one link, so no two tasks share a zone. */
-  private long[] applyFirstDigests(Map<Link, List<Frame>> batch) {
+  private long[] applyFirstDigests(List<Map.Entry<Link, List<Frame>>> batch) {
     long nowUs = clock.read().monotonicUs();
     List<Runnable> tasks = new ArrayList<>();
     long steps = 0;
-    for (Map.Entry<Link, List<Frame>> ofLink : batch.entrySet()) {
+    for (Map.Entry<Link, List<Frame>> ofLink : batch) {
       EarlyRead read = relays.readEarly(ofLink.getKey(), (Digest) ofLink.getValue().get(0), nowUs);
       tasks.add(read == null ? () -> {} : read);
       steps += read == null ? 0 : read.expectedSteps();

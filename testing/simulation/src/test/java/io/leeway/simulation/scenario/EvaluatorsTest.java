@@ -93,6 +93,28 @@ class EvaluatorsTest {
   }
 
   @Test
+  void aClusterOfGaugesStartsNone() {
+    ScenarioCluster ofGauges = new ScenarioCluster(world -> world.setEvaluators(() -> 2));
+
+    assertThat(ofGauges.world.coordinators()).allMatch(host -> host.evaluators().isEmpty());
+  }
+
+  @Test
+  void oneThatStartsLateKnowsWhatTheMissingLastReported() {
+    cluster.put("sum", "sum(sessions) within 5% tolerate 3 missing");
+    cluster.run(2 * BEAT_US);
+    threaded.kill("b9");
+    cluster.run(4 * BEAT_US);
+    CoordinatorHost late = cluster.addCoordinator();
+    cluster.run(6 * BEAT_US);
+
+    assertThat(late.evaluators()).hasSize(2);
+    assertThat(cluster.read(late, "sum").result().actOn())
+        .isNotNull()
+        .isEqualTo(cluster.read(first, "sum").result().actOn());
+  }
+
+  @Test
   void aFreshReadIsAnswered() {
     long[] instantUs = new long[1];
     first.request(api -> instantUs[0] = api.refresh("sum-b").orElseThrow());

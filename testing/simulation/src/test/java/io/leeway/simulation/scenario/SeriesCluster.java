@@ -1,6 +1,7 @@
 package io.leeway.simulation.scenario;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static java.util.Objects.requireNonNull;
 
 import io.leeway.agent.SourceConfig;
 import io.leeway.coordinator.thread.Workers;
@@ -22,6 +23,7 @@ final class SeriesCluster {
   private static final int CUSTOMERS = 5;
 
   final ScenarioCluster cluster;
+  private final Map<String, SourceHost> servers = new HashMap<>();
   private final Map<String, Double> sessions = new HashMap<>();
 
   SeriesCluster(int evaluators, Workers workers) {
@@ -42,12 +44,16 @@ final class SeriesCluster {
     }
     cluster.put("by", "sum by (customer) (sessions) within 5%");
     cluster.put("top", "topk(2, sum by (customer) (sessions)) within 5%");
-    cluster.run(4 * BEAT_US);
+    cluster.run(5 * BEAT_US);
   }
 
   /** Sets about how many sessions the largest customer of a server has. */
   void show(String server, double most) {
     sessions.put(server, most);
+  }
+
+  void kill(String server) {
+    requireNonNull(servers.get(server)).kill();
   }
 
   private void addServer(String site) {
@@ -57,6 +63,7 @@ final class SeriesCluster {
     SourceHost host = cluster.world.addSource(id, config.build());
     host.addInput();
     host.start();
+    servers.put(id, host);
 
     show(id, 1_000);
     SplittableRandom random = new SplittableRandom(id.hashCode());

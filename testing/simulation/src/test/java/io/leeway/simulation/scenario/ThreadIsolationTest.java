@@ -23,7 +23,14 @@ import org.junit.jupiter.api.Test;
 class ThreadIsolationTest {
   /** From one zone's state, these lead back to that of all the others. */
   private static final Set<String> WAYS_TO_OTHER_ZONES =
-      Set.of("TermSubjects", "CatalogReplica", "Wiring", "OwnedZone", "RelayManager");
+      Set.of(
+          "TermSubjects",
+          "CatalogReplica",
+          "Wiring",
+          "OwnedZone",
+          "RelayManager",
+          "Coordinator",
+          "LastReportStore");
 
   /** Threads may race to fill this cache of values, as its comment says. */
   private static final String HARMLESS = "Slack > Slack[]";
@@ -49,7 +56,9 @@ class ThreadIsolationTest {
     private void watch(Runnable task) {
       ObjectGraph instances = new ObjectGraph(roots, object -> false);
       ObjectGraph statics = new ObjectGraph(instances.classes(), object -> false);
-      List<Object> ofTask = ownedBy(task).all(RelaySession.class::isInstance);
+      List<Object> ofTask =
+          new ObjectGraph(List.of(task), next -> !(next instanceof RelaySession))
+              .all(RelaySession.class::isInstance);
       List<ObjectGraph> ofOthers =
           instances.all(RelaySession.class::isInstance).stream()
               .filter(session -> !ofTask.contains(session))
@@ -137,7 +146,7 @@ class ThreadIsolationTest {
         List.of(root),
         object ->
             object instanceof Answer
-                || isNamed(object, "Shell")
+                || isNamed(object, "Seat")
                 || isNamed(object, "ToCoordinator"));
   }
 
