@@ -32,8 +32,15 @@ public final class SessionFollower {
     Updates updates = new Updates(layout.keys());
     updates.decode(changes.updates(), names, layout.centres(), layout.size());
     List<Update> read = Update.allOf(updates);
+    // It does not know how many sources the zone has, on which the count of groups depends.
+    long groups =
+        read.stream().mapToInt(one -> layout.groupNumber(one.number())).distinct().count();
     layout.apply(
-        changes.factors(), updates, changes.recentres(), new BitSet(), new Tallies(new KeyTable()));
+        new Digest.Changes(
+            changes.plans(), List.of(), changes.updates(), changes.recentres(), (int) groups),
+        new BitSet(),
+        Layout.Listener.NONE,
+        new Tallies(new KeyTable()));
     return read;
   }
 

@@ -28,8 +28,8 @@ public final class KeyTable {
 
   private @Nullable KeyTable translatedInto;
 
-  /** By number, each key's scatter, for the same reason. */
-  private int[] scatters = {0};
+  /** By number, each key's hash code, so that a checksum need not fetch it. */
+  private int[] hashes = {Key.NONE.hashCode()};
 
   /** An open hash table of the numbers, in which {@link #NONE} marks a free slot. */
   private int[] slots = new int[2];
@@ -79,9 +79,9 @@ public final class KeyTable {
     return translations;
   }
 
-  /** Returns a hash of a key that is the same in every process. */
-  int scatterOf(int number) {
-    return scatters[number];
+  /** Returns a key's hash code. Unlike its scatter, that is the same in every process. */
+  int hashOf(int number) {
+    return hashes[number];
   }
 
   /** Returns a key's number, or -1 if it has none. */
@@ -171,7 +171,7 @@ public final class KeyTable {
       hints = Arrays.copyOf(hints, 2 * size);
       lengths = Arrays.copyOf(lengths, 2 * size);
       shapes = Arrays.copyOf(shapes, 2 * size);
-      scatters = Arrays.copyOf(scatters, 2 * size);
+      hashes = Arrays.copyOf(hashes, 2 * size);
       slots = new int[4 * size];
       for (int number = 1; number < size; number++) {
         enter(number);
@@ -180,7 +180,7 @@ public final class KeyTable {
     keys[size] = key;
     lengths[size] = key.length();
     shapes[size] = 2 * key.size() + Math.min(1, key.edges());
-    scatters[size] = key.scatter();
+    hashes[size] = key.hashCode();
     footprint += key.footprint();
     largestFootprint = Math.max(largestFootprint, key.footprint());
     enter(size);
@@ -188,7 +188,7 @@ public final class KeyTable {
   }
 
   private void enter(int number) {
-    int slot = slotOf(scatters[number]);
+    int slot = slotOf(keys[number].scatter());
     while (slots[slot] != NONE) {
       slot = slotOf(slot + 1);
     }

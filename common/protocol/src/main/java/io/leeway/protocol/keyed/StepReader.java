@@ -78,7 +78,7 @@ public final class StepReader extends Steps {
 
   private void readListed(int key, FloatGrid grid, int role, Rows into) {
     readCell(grid, role);
-    noteCell(into.keys().scatterOf(key));
+    noteCell(into.keys().hashOf(key));
     into.add(key, lo, hi, surely, possibly);
   }
 

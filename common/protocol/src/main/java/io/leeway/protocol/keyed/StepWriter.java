@@ -106,7 +106,7 @@ public final class StepWriter extends Steps {
   private void writeListed(
       Rows rows, int cell, FloatGrid grid, int role, boolean mayBeExact, @Nullable Rows copy) {
     writeCell(rows, cell, grid, role, mayBeExact);
-    noteCell(rows.keys().scatterOf(rows.key(cell)));
+    noteCell(rows.keys().hashOf(rows.key(cell)));
     if (copy != null) {
       copy.add(copy.keys().numberOf(rows.keys(), rows.key(cell)), lo, hi, surely, possibly);
     }

@@ -120,11 +120,11 @@ public abstract sealed class Steps permits StepWriter, StepReader {
   }
 
   /** Adds the cell that has just been written or read to the checksum. */
-  final void noteCell(int scatterOfKey) {
+  final void noteCell(int hashOfKey) {
     long ends =
         Double.doubleToRawLongBits(lo)
             + 0x9E3779B97F4A7C15L * Long.reverseBytes(Double.doubleToRawLongBits(hi));
-    long others = ((long) scatterOfKey << Integer.SIZE | surely) + 0xC2B2AE3D27D4EB4FL * possibly;
+    long others = ((long) hashOfKey << Integer.SIZE | surely) + 0xC2B2AE3D27D4EB4FL * possibly;
     note(ends);
     note(others);
   }
