@@ -81,6 +81,11 @@ final class CatalogLoader implements CatalogLog.Listener {
     inOrder(() -> replica.onCurrent(token));
   }
 
+  @Override
+  public void onAgreed(long token) {
+    inOrder(() -> replica.onAgreed(token));
+  }
+
   private void tellAll(Consumer<CatalogLog.Listener> news) {
     inOrder(
         () -> {

@@ -60,7 +60,7 @@ final class CatalogTimekeeper {
   long poll(TimeFix now) {
     Catalog catalog = replica.catalog();
     long nowUs = now.time().latestUs();
-    noteFrozen(health.isHealthy() && isFrozen(catalog, nowUs) && !mayTurnBack(catalog));
+    noteFrozen(health.mayWrite() && isFrozen(catalog, nowUs) && !mayTurnBack(catalog));
     TimeChange change = proposing || !speaksForCluster() ? null : findNeeded(catalog, nowUs);
     if (change == null) {
       turnAtUs = Long.MAX_VALUE;

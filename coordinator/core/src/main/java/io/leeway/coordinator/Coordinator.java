@@ -1,5 +1,7 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.frame.Confirmation;
+import io.leeway.coordinator.cluster.PeerLog;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -106,6 +108,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final CatalogReplica replica;
   private final CatalogLoader loader;
   private final Peers peers;
+  private final PeerLog peerLog;
   private final Health health;
   private final Decisions decisions;
   private final Failover failover;
@@ -184,15 +187,17 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.clock = clock;
     this.failures = failures;
     this.wallClock = new WallClock(clock, config.clockError());
-    this.replica = new CatalogReplica(log, clock, random, wiring);
+    this.peers = new Peers(config.id(), dialer);
+    this.peerLog = new PeerLog(config.id(), log, peers, clock, random.nextLong());
+    this.replica = new CatalogReplica(peerLog, clock, random, wiring);
     this.evaluators = new Evaluators(config, clock, random, threads, new EvaluatorWiring(log));
     this.loader = new CatalogLoader(replica, evaluators.logReaders(), clock);
+    peerLog.deliverTo(loader);
     this.recordedOutliers = new RecordedOutliers(config.id(), replica, clock.monotonicUs());
     this.outliers = new OutlierRegistry(recordedOutliers);
-    this.peers = new Peers(config.id(), dialer);
     peers.setListenerOfBroadcasts(evaluators::onBroadcast);
     this.lastReports = new LastReportStore(config.id(), peers::broadcast);
-    this.health = new Health(clock, replica, peers, wallClock);
+    this.health = new Health(config.id(), clock, replica, peers, peerLog, wallClock);
     this.decisions = new Decisions(config.id(), replica);
     this.failover = new Failover(announcement, replica, peers, health, decisions);
     this.silenceRetirer = new SilenceRetirer(config.id(), replica, decisions);
@@ -260,6 +265,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             wallClock,
             replica,
             peers,
+            peerLog,
             health,
             rounds,
             sharing,
@@ -321,7 +327,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   }
 
   public CatalogLog.Listener logListener() {
-    return loader;
+    return peerLog;
   }
 
   @Override
@@ -377,6 +383,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     busyHeartbeats.onPoll(now.monotonicUs());
     peers.onPoll(now.monotonicUs());
     peers.setHistory(replica.history());
+    pollPeerLog(now);
     long nextUs = health.poll(now);
     shedding.poll(now, replica.catalog(), health.isLoaded());
     nextUs =
@@ -410,7 +417,17 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
     nextUs = Math.min(nextUs, statisticsRequests.poll(now.monotonicUs()));
     nextUs = Math.min(nextUs, surveyor.poll(now.monotonicUs()));
-    return Math.min(nextUs, replica.poll(now.time().earliestUs()));
+    nextUs = Math.min(nextUs, replica.poll(now.time().earliestUs()));
+    return Math.min(nextUs, peerLog.dueAtUs(health.catalogRoundTripUs()));
+  }
+
+  /** The coordinators' agreement after a beat confirms it, as a peer's word of the quorum does. */
+  private void pollPeerLog(TimeFix now) {
+    long beforeUs = peerLog.agreedBeatUs();
+    peerLog.poll(now, health.trustsClock(), replica.catalog(), health.catalogRoundTripUs());
+    if (peerLog.agreedBeatUs() > beforeUs) {
+      rounds.onConfirmation(new Confirmation(peerLog.agreedBeatUs(), catalog().revision()), now);
+    }
   }
 
   private List<Frame> greeting(String peer) {
@@ -478,7 +495,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     lastReports.onBeatClosed(beatUs, replica.catalog().placement());
     briefing.onBeatClosed(beatUs, isPlanned, latestAnswers::watchedQueries);
     sharing.onBeatClosed(beatUs, replica.catalog(), now);
-    if (health.isHealthy()) {
+    if (health.mayWrite()) {
       profiles.onBeatClosed(beatUs, relayManager::isPresent, now.monotonicUs());
     }
     silenceRetirer.observe(rounds.silentSources(), now.monotonicUs());
@@ -488,8 +505,10 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     maybeDeclareHeap();
-    if (health.isHealthy()) {
+    if (health.mayAnswer()) {
       relayManager.afterDeadline(now.monotonicBefore(beatUs), now);
+    }
+    if (health.mayWrite()) {
       silenceRetirer.retireOverdue(relayManager, now.monotonicUs());
     }
   }
@@ -622,7 +641,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public void onReplaced() {
-      coordinatorApi.onCatalogChanged();
+      coordinatorApi.onCatalogReplaced();
       loader.load(catalogChanges.onReplaced());
     }
 

@@ -63,6 +63,10 @@ public final class CoordinatorApi {
 
   private static final int STEPS_LIKE_ONE_SOURCE = 1_000;
 
+  private static final String UNKNOWN_TO_THE_OTHERS =
+      "this coordinator is new, and no earlier one has read of it in the catalog; try another, or"
+          + " if they are all gone for good, run leeway drain ID --forget for each";
+
   private final String id;
   private final WallClock wallClock;
   private final CatalogReplica replica;
@@ -79,6 +83,7 @@ public final class CoordinatorApi {
   private final Surveyor surveyor;
   private final RefreshBudget refreshBudget;
   private final ReadOrder readOrder;
+  private final SettledChanges settledChanges;
   private final Questions questions;
   private final SilenceRetirer silenceRetirer;
   private final BusyHeartbeats busyHeartbeats;
@@ -117,6 +122,7 @@ public final class CoordinatorApi {
     this.surveyor = surveyor;
     this.silenceRetirer = silenceRetirer;
     this.busyHeartbeats = busyHeartbeats;
+    this.settledChanges = new SettledChanges(wallClock);
     this.readOrder = new ReadOrder(replica, wallClock);
     this.questions = new Questions(id, replica, admission, latestAnswers, sharing);
     this.refreshBudget = new RefreshBudget(wallClock.read().monotonicUs());
@@ -124,6 +130,12 @@ public final class CoordinatorApi {
 
   void onCatalogChanged() {
     readOrder.onCatalogChanged();
+    settledChanges.onApplied(catalog());
+  }
+
+  void onCatalogReplaced() {
+    readOrder.onCatalogChanged();
+    settledChanges.onReplaced(catalog());
   }
 
   /**
@@ -145,7 +157,7 @@ public final class CoordinatorApi {
     return replica.catalog();
   }
 
-  /** Calls back with true once the catalog holds all that was committed before this call. */
+  /** Calls back with true once the catalog holds all that was acknowledged before this call. */
   public void whenCurrent(Consumer<Boolean> done) {
     replica.whenCurrent(done);
   }
@@ -166,11 +178,36 @@ public final class CoordinatorApi {
       done.accept(
           Outcome.failed(Outcome.Kind.UNCERTAIN, "try another coordinator: " + health.problem()));
 
-    } else if (command instanceof PutQuery put) {
+    } else if (command instanceof Command.Forget) {
+      write(key, command, done);
+    } else {
+      replica.await(
+          catalog -> catalog.placement().isEstablished(id),
+          isEstablished -> {
+            if (isEstablished) {
+              write(key, command, done);
+            } else {
+              done.accept(Outcome.failed(Outcome.Kind.UNCERTAIN, Objects.requireNonNullElse(health.problem(), UNKNOWN_TO_THE_OTHERS)));
+            }
+          });
+    }
+  }
+
+  private void write(WriteKey key, Command command, Consumer<Outcome> done) {
+    if (command instanceof PutQuery put) {
       admission.submit(key, put, done);
     } else {
-      replica.submit(key, command, outcome -> replica.whenSettled(outcome, done));
+      replica.submit(
+          key,
+          command,
+          outcome ->
+              replica.whenSettled(outcome, settled -> done.accept(settledChanges.dated(settled))));
     }
+  }
+
+  /** Returns false while it cannot reach a quorum of the catalog, though it may still answer. */
+  public boolean mayWrite() {
+    return health.mayWrite();
   }
 
   /** How many writes of clients this coordinator has applied. Any thread may call this. */
@@ -203,7 +240,7 @@ public final class CoordinatorApi {
    */
   public @Nullable String fault() {
     CoordinatorEntry entry = catalog().placement().coordinator(id);
-    if (!health.isHealthy()) {
+    if (!health.mayAnswer()) {
       return health.problem();
     } else if (entry == null || !entry.active()) {
       return "it is waiting to join the other coordinators";
@@ -217,7 +254,7 @@ public final class CoordinatorApi {
   /** Notes whether trouble among the coordinators may be keeping zones from being heard here. */
   void noteTrouble(TimeFix now) {
     Placement placement = catalog().placement();
-    if (!health.isHealthy()
+    if (!health.mayAnswer()
         || !placement.isActive(id)
         || placement.coordinators().stream()
             .anyMatch(entry -> entry.active() && !peers.isInTouch(entry.id(), now.monotonicUs()))) {
@@ -316,7 +353,7 @@ public final class CoordinatorApi {
 
   /** Calls back with true once no coordinator would give a later read an older answer than this. */
   public void recordRead(Answer answer, Consumer<Boolean> done) {
-    readOrder.record(new RecordRead(answer.query(), answer.timestampUs()), done);
+    readOrder.record(new RecordRead(answer.query(), answer.timestampUs()), mayWrite(), done);
   }
 
   /**
@@ -331,7 +368,7 @@ public final class CoordinatorApi {
     Roster roster = rounds.rosterInFocus(now);
     if (query == null
         || query.isShed()
-        || !health.isHealthy()
+        || !health.mayAnswer()
         || !refreshBudget.tryTake(costOfRefreshing(query, roster), roster, now.monotonicUs())) {
       return OptionalLong.empty();
     }
@@ -365,7 +402,9 @@ public final class CoordinatorApi {
   /** As {@link Questions#ask}. */
   public void ask(Query question, boolean willRepeat, Consumer<QuestionResult> done) {
     String problem = problem();
-    if (problem == null) {
+    if (problem == null && !mayWrite()) {
+      done.accept(new QuestionResult.Failed("it cannot reach a quorum of the catalog"));
+    } else if (problem == null) {
       questions.ask(question, willRepeat, wallClock.read().monotonicUs(), done);
     } else {
       done.accept(new QuestionResult.Failed(problem));

@@ -1,5 +1,8 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.frame.LogEntries;
+import io.leeway.coordinator.frame.LogPosition;
+import io.leeway.coordinator.cluster.PeerLog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.cluster.Health;
@@ -36,6 +39,7 @@ record PeerFrameRouter(
     WallClock wallClock,
     CatalogReplica replica,
     Peers peers,
+    PeerLog peerLog,
     Health health,
     Rounds rounds,
     Sharing sharing,
@@ -65,8 +69,12 @@ record PeerFrameRouter(
       boolean comparable = replica.sharesHistory(peers.historyOf(peer));
       evidence.onFrame(peer, frame, comparable, now);
       evaluators.onEvidence(peer, frame, comparable);
+    } else if (frame instanceof LogPosition position) {
+      peerLog.onPosition(peer, position, now);
+    } else if (frame instanceof LogEntries entries) {
+      peerLog.onEntries(peer, entries);
     } else if (frame instanceof Confirmation confirmation) {
-      if (health.isHealthy() && replica.sharesHistory(peers.historyOf(peer))) {
+      if (health.mayAnswer() && replica.sharesHistory(peers.historyOf(peer))) {
         rounds.onConfirmation(confirmation, now);
       }
     } else if (frame instanceof Feedback feedback) {

@@ -50,10 +50,12 @@ final class ReadOrder {
         Math.max(Math.max(readUs, learnedAtUs), timetable.beatAtOrBefore(now.latestUs())));
   }
 
-  void record(RecordRead read, Consumer<Boolean> done) {
+  void record(RecordRead read, boolean mayWrite, Consumer<Boolean> done) {
 
     if (read.instantUs() <= lastInstantOf(read.query()).earliestUs()) {
       done.accept(true);
+    } else if (!mayWrite) {
+      done.accept(false);
     } else {
       replica.submit("", read, outcome -> done.accept(outcome.kind() == Outcome.Kind.DONE));
     }

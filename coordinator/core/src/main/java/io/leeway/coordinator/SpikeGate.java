@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 
 /**
  * Passes spikes to the {@link SpikeNotifier} once the roster of their instant is certain, and only
- * while this coordinator is healthy. A notice says that its source was a member, which a replica
+ * while this coordinator may answer. A notice says that its source was a member, which a replica
  * that lags may have wrong.
  */
 final class SpikeGate {
@@ -87,7 +87,7 @@ final class SpikeGate {
             .filter(spike -> spike.when().earliestUs() <= now.time().latestUs())
             .toList();
     try {
-      return health.isHealthy()
+      return health.mayAnswer()
           ? notifier.onSpikes(past, replica.catalog().rosters(), now.monotonicUs())
           : List.of();
     } catch (RuntimeException e) {

@@ -173,6 +173,16 @@ public final class Catalog {
         : Math.max(limitUs, CatalogTimes.latestSoundStartUs(nowUs, leaseChange.slowest()));
   }
 
+  /**
+   * Returns whether the settled roster is the one to go by, for a copy that was confirmed at an
+   * instant. It is not while a change may yet be settled in time. Nor is it while a wrong clock has
+   * dated a change far ahead, since every later one waits for that.
+   */
+  public boolean knowsRosterAt(long confirmedUs, long nowUs) {
+    return (rosters.isSettledAt(confirmedUs) || rosters.isOverdueAt(confirmedUs))
+        && rosters.latestStartUs() <= latestSoundStartUs(nowUs);
+  }
+
   /** The queries whose {@code every} would poll too much, and the answers a beat that they get. */
   public Map<String, Integer> slowedQueries() {
     return queries.slowed(rosters.latest(), settings.timetable());
@@ -341,6 +351,15 @@ public final class Catalog {
       if (request.command() instanceof FleetChange.StartMaintenance start
           && wasTooCostlyIn(request.version(), start.selector())) {
         return Outcome.failed(Kind.INVALID, FORMERLY_TOO_COSTLY);
+      }
+      if (request.command() instanceof Command.Announce announce
+          && request.version() >= Versions.OLDEST_WITH_NEWCOMERS) {
+        boolean isNew = placement.coordinator(announce.coordinator()) == null;
+        Outcome outcome = apply(announce, stampUs);
+        if (isNew && outcome.kind() == Kind.DONE) {
+          placement.addNewcomer(announce.coordinator(), revision);
+        }
+        return outcome;
       }
       return request.command() instanceof PutQuery put
           ? put(put, request.key().writer(), request.version(), stampUs)
@@ -544,6 +563,7 @@ public final class Catalog {
     draft.now().list(List.<PageChange.ExplainAbsence>of(), PageChange.ExplainAbsence::write);
     settings.writeLists(draft.now());
     profiles.write(draft);
+    placement.newcomers().write(draft.now());
     return draft;
   }
 
@@ -586,6 +606,9 @@ public final class Catalog {
       catalog.profiles.read(in);
       catalog.queries.follow(
           catalog.rosters.latest().metrics(), catalog.profiles.takeNewsOfNames());
+    }
+    if (in.hasRemaining()) {
+      catalog.placement.newcomers().read(in);
     }
     return catalog;
   }

@@ -36,6 +36,11 @@ public interface CatalogLog {
   /** Another coordinator has read a history that supersedes this view's. */
   default void onLaterHistory(HistoryId later) {}
 
+  /** The catalog has lost an entry that the listener was given by other means, so it must stop. */
+  default void abandon() {
+    throw new IllegalStateException("the catalog has lost an entry that was read from it");
+  }
+
   /** Called on the coordinator's thread, in order. */
   interface Listener {
     /** Names the history that is being read, in a log that can lose writes. */
@@ -54,5 +59,11 @@ public interface CatalogLog {
 
     /** Tokens rise, and a later one implies all earlier ones, which may then be skipped. */
     void onCurrent(long token);
+
+    /**
+     * Like {@link #onCurrent}, but with no quorum. It shows only that every entry has been
+     * delivered which any coordinator had applied when the confirmation was asked for.
+     */
+    default void onAgreed(long token) {}
   }
 }

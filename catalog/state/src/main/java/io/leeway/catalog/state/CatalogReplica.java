@@ -70,7 +70,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private record Write(
       Request request, int bytes, boolean isPatient, long deadlineUs, Consumer<Outcome> done) {}
 
-  private record Read(long token, long deadlineUs, Consumer<Boolean> done) {}
+  private record Read(long token, boolean needsQuorum, long deadlineUs, Consumer<Boolean> done) {}
 
   private final CatalogLog log;
   private final Clock clock;
@@ -211,25 +211,25 @@ public final class CatalogReplica implements CatalogLog.Listener {
     submit("", command, outcome -> {});
   }
 
-  /** Calls back with true once the catalog holds all that was committed before this call. */
+  /**
+   * Calls back with true once the catalog holds all that any coordinator had applied before this
+   * call, and so all that was acknowledged.
+   */
   public void whenCurrent(Consumer<Boolean> done) {
+    confirm(/* needsQuorum= */ false, done);
+  }
+
+  /** Does the same, but only on the word of a quorum, which shows that writes can be made. */
+  public void whenWritable(Consumer<Boolean> done) {
+    confirm(/* needsQuorum= */ true, done);
+  }
+
+  private void confirm(boolean needsQuorum, Consumer<Boolean> done) {
     if (reads.size() >= MAX_WAITING) {
       done.accept(false);
     } else {
-      reads.add(new Read(lastToken + 1, clock.monotonicUs() + giveUpUs(), done));
+      reads.add(new Read(lastToken + 1, needsQuorum, clock.monotonicUs() + giveUpUs(), done));
     }
-  }
-
-  /**
-   * Calls back with true once the roster of an instant is settled, or with false after a time. It
-   * is not while a wrong clock has dated a change far ahead, since every later one waits for that.
-   */
-  public void whenSettledAt(long instantUs, long nowUs, Consumer<Boolean> done) {
-    await(
-        state ->
-            state.rosters().isSettledAt(instantUs)
-                && state.rosters().latestStartUs() <= state.latestSoundStartUs(nowUs),
-        done);
   }
 
   /** Calls back with the outcome once the beat from which it counts is settled. */
@@ -243,11 +243,17 @@ public final class CatalogReplica implements CatalogLog.Listener {
         settled -> done.accept(settled ? outcome.settledBy(catalog.rosters()) : NO_QUORUM));
   }
 
-  private void await(Predicate<Catalog> condition, Consumer<Boolean> done) {
+  /** Calls back with true once the catalog meets a condition, or with false after a time. */
+  public void await(Predicate<Catalog> condition, Consumer<Boolean> done) {
+    await(condition, Long.MAX_VALUE, done);
+  }
+
+  /** Does the same, but gives up by a time on the monotonic clock at the latest. */
+  public void await(Predicate<Catalog> condition, long untilUs, Consumer<Boolean> done) {
     if (condition.test(catalog)) {
       done.accept(true);
     } else {
-      waits.add(condition, clock.monotonicUs() + giveUpUs(), done);
+      waits.add(condition, Math.min(untilUs, clock.monotonicUs() + giveUpUs()), done);
     }
   }
 
@@ -362,7 +368,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     Deque<Read> unsent = new ArrayDeque<>();
     while (!reads.isEmpty() && reads.getLast().token() > lastToken) {
       Read read = reads.removeLast();
-      unsent.addFirst(new Read(read.token(), Math.max(read.deadlineUs(), untilUs), read.done()));
+      unsent.addFirst(new Read(read.token(), read.needsQuorum(), Math.max(read.deadlineUs(), untilUs), read.done()));
     }
     reads.addAll(unsent);
   }
@@ -489,6 +495,16 @@ public final class CatalogReplica implements CatalogLog.Listener {
       return theirs.equals(history);
     }
     return history.losses() == 0;
+  }
+
+  @Override
+  public void onAgreed(long token) {
+    Predicate<Read> isMet = read -> read.token() <= token && !read.needsQuorum();
+    List<Read> met = conversion.isPending() ? List.of() : reads.stream().filter(isMet).toList();
+    if (!met.isEmpty()) {
+      reads.removeIf(isMet);
+      met.forEach(read -> read.done().accept(true));
+    }
   }
 
   @Override

@@ -49,6 +49,7 @@ public interface Command extends MessageCodec.Message {
           .with(8, Activate.class, in -> new Activate(in.text()))
           .with(9, Evict.class, in -> new Evict(in.text(), in.text(), in.unsigned(), in.flag()))
           .with(10, Drain.class, in -> new Drain(in.text(), in.flag()))
+          .with(250, Admit.class, in -> new Admit(in.unsigned()))
           .with(11, Forget.class, in -> new Forget(in.text()))
           .with(
               12,
@@ -337,6 +338,14 @@ public interface Command extends MessageCodec.Message {
     @Override
     public void write(WireWriter out) {
       out.text(coordinator).flag(draining);
+    }
+  }
+
+  /** An established coordinator has read this far, and so knows the {@link Newcomers} before. */
+  record Admit(long revision) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.unsigned(revision);
     }
   }
 

@@ -51,6 +51,22 @@ public final class Placement {
 
   private final SortedMap<String, Long> heapBytes = new TreeMap<>();
 
+  private final Newcomers newcomers = new Newcomers();
+
+  public Newcomers newcomers() {
+    return newcomers;
+  }
+
+  /** Returns whether a coordinator is listed, and is no {@linkplain Newcomers newcomer}. */
+  public boolean isEstablished(String id) {
+    return coordinators.containsKey(id) && !newcomers.includes(id);
+  }
+
+  void addNewcomer(String id, long revision) {
+    newcomers.add(id, revision);
+    newcomers.admitIfAlone(coordinators.keySet());
+  }
+
   /** By coordinator, for those that have declared it, whether or not they are active. */
   public SortedMap<String, Long> heapBytes() {
     return Collections.unmodifiableSortedMap(heapBytes);
@@ -135,6 +151,9 @@ public final class Placement {
       outcome = announce(announce, revision);
     } else if (command instanceof DeclareHeap heap) {
       outcome = declareHeap(heap.coordinator(), heap.bytes(), revision);
+    } else if (command instanceof Command.Admit admit) {
+      newcomers.admitUpTo(admit.revision());
+      outcome = Outcome.done(revision);
     } else if (command instanceof Activate activate) {
       outcome = activate(activate.coordinator(), revision);
     } else if (command instanceof Evict evict) {
@@ -293,7 +312,12 @@ public final class Placement {
     evictions.remove(id);
     heapBytes.remove(id);
     placements.forEach(zone -> zone.forgetDistance(id));
-    return coordinators.remove(id) == null ? unknown(id) : Outcome.done(revision);
+    if (coordinators.remove(id) == null) {
+      return unknown(id);
+    }
+    newcomers.remove(id);
+    newcomers.admitIfAlone(coordinators.keySet());
+    return Outcome.done(revision);
   }
 
   /** Draining coordinators get zones only if there are no others. */

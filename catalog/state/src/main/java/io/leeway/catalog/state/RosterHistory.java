@@ -64,9 +64,24 @@ public final class RosterHistory {
     return schedule.isSettledAt(instantUs);
   }
 
-  /** Whether an instant is sure to go by this version of the roster. */
+  /** Returns the beat of the first change that is only proposed, or the greatest time. */
+  public long unsettledFromUs() {
+    return schedule.unsettledFromUs();
+  }
+
+  /** Returns whether a change should have been settled by an instant, and has not been. */
+  public boolean isOverdueAt(long instantUs) {
+    return unsettledFromUs() <= instantUs - CatalogTimes.SETTLING_WAIT_US;
+  }
+
+  /** Returns the last revision up to which every change is settled, given the catalog's. */
+  public long settledRevision(long latest) {
+    return schedule.settledRevision(latest);
+  }
+
+  /** Whether a beat is sure to go by this version of the roster. */
   public boolean isSettledOn(long version, long instantUs) {
-    Roster settled = isSettledAt(instantUs) ? at(instantUs) : null;
+    Roster settled = unsettledFromUs() == instantUs ? null : settledAt(instantUs);
     return settled != null && settled.version() == version;
   }
 

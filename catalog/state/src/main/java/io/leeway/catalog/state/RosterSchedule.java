@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A change is first <em>proposed</em>, for a beat that follows from its proposer's stamp. That
  * stamp may be wrong, and the entry may have been committed after the beat was answered. So no
- * answer from that beat on is certified until the change is <em>settled</em>, by a coordinator that
- * says when it saw the change in the log. If that was before the beat, the beat stands. Otherwise
- * the change counts from the beat after it was seen. Either way every confirmation of an instant
- * from the start on began after the commit, and so found the change.
+ * answer goes by the change, and nobody is told that it is made, until it is <em>settled</em> by a
+ * coordinator that says when it saw the change in the log. If that was before the beat, the beat
+ * stands. Otherwise the change counts from the beat after it was seen. Answers wait a little for
+ * the settling, and then go on by the settled roster.
  */
 final class RosterSchedule {
   /** Longer than any instant is worked on after the change that replaces its roster is made. */
@@ -53,9 +53,15 @@ final class RosterSchedule {
     settled.put(startUs, roster);
   }
 
-  /** Takes each proposal to stand. Null for an instant too far in the past. */
+  /**
+   * Takes each proposal to stand, unless the first has missed its beat. Null for an instant too far
+   * in the past.
+   */
   @Nullable Roster at(long instantUs) {
     Roster roster = settledAt(instantUs);
+    if (unsettledFromUs() < instantUs) {
+      return roster;
+    }
     for (Proposal proposal : proposals) {
       roster = proposal.startUs() <= instantUs ? proposal.roster() : roster;
     }
@@ -85,6 +91,14 @@ final class RosterSchedule {
 
   boolean isSettledAt(long instantUs) {
     return proposals.isEmpty() || instantUs < proposals.getFirst().startUs();
+  }
+
+  long unsettledFromUs() {
+    return proposals.isEmpty() ? Long.MAX_VALUE : proposals.getFirst().startUs();
+  }
+
+  long settledRevision(long latest) {
+    return proposals.isEmpty() ? latest : proposals.getFirst().firstRevision() - 1;
   }
 
   boolean isSettledUpTo(long revision) {

@@ -296,7 +296,8 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     }
   }
 
-  private void abandon() {
+  @Override
+  public void abandon() {
     String reason =
         "the catalog is not the one that this coordinator has been reading: it was erased or"
             + " rolled back, or the members given are not one ensemble. Start this coordinator"

@@ -40,6 +40,12 @@ public final class CatalogTimes {
   /** Before it settles a roster, a coordinator waits this long for each that has a lower id. */
   public static final long SETTLING_TURN_US = 40_000;
 
+  /**
+   * Answers wait this long after its beat for a change of the roster to be settled. A confirmation
+   * that begins later, and still finds it unsettled, lets them go on without it.
+   */
+  public static final long SETTLING_WAIT_US = 450_000;
+
   /** A coordinator takes in a snapshot's queries for this long at a time. */
   public static final long LOADING_TURN_US = 10_000;
 
@@ -127,6 +133,11 @@ public final class CatalogTimes {
     return 100_000 + writeUs * 3 / 2;
   }
 
+  /** Returns how long an entry that a peer has is awaited from the log, before it is copied. */
+  public static long copyAfterUs(long writeUs) {
+    return 50_000 + writeUs / 4;
+  }
+
   /**
    * When an entry is appended again. It takes a write, and then a read to fetch it back. A large
    * one is given longer, since every copy is read by every coordinator, and would delay the next.
@@ -174,6 +185,7 @@ public final class CatalogTimes {
   }
 
   static void check(long beatUs) {
+    require(SETTLING_WAIT_US, AnswerTimes.LOCAL_DUE_US, "a roster is known before it is due");
     require(RETRY_US, AnswerTimes.LOCAL_DUE_US, "a lost confirmation is retried before it is due");
     require(
         AnswerTimes.LATEST_DEADLINE_US,

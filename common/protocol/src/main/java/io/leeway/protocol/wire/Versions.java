@@ -20,6 +20,9 @@ public final class Versions {
   /** An earlier version closed an alert's pages at any edit of its waits. */
   public static final int OLDEST_THAT_KEEPS_PAGES_THROUGH_WAITS = 12;
 
+  /** An earlier version let a new coordinator acknowledge writes before any other knew of it. */
+  public static final int OLDEST_WITH_NEWCOMERS = 13;
+
   /** An agent of an earlier version gave server expressions another meaning. */
   public static final int OLDEST_AGENT_WITH_SERIES = 7;
 

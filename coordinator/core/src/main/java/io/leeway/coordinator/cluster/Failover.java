@@ -77,7 +77,7 @@ public final class Failover {
   /** Answers the challenge of an inactive coordinator that cannot hear us. */
   public void onAnnounced(String other, long nowUs) {
     Placement placement = replica.catalog().placement();
-    if (health.isHealthy()
+    if (health.mayWrite()
         && placement.isActive(self)
         && !placement.isActive(other)
         && !peers.isInTouch(other, nowUs)) {
@@ -100,14 +100,21 @@ public final class Failover {
     CoordinatorEntry own = replica.catalog().placement().coordinator(self);
     if (own == null || !announced) {
       propose(announcement, () -> announced = true);
-    } else if (!health.isHealthy()) {
+    } else if (!health.mayWrite()) {
       troubledSinceUs.clear();
+    } else if (mustAdmitNewcomers()) {
+      propose(new Command.Admit(replica.catalog().revision()), () -> {});
     } else if (own.active()) {
       evictFailed(nowUs);
     } else {
       troubledSinceUs.clear();
       tryToJoin(nowUs);
     }
+  }
+
+  private boolean mustAdmitNewcomers() {
+    Placement placement = replica.catalog().placement();
+    return !placement.newcomers().isEmpty() && placement.isEstablished(self);
   }
 
   private void evictFailed(long nowUs) {

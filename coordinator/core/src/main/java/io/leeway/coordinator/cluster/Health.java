@@ -12,15 +12,24 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.WallClock;
 import org.jspecify.annotations.Nullable;
 
-/** Whether a coordinator may answer: its clock is sound and its catalog current. */
+/**
+ * Says what a coordinator may do. It may answer while its clock is sound and its copy of the
+ * catalog is current. To write, it must also reach a quorum.
+ */
 public final class Health {
+  private final String self;
   private final Clock clock;
   private final CatalogReplica replica;
   private final Peers peers;
+  private final PeerLog peerLog;
   private final WallClock wallClock;
   private final RoundTrip catalogRoundTrip = new RoundTrip();
   private boolean loaded;
   private boolean catalogCurrent;
+
+  /** The coordinators have agreed on the log after the last beat by which that is due. */
+  private boolean agreed;
+
   private boolean clockSound;
   private boolean checking;
   private int stepsSeen;
@@ -42,7 +51,9 @@ public final class Health {
   private long healthyAtUs;
   private long notEvictableAtUs;
 
-  public Health(Clock clock, CatalogReplica replica, Peers peers, WallClock wallClock) {
+  public Health(String self, Clock clock, CatalogReplica replica, Peers peers, PeerLog peerLog, WallClock wallClock) {
+    this.self = self;
+    this.peerLog = peerLog;
     this.clock = clock;
     this.replica = replica;
     this.peers = peers;
@@ -72,8 +83,17 @@ public final class Health {
     return loaded;
   }
 
-  public boolean isHealthy() {
+  public boolean mayAnswer() {
+    return clockSound && (catalogCurrent || agreed);
+  }
+
+  public boolean mayWrite() {
     return clockSound && catalogCurrent;
+  }
+
+  /** Returns whether it may also tell others that their writes are made. */
+  public boolean mayAcknowledge() {
+    return mayWrite() && replica.catalog().placement().isEstablished(self);
   }
 
   /**
@@ -82,7 +102,7 @@ public final class Health {
    * the others behind too.
    */
   public boolean mayKeepZones(long nowUs) {
-    return isHealthy()
+    return mayWrite()
         || (clockSound
             && (replica.isCatchingUp(nowUs) || peers.isOverloaded())
             && nowUs - healthyAtUs < LivenessTimes.LONGEST_CATCH_UP_US);
@@ -93,9 +113,9 @@ public final class Health {
     return catalogRoundTrip.leastUs();
   }
 
-  /** Why it is not healthy, or null. */
+  /** Why it may not answer, or null. */
   public @Nullable String problem() {
-    if (!catalogCurrent) {
+    if (!catalogCurrent && !agreed) {
       return "it cannot reach a quorum of the catalog";
     }
     if (!wallClock.isErrorKnown()) {
@@ -119,7 +139,7 @@ public final class Health {
     if (!loaded) {
       comparingSinceUs = nowUs;
     }
-    if (!loaded || isHealthy()) {
+    if (!loaded || mayWrite()) {
       healthyAtUs = nowUs;
     }
     if (!loaded || mayKeepZones(nowUs) || !peers.mayAnyBeHealthy(nowUs)) {
@@ -141,7 +161,7 @@ public final class Health {
       checking = true;
       checkedAtUs = nowUs;
       checkedBeatUs = beatUs;
-      replica.whenCurrent(this::onChecked);
+      replica.whenWritable(this::onChecked);
     }
     // An overloaded coordinator may not have read the reply yet. Standing down would send its
     // clients and its zones to others that are as busy, so it waits until the check itself fails.
@@ -149,7 +169,21 @@ public final class Health {
         Math.max(
             checkedAtUs + AnswerTimes.confirmationOverdueUs(lastCheckTookUs), peers.lateUntilUs());
     catalogCurrent &= !(checking && nowUs >= overdueAtUs);
-    return checking && catalogCurrent ? overdueAtUs : Long.MAX_VALUE;
+    return Math.min(
+        checking && catalogCurrent ? overdueAtUs : Long.MAX_VALUE, checkAgreement(now, beatUs));
+  }
+
+  private long checkAgreement(TimeFix now, long beatUs) {
+    long nowUs = now.monotonicUs();
+    if (peerLog.agreedBeatUs() >= beatUs) {
+      agreed = true;
+      return Long.MAX_VALUE;
+    }
+    long waitUs = AnswerTimes.confirmationOverdueUs(peers.longestRoundTripUs(nowUs));
+    long overdueAtUs = Math.max(now.monotonicAfter(beatUs + waitUs), peers.lateUntilUs());
+    long lastBeatUs = replica.catalog().settings().timetable().beatAtOrBefore(beatUs - 1);
+    agreed = peerLog.agreedBeatUs() >= lastBeatUs && nowUs < overdueAtUs;
+    return agreed ? overdueAtUs : Long.MAX_VALUE;
   }
 
   private void onChecked(boolean current) {

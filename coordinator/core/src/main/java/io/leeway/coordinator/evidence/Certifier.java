@@ -61,7 +61,10 @@ public final class Certifier {
   public interface CatalogView {
     Catalog catalog();
 
-    /** Calls back with true once the catalog holds all that was committed before this call. */
+    /**
+     * Calls back with true once the catalog holds all that was acknowledged before this call, and
+     * {@linkplain Catalog#knowsRosterAt knows the roster}.
+     */
     void whenCurrent(Consumer<Boolean> done);
 
     ZoneLists zoneLists();
@@ -141,9 +144,10 @@ public final class Certifier {
     view.whenCurrent(current -> onReply(current, done));
   }
 
-  /** Takes a revision at which a peer with the same history confirmed it after the instant. */
-  public void confirmByPeer(long revision, Consumer<Roster> done) {
-    if (view.catalog().revision() >= revision) {
+  /** Takes a revision of the same history that holds all that was acknowledged by the instant. */
+  public void confirmByPeer(long revision, TimeFix now, Consumer<Roster> done) {
+    if (view.catalog().revision() >= revision
+        && view.catalog().knowsRosterAt(instantUs, now.time().latestUs())) {
       onReply(/* current= */ true, done);
     }
   }
@@ -187,9 +191,8 @@ public final class Certifier {
     if (isConfirmed()) {
       return;
     }
-    Roster confirmed = view.catalog().rosters().at(instantUs);
-    boolean certain = current && view.catalog().rosters().isSettledAt(instantUs);
-    if (certain && confirmed != null && !confirmed.hasExpiredAt(instantUs)) {
+    Roster confirmed = view.catalog().rosters().settledAt(instantUs);
+    if (current && confirmed != null && !confirmed.hasExpiredAt(instantUs)) {
       roster = confirmed;
       timetable = view.catalog().settings().timetable();
 

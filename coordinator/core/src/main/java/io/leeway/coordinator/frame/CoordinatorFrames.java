@@ -30,6 +30,8 @@ public final class CoordinatorFrames {
           .with(131, ReportChanges.class, ReportChanges::read)
           .with(132, LastTallies.class, LastTallies::read)
           .with(240, TimelineFrame.class, TimelineFrame::read)
+          .with(250, LogPosition.class, LogPosition::read)
+          .with(251, LogEntries.class, LogEntries::read)
           .with(72, RecordedZones.class, RecordedZones::read);
 
   private CoordinatorFrames() {}

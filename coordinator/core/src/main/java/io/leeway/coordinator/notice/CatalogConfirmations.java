@@ -1,5 +1,7 @@
 package io.leeway.coordinator.notice;
 
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.time.TimeFix;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.protocol.time.WallClock;
 import java.util.ArrayList;
@@ -25,20 +27,37 @@ public final class CatalogConfirmations {
     this.clock = clock;
   }
 
-  /** As {@link CatalogReplica#whenCurrent}, but it also waits until the roster is settled. */
+  /**
+   * As {@link CatalogReplica#whenCurrent}, but it also waits for a change of the roster to be
+   * settled, until that is overdue.
+   */
   public void whenCurrent(Consumer<Boolean> done) {
     long askedAtUs = clock.read().time().earliestUs();
-    Consumer<Boolean> finish =
-        certain -> {
-          currentAsOfUs = certain ? askedAtUs : currentAsOfUs;
-          done.accept(certain);
-        };
     replica.whenCurrent(
         current -> {
           if (current) {
-            replica.whenSettledAt(askedAtUs, clock.read().time().latestUs(), finish);
+            awaitRoster(askedAtUs, done);
           } else {
-            finish.accept(false);
+            done.accept(false);
+          }
+        });
+  }
+
+  private void awaitRoster(long askedAtUs, Consumer<Boolean> done) {
+    TimeFix now = clock.read();
+    long fromUs = replica.catalog().rosters().unsettledFromUs();
+    boolean mayPassOver = fromUs <= askedAtUs && !replica.catalog().rosters().isOverdueAt(askedAtUs);
+    replica.await(
+        catalog -> catalog.knowsRosterAt(askedAtUs, now.time().latestUs()),
+        mayPassOver ? now.monotonicAfter(fromUs + CatalogTimes.SETTLING_WAIT_US) : Long.MAX_VALUE,
+        isKnown -> {
+          if (isKnown) {
+            currentAsOfUs = askedAtUs;
+            done.accept(true);
+          } else if (mayPassOver && replica.catalog().rosters().isOverdueAt(clock.read().time().earliestUs())) {
+            whenCurrent(done);
+          } else {
+            done.accept(false);
           }
         });
   }

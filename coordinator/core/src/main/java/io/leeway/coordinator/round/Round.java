@@ -68,7 +68,7 @@ final class Round {
 
   private int namedInSharedLists;
 
-  /** The least revision at which a peer has confirmed the catalog since the instant. */
+  /** The least revision that is known to hold all that was acknowledged before the instant. */
   private long confirmedRevision = Long.MAX_VALUE;
 
   Round(
@@ -299,7 +299,7 @@ final class Round {
       }
       begin(now);
     }
-    evaluator.confirmByPeer(confirmedRevision, this::onConfirmed);
+    evaluator.confirmByPeer(confirmedRevision, now, this::onConfirmed);
     if (nowUs >= own.dueAtUs()) {
       publishChanges(nowUs);
     }

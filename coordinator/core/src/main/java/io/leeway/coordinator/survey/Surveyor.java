@@ -99,7 +99,7 @@ public final class Surveyor {
 
   /** Has the catalog remember any new relays of this coordinator's zones. */
   public void recordRelays(long nowUs) {
-    if (!health.isHealthy()) {
+    if (!health.mayWrite()) {
       return;
     }
     Map<String, List<String>> toRecord = new TreeMap<>();
@@ -131,7 +131,7 @@ public final class Surveyor {
   private SurveyReply replyTo(SurveyRequest request, long nowUs) {
     return new SurveyReply(
         request.id(),
-        health.isHealthy(),
+        health.mayWrite(),
         keys.get(),
         ownRelays(nowUs),
         failingInputs(),

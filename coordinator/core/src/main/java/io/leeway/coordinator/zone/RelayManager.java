@@ -330,7 +330,9 @@ public final class RelayManager {
     ownedZones.values().forEach(ownedZone -> ownedZone.onDeadline(beatAtUs, now.monotonicUs()));
     ownedZones.values().forEach(ownedZone -> shareRecords(ownedZone, true));
     ownedZones.values().stream().filter(this::mayPropose).forEach(this::recordPins);
-    mover.onQuiet(beatAtUs, now);
+    if (health.mayWrite()) {
+      mover.onQuiet(beatAtUs, now);
+    }
     unsettled = true;
   }
 
@@ -439,7 +441,7 @@ public final class RelayManager {
   }
 
   private boolean mayPropose(OwnedZone ownedZone) {
-    return health.isHealthy() && replica.catalog().placement().owns(self, ownedZone.number());
+    return health.mayAcknowledge() && replica.catalog().placement().owns(self, ownedZone.number());
   }
 
   /** Returns whether the catalog has the pins of the active relay, and proposes them if not. */
@@ -585,9 +587,9 @@ public final class RelayManager {
     connections.of(name).forEach(relay -> relay.sendRouteIfNew(told));
     if (zone != null && replica.catalog().placement().owns(self, zone.number())) {
       connections.of(name).forEach(relay -> attach(relay, zone, now.monotonicUs()));
-    } else if (zone != null && health.isHealthy()) {
+    } else if (zone != null && health.mayWrite()) {
       mover.maybeAdopt(zone, now);
-    } else if (health.isHealthy()) {
+    } else if (health.mayWrite()) {
       rosterUpdater.open(name);
     }
   }

@@ -32,7 +32,7 @@ final class RestartRules {
             member ->
                 member.withObstacle(
                     members.size() < REDUNDANT_CATALOG
-                        ? "the catalog has no majority without it, so all answers would stop"
+                        ? "the catalog has no majority without it, so all writes would stop"
                         : firstNotReady(others(members, member))))
         .toList();
   }

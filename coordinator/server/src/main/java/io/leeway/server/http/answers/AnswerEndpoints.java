@@ -124,16 +124,33 @@ public final class AnswerEndpoints {
     return gateway.snapshot(Set.of(id)).map(snapshot -> usable(id, snapshot));
   }
 
-  /** The reader's next request may go to a coordinator that has not heard of this instant. */
+  /**
+   * The reader's next request may go to a coordinator that has not heard of this instant. If the
+   * catalog cannot be told of it, the reader gets the next beat, which all know of.
+   */
   private Future<Answer> recorded(Answer answer) {
-    Future<Boolean> recorded = gateway.visit((api, reply) -> api.recordRead(answer, reply));
-    return recorded.map(
-        done -> {
-          if (!done) {
-            throw ApiException.unavailable("cannot reach the catalog");
-          }
-          return answer;
-        });
+    return record(answer)
+        .compose(done -> done ? Future.succeededFuture(answer) : nextBeat(answer.query()));
+  }
+
+  private Future<Boolean> record(Answer answer) {
+    return gateway.visit((api, reply) -> api.recordRead(answer, reply));
+  }
+
+  private Future<Answer> nextBeat(String id) {
+    return gateway
+        .ask(api -> api.catalog().settings().timetable())
+        .compose(timetable -> freshReads.next(id, timetable.beatAfter(gateway.nowUs()), timetable))
+        .compose(
+            answer ->
+                record(answer)
+                    .map(
+                        done -> {
+                          if (!done) {
+                            throw ApiException.unavailable("cannot reach the catalog");
+                          }
+                          return answer;
+                        }));
   }
 
   private static OptionalLong afterUs(ApiRequest request) {

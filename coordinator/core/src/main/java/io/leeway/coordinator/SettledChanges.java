@@ -1,0 +1,75 @@
+package io.leeway.coordinator;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.time.WallClock;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Says from which beat every answer goes by a change of the roster. That is the catalog's beat,
+ * unless this coordinator learned so late of its settling that answers may have gone on without it.
+ */
+final class SettledChanges {
+  private static final int KEPT = 1_000;
+
+  private final WallClock clock;
+
+  /** For the changes from each revision on, the beat after they were settled late, or zero. */
+  private final NavigableMap<Long, Long> lateUntilUs = new TreeMap<>();
+
+  private long settledRevision;
+
+  /** The beat of the first change that has yet to be settled. */
+  private long unsettledFromUs = Long.MAX_VALUE;
+
+  SettledChanges(WallClock clock) {
+    this.clock = clock;
+  }
+
+  void onApplied(Catalog catalog) {
+    long revision = catalog.rosters().settledRevision(catalog.revision());
+    if (revision > settledRevision) {
+      long nowUs = unsettledFromUs == Long.MAX_VALUE ? 0 : clock.read().time().latestUs();
+      boolean isLate = nowUs - CatalogTimes.SETTLING_WAIT_US >= unsettledFromUs;
+      note(isLate ? catalog.settings().timetable().beatAfter(nowUs) : 0);
+      settledRevision = revision;
+    }
+    unsettledFromUs = catalog.rosters().unsettledFromUs();
+  }
+
+  /** A snapshot does not show when its changes were settled. */
+  void onReplaced(Catalog catalog) {
+    unsettledFromUs = Long.MIN_VALUE;
+    onApplied(catalog);
+  }
+
+  private void note(long beatUs) {
+    if (beatUs != beatOf(settledRevision)) {
+      lateUntilUs.put(settledRevision + 1, beatUs);
+    }
+    if (lateUntilUs.size() > KEPT) {
+      long firstRevision = lateUntilUs.firstKey();
+      long nextRevision = lateUntilUs.tailMap(firstRevision, false).firstKey();
+      lateUntilUs.merge(firstRevision, lateUntilUs.remove(nextRevision), Math::max);
+    }
+  }
+
+  /** Returns the outcome of a settled change as its client is to be told it. */
+  Outcome dated(Outcome outcome) {
+    return outcome.kind() != Outcome.Kind.DONE || outcome.effectiveUs() == 0
+        ? outcome
+        : new Outcome(
+            outcome.kind(),
+            outcome.revision(),
+            Math.max(outcome.effectiveUs(), beatOf(outcome.revision())),
+            outcome.problem());
+  }
+
+  private long beatOf(long revision) {
+    Map.Entry<Long, Long> entry = lateUntilUs.floorEntry(revision);
+    return entry == null ? 0 : entry.getValue();
+  }
+}

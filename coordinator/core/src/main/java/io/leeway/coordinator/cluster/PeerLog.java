@@ -1,0 +1,311 @@
+package io.leeway.coordinator.cluster;
+
+import static io.leeway.coordinator.cluster.PeerPositions.NEVER;
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.CatalogLog;
+import io.leeway.catalog.state.HistoryId;
+import io.leeway.coordinator.frame.LogEntries;
+import io.leeway.coordinator.frame.LogPosition;
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.TimeFix;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog's log, with the other coordinators to stand in while it is out of reach.
+ *
+ * <p>A coordinator acknowledges only what it has applied. So a copy holds every write that was
+ * acknowledged before some moment, if every listed coordinator has said since then how far it has
+ * read, and the copy has reached them all. The coordinators then <em>agree</em>. They tell each
+ * other at every beat, and are asked whenever a confirmation is late. Entries that only a peer has
+ * are copied from it. A coordinator takes no part until the log itself has confirmed its copy once,
+ * since it may have acknowledged more before it was restarted.
+ */
+public final class PeerLog implements CatalogLog, CatalogLog.Listener {
+  private final String self;
+  private final CatalogLog log;
+  private final Peers peers;
+  private final Clock clock;
+  private final LogCopy copy = new LogCopy();
+  private final PeerPositions afterBeats = new PeerPositions();
+  private final PeerPositions afterTokens = new PeerPositions();
+
+  /** By peer, the last index that it has told. */
+  private final Map<String, Long> indexes = new HashMap<>();
+
+  /** Is added to each token that is sent, so that no answer to an earlier run of this counts. */
+  private final long tokenOffset;
+
+  private @Nullable Listener listener;
+  private HistoryId history = HistoryId.UNKNOWN;
+  private boolean isLoaded;
+  private boolean isAbandoned;
+  private boolean hasNews;
+  private long toldBeatUs;
+  private long agreedBeatUs = NEVER;
+  private long lastToken;
+  private long confirmedToken;
+  private long askedToken;
+  private long agreedToken;
+
+  /** When the log was first asked for a confirmation that it has yet to give. */
+  private long unconfirmedSinceUs;
+
+  /** The index that is to be copied unless the log delivers it first, and when. */
+  private long awaitedIndex;
+
+  private long copyAtUs;
+
+  /** Takes a random number that no earlier run of this coordinator is likely to have had. */
+  public PeerLog(String self, CatalogLog log, Peers peers, Clock clock, long run) {
+    this.self = self;
+    this.log = log;
+    this.peers = peers;
+    this.clock = clock;
+    this.tokenOffset = run >>> 2;
+  }
+
+  /** Names the listener to which all that this one hears is passed on. */
+  public void deliverTo(Listener next) {
+    listener = next;
+  }
+
+  /** Returns the last beat after which the coordinators have agreed. */
+  public long agreedBeatUs() {
+    return agreedBeatUs;
+  }
+
+  /**
+   * Does what is due.
+   *
+   * @param catalog the result of all that has been passed on
+   * @param quorumUs the least that a confirmation by the log takes
+   */
+  public void poll(TimeFix now, boolean trustsClock, Catalog catalog, long quorumUs) {
+    if (!isLoaded || isAbandoned) {
+      return;
+    }
+    long nowUs = now.monotonicUs();
+    long beatUs =
+        trustsClock ? catalog.settings().timetable().beatAtOrBefore(now.time().earliestUs()) : 0;
+    boolean asks = nowUs >= askAtUs(quorumUs);
+    if (asks || beatUs != toldBeatUs) {
+      askedToken = asks ? lastToken : askedToken;
+      if (beatUs < toldBeatUs) {
+        afterBeats.clear();
+      }
+      toldBeatUs = beatUs;
+      peers.broadcast(
+          new LogPosition(history, copy.index(), beatUs, asks ? tokenOffset + lastToken : 0, 0));
+      hasNews = true;
+    }
+    if (hasNews) {
+      hasNews = false;
+      review(catalog, nowUs, quorumUs);
+    }
+    maybeCopy(nowUs);
+  }
+
+  /** Returns when it is next to be polled, apart from the beats. */
+  public long dueAtUs(long quorumUs) {
+    return !isLoaded || isAbandoned
+        ? Long.MAX_VALUE
+        : Math.min(askAtUs(quorumUs), copy.index() < awaitedIndex ? copyAtUs : Long.MAX_VALUE);
+  }
+
+  private long askAtUs(long quorumUs) {
+    return lastToken > Math.max(confirmedToken, askedToken)
+        ? unconfirmedSinceUs + CatalogTimes.hedgeUs(quorumUs)
+        : Long.MAX_VALUE;
+  }
+
+  private void review(Catalog catalog, long nowUs, long quorumUs) {
+    indexes.keySet().retainAll(peers.ids());
+    afterBeats.keepOnly(peers.ids());
+    afterTokens.keepOnly(peers.ids());
+    copy.forgetUpTo(
+        peers.ids().stream()
+            .mapToLong(peer -> indexes.getOrDefault(peer, 0L))
+            .reduce(copy.index(), Math::min));
+    if (copy.index() >= awaitedIndex) {
+      awaitedIndex = indexes.values().stream().reduce(0L, Math::max);
+      copyAtUs = nowUs + CatalogTimes.copyAfterUs(quorumUs);
+    }
+    // A copy that does not list this coordinator may be from before there was any.
+    if (catalog.placement().coordinator(self) != null) {
+      agreedBeatUs =
+          toldBeatUs == 0 ? NEVER : afterBeats.latestReached(peers.ids(), toldBeatUs, copy.index());
+      long token = afterTokens.latestReached(peers.ids(), askedToken, copy.index());
+      if (token > agreedToken) {
+        agreedToken = token;
+        listener().onAgreed(token);
+      }
+    }
+  }
+
+  private void maybeCopy(long nowUs) {
+    if (copy.index() < awaitedIndex && nowUs >= copyAtUs) {
+      copyAtUs = nowUs + CatalogTimes.RETRY_US;
+      peers.ids().stream()
+          .filter(id -> indexes.getOrDefault(id, 0L) >= awaitedIndex && peers.isInTouch(id, nowUs))
+          .limit(2)
+          .forEach(this::askForEntries);
+    }
+  }
+
+  private void askForEntries(String peer) {
+    peers.send(peer, new LogEntries(history, copy.index(), List.of()));
+  }
+
+  /** Takes a peer's position, and answers it if it asks. */
+  public void onPosition(String peer, LogPosition position, TimeFix now) {
+    if (!takesPartIn(position.history())) {
+      return;
+    }
+    hasNews = true;
+    indexes.put(peer, position.index());
+    // A beat that has not come yet shows a wrong clock, and would vouch for all those before it.
+    if (toldBeatUs != 0 && position.beatUs() != 0 && position.beatUs() <= now.time().latestUs()) {
+      afterBeats.add(peer, position.beatUs(), position.index());
+    }
+    long token = position.answers() - tokenOffset;
+    if (token > 0 && token <= askedToken) {
+      afterTokens.add(peer, token, position.index());
+    }
+    if (position.asks() != 0) {
+      peers.send(peer, new LogPosition(history, copy.index(), 0, 0, position.asks()));
+    }
+  }
+
+  /** Takes the entries that a peer sends, or sends those that it asks for. */
+  public void onEntries(String peer, LogEntries frame) {
+    if (!takesPartIn(frame.history())) {
+      return;
+    } else if (frame.entries().isEmpty()) {
+      List<byte[]> entries = copy.after(frame.afterIndex());
+      if (!entries.isEmpty()) {
+        peers.send(peer, new LogEntries(history, frame.afterIndex(), entries));
+      }
+      return;
+    }
+    long indexBefore = copy.index();
+    long index = frame.afterIndex();
+    for (byte[] entry : frame.entries()) {
+      if (copy.takeFromPeer(++index, entry)) {
+        hasNews = true;
+        listener().onEntry(index, entry);
+      }
+    }
+    if (copy.index() > indexBefore && copy.index() < awaitedIndex) {
+      askForEntries(peer);
+    }
+  }
+
+  /** An index means nothing in another history. */
+  private boolean takesPartIn(HistoryId theirs) {
+    return isLoaded && !isAbandoned && theirs.equals(history);
+  }
+
+  @Override
+  public void append(byte[] entry) {
+    log.append(entry);
+  }
+
+  @Override
+  public void confirm(long token) {
+    if (confirmedToken == lastToken) {
+      unconfirmedSinceUs = clock.monotonicUs();
+    }
+    lastToken = token;
+    log.confirm(token);
+  }
+
+  @Override
+  public void compact(long index, byte[] snapshot) {
+    log.compact(index, snapshot);
+  }
+
+  @Override
+  public void compactLater(long index, Supplier<byte[]> snapshot) {
+    log.compactLater(index, snapshot);
+  }
+
+  @Override
+  public void onLaterHistory(HistoryId later) {
+    log.onLaterHistory(later);
+  }
+
+  /** The log has checked only the entries that it delivered against the new history. */
+  @Override
+  public void onHistory(HistoryId next) {
+    if (!next.equals(history)) {
+      if (copy.isAheadOfTheLog()) {
+        abandon();
+      }
+      history = next;
+      indexes.clear();
+      afterBeats.clear();
+      afterTokens.clear();
+      awaitedIndex = 0;
+    }
+    if (!isAbandoned) {
+      listener().onHistory(next);
+    }
+  }
+
+  @Override
+  public void onSnapshot(long index, byte[] snapshot) {
+    prepare(index, snapshot).run();
+  }
+
+  @Override
+  public Runnable prepare(long index, byte[] snapshot) {
+    Runnable rest = listener().prepare(index, snapshot);
+    return () -> {
+      if (!isAbandoned && copy.takeSnapshot(index)) {
+        hasNews = true;
+        rest.run();
+      }
+    };
+  }
+
+  @Override
+  public void onEntry(long index, byte[] entry) {
+    if (isAbandoned) {
+      return;
+    } else if (!copy.isAheadOfTheLog()) {
+      copy.append(entry);
+      hasNews = true;
+      listener().onEntry(index, entry);
+    } else if (!copy.check(entry)) {
+      abandon();
+    }
+  }
+
+  @Override
+  public void onCurrent(long token) {
+    if (!isAbandoned) {
+      isLoaded = true;
+      confirmedToken = Math.max(confirmedToken, token);
+      unconfirmedSinceUs = clock.monotonicUs();
+      listener().onCurrent(token);
+    }
+  }
+
+  @Override
+  public void abandon() {
+    isAbandoned = true;
+    agreedBeatUs = NEVER;
+    log.abandon();
+  }
+
+  private Listener listener() {
+    return requireNonNull(listener);
+  }
+}

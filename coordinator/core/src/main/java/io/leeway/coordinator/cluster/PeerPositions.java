@@ -1,0 +1,62 @@
+package io.leeway.coordinator.cluster;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far each peer had read the log after each of some moments. The moments are any rising
+ * numbers, such as beats.
+ */
+final class PeerPositions {
+  static final long NEVER = Long.MIN_VALUE;
+
+  /** A copy that is further behind than this many positions waits for the later ones. */
+  private static final int KEPT_PER_PEER = 16;
+
+  /** By peer, the index that it told after each moment. */
+  private final Map<String, NavigableMap<Long, Long>> byPeer = new HashMap<>();
+
+  void add(String peer, long moment, long index) {
+    NavigableMap<Long, Long> told = byPeer.computeIfAbsent(peer, first -> new TreeMap<>());
+    told.putIfAbsent(moment, index);
+    if (told.size() > KEPT_PER_PEER) {
+      told.pollFirstEntry();
+    }
+  }
+
+  /**
+   * Returns the last moment, up to a limit, after which every one of some peers has told an index
+   * that a copy has reached.
+   */
+  long latestReached(Collection<String> peers, long limit, long index) {
+    long latest = limit;
+    for (String peer : peers) {
+      latest = Math.min(latest, latestReached(byPeer.get(peer), index));
+    }
+    return latest;
+  }
+
+  private static long latestReached(
+      @Nullable NavigableMap<Long, Long> told, long index) {
+    if (told != null) {
+      for (Map.Entry<Long, Long> position : told.descendingMap().entrySet()) {
+        if (position.getValue() <= index) {
+          return position.getKey();
+        }
+      }
+    }
+    return NEVER;
+  }
+
+  void keepOnly(Collection<String> peers) {
+    byPeer.keySet().retainAll(peers);
+  }
+
+  void clear() {
+    byPeer.clear();
+  }
+}

@@ -1,0 +1,27 @@
+package io.leeway.coordinator.frame;
+
+import io.leeway.catalog.state.HistoryId;
+import io.leeway.link.Frame;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+
+/**
+ * The sender says how far it has read the catalog's log. It has acknowledged no later write.
+ *
+ * @param beatUs a beat that had passed when this was sent, or zero if the sender doubts its clock
+ * @param asks a number that the receiver is to answer at once, or zero
+ * @param answers the number that the receiver has just asked with, or zero
+ */
+public record LogPosition(HistoryId history, long index, long beatUs, long asks, long answers)
+    implements Frame {
+  @Override
+  public void write(WireWriter out) {
+    history.write(out);
+    out.unsigned(index).signed(beatUs).signed(asks).signed(answers);
+  }
+
+  static LogPosition read(WireReader in) {
+    return new LogPosition(
+        HistoryId.read(in), in.unsigned(), in.signed(), in.signed(), in.signed());
+  }
+}
