@@ -1,5 +1,7 @@
 package io.leeway.simulation.truth;
 
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.simulation.world.Host;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -51,6 +53,13 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   private final NavigableMap<Long, Timetable> timetables = new TreeMap<>();
   private final NarrowedRanges narrowedRanges = new NarrowedRanges();
   private final List<Consumer<Command>> followers = new ArrayList<>();
+
+  /** By the time of its commit, when an entry first reached a coordinator that may acknowledge. */
+  private final NavigableMap<Long, Long> firstReadUs = new TreeMap<>();
+
+  /** By its version, when the settling of a roster was committed. */
+  private final Map<Long, Long> settledUs = new HashMap<>(Map.of(0L, Long.MIN_VALUE));
+
   private long clusterChangedUs = Long.MIN_VALUE;
 
   CatalogHistory(World world) {
@@ -58,6 +67,23 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     this.replica = world.log().witness(this);
     enrolments.add(new Enrolment(Roster.EMPTY, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE));
     timetables.put(Long.MIN_VALUE, Timetable.DEFAULT);
+    firstReadUs.put(Long.MIN_VALUE, Long.MIN_VALUE);
+    world.log().followReading(this::onRead);
+  }
+
+  private void onRead(Host reader, long committedUs) {
+    if (committedUs > firstReadUs.lastKey() && catalog().placement().isEstablished(reader.toString())) {
+      firstReadUs.put(committedUs, timeline.nowUs());
+    }
+  }
+
+  /**
+   * Returns the earliest that a write which was committed at some time can have been acknowledged,
+   * or the greatest time if it cannot have been yet.
+   */
+  public long acknowledgeableUs(long committedUs) {
+    Map.Entry<Long, Long> read = firstReadUs.ceilingEntry(committedUs);
+    return read == null ? Long.MAX_VALUE : read.getValue();
   }
 
   /** With everything that has been committed. */
@@ -76,13 +102,19 @@ public final class CatalogHistory implements CatalogReplica.Observer {
 
   /**
    * The roster that counted at an instant, by all that had been committed then. If a change was
-   * committed after its own beat, each version is listed until the change has been settled.
+   * committed after its own beat, each version is listed until the change has been settled. So is
+   * each while a change is overdue, and no coordinator has read that it is settled.
    */
   public List<Roster> rostersAt(long instantUs) {
     List<Roster> rosters = new ArrayList<>();
+    boolean isOverdue = false;
     for (Enrolment enrolment : enrolments) {
       if (enrolment.startUs() <= instantUs) {
-        if (enrolment.committedUs() <= instantUs) {
+        long knownUs =
+            acknowledgeableUs(settledUs.getOrDefault(enrolment.roster().version(), Long.MAX_VALUE));
+        isOverdue |=
+            knownUs >= Math.max(instantUs, enrolment.proposedUs() + CatalogTimes.SETTLING_WAIT_US);
+        if (enrolment.committedUs() <= instantUs && !isOverdue) {
           rosters.clear();
         }
         rosters.add(enrolment.roster());
@@ -165,6 +197,10 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     } else if (command instanceof TimeChange.SettleRoster) {
       enrolments.replaceAll(enrolment -> enrolment.settledBy(catalog().rosters()));
       postponeUnsettled();
+      enrolments.stream()
+          .map(enrolment -> enrolment.roster().version())
+          .filter(catalog().rosters()::isSettledUpTo)
+          .forEach(version -> settledUs.putIfAbsent(version, timeline.nowUs()));
     } else if (command instanceof TimeChange.RescheduleQueries) {
       catalog().queries().values().forEach(this::noteDate);
     }

@@ -1,5 +1,6 @@
 package io.leeway.simulation.world;
 
+import java.util.function.ObjLongConsumer;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ public final class SimulatedLog {
   private final List<Session> sessions = new ArrayList<>();
   private final List<CatalogLog.Listener> witnesses = new ArrayList<>();
   private final List<Impairment> impairments = new ArrayList<>();
+  private final List<Long> committedUs = new ArrayList<>();
+  private final List<ObjLongConsumer<Host>> readers = new ArrayList<>();
   private int snapshotIndex;
   private byte[] snapshot = {};
 
@@ -53,6 +56,11 @@ public final class SimulatedLog {
     return () -> impairments.remove(impairment);
   }
 
+  /** Tells of each host as it is handed an entry, and of when that entry was committed. */
+  public void followReading(ObjLongConsumer<Host> reader) {
+    readers.add(reader);
+  }
+
   /** Drops every entry so far, in favour of a snapshot of their result. */
   public void compact(byte[] state) {
     snapshotIndex = entries.size();
@@ -70,6 +78,7 @@ public final class SimulatedLog {
   /** Appends an entry at once. */
   public void commit(byte[] entry) {
     entries.add(entry);
+    committedUs.add(world.timeline().nowUs());
     witnesses.forEach(witness -> witness.onEntry(entries.size(), entry));
     sessions.forEach(Session::announce);
   }
@@ -141,6 +150,9 @@ public final class SimulatedLog {
       while (delivered < index) {
         delivered++;
         listener.get().onEntry(delivered, entries.get(delivered - 1));
+      }
+      if (delivered > 0) {
+        readers.forEach(reader -> reader.accept(program.host(), committedUs.get(delivered - 1)));
       }
     }
 
