@@ -7,7 +7,7 @@ import io.leeway.protocol.time.TimeFix;
 /**
  * Proposes the end of each maintenance window one beat ahead, so that the roster for its last beat
  * is known in time. Every coordinator does, and all but the first proposal change nothing. If none
- * gets through, the roster expires and no answer is bounded by it.
+ * gets through, each coordinator ends the window in its own copy of the roster.
  */
 final class MaintenanceTimer {
   private final CatalogReplica replica;

@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.protocol.time.CatalogTimes;
@@ -22,8 +23,8 @@ final class SettledChanges {
 
   private long settledRevision;
 
-  /** The beat of the first change that has yet to be settled. */
-  private long unsettledFromUs = Long.MAX_VALUE;
+  /** From when answers may go on without the first change that has yet to be settled. */
+  private long overdueAtUs = Long.MAX_VALUE;
 
   SettledChanges(WallClock clock) {
     this.clock = clock;
@@ -32,17 +33,24 @@ final class SettledChanges {
   void onApplied(Catalog catalog) {
     long revision = catalog.rosters().settledRevision(catalog.revision());
     if (revision > settledRevision) {
-      long nowUs = unsettledFromUs == Long.MAX_VALUE ? 0 : clock.read().time().latestUs();
-      boolean isLate = nowUs - CatalogTimes.SETTLING_WAIT_US >= unsettledFromUs;
-      note(isLate ? catalog.settings().timetable().beatAfter(nowUs) : 0);
+      long nowUs = overdueAtUs == Long.MAX_VALUE ? 0 : clock.read().time().latestUs();
+      note(nowUs >= overdueAtUs ? catalog.settings().timetable().beatAfter(nowUs) : 0);
       settledRevision = revision;
     }
-    unsettledFromUs = catalog.rosters().unsettledFromUs();
+    overdueAtUs = overdueAtUs(catalog.rosters());
+  }
+
+  /** After a window has ended unrecorded, a change keeps its beat however late it is committed. */
+  private static long overdueAtUs(RosterHistory rosters) {
+    long fromUs = rosters.unsettledFromUs();
+    return fromUs == Long.MAX_VALUE || rosters.inForceAt(fromUs) != rosters.settledAt(fromUs)
+        ? fromUs
+        : fromUs + CatalogTimes.SETTLING_WAIT_US;
   }
 
   /** A snapshot does not show when its changes were settled. */
   void onReplaced(Catalog catalog) {
-    unsettledFromUs = Long.MIN_VALUE;
+    overdueAtUs = Long.MIN_VALUE;
     onApplied(catalog);
   }
 

@@ -24,6 +24,7 @@ public final class RosterHistory {
   private RosterSchedule schedule;
   private final Map<String, Integer> zoneByName = new HashMap<>();
   private final Map<String, Integer> zoneBySource;
+  private final LapsedRosters lapsed = new LapsedRosters();
 
   /** The revision that a change would be, and the beat from which it would count. */
   record Effect(long revision, long stampUs, long beatUs) {
@@ -59,6 +60,21 @@ public final class RosterHistory {
     return schedule.settledAt(instantUs);
   }
 
+  /**
+   * Returns the roster that answers go by. That is the settled one, without the maintenance that
+   * has ended by the instant.
+   */
+  public @Nullable Roster inForceAt(long instantUs) {
+    Roster settled = settledAt(instantUs);
+    return settled == null ? null : lapsed.at(settled, instantUs);
+  }
+
+  /** Returns the same with the changes that are proposed, unless the first has missed its beat. */
+  public @Nullable Roster expectedAt(long beatUs) {
+    Roster expected = unsettledFromUs() < beatUs ? settledAt(beatUs) : at(beatUs);
+    return expected == null ? null : lapsed.at(expected, beatUs);
+  }
+
   /** Whether no change that is only proposed could count at this instant. */
   public boolean isSettledAt(long instantUs) {
     return schedule.isSettledAt(instantUs);
@@ -81,7 +97,7 @@ public final class RosterHistory {
 
   /** Whether a beat is sure to go by this version of the roster. */
   public boolean isSettledOn(long version, long instantUs) {
-    Roster settled = unsettledFromUs() == instantUs ? null : settledAt(instantUs);
+    Roster settled = unsettledFromUs() == instantUs ? null : inForceAt(instantUs);
     return settled != null && settled.version() == version;
   }
 

@@ -53,15 +53,9 @@ final class RosterSchedule {
     settled.put(startUs, roster);
   }
 
-  /**
-   * Takes each proposal to stand, unless the first has missed its beat. Null for an instant too far
-   * in the past.
-   */
+  /** Takes each proposal to stand. Null for an instant too far in the past. */
   @Nullable Roster at(long instantUs) {
     Roster roster = settledAt(instantUs);
-    if (unsettledFromUs() < instantUs) {
-      return roster;
-    }
     for (Proposal proposal : proposals) {
       roster = proposal.startUs() <= instantUs ? proposal.roster() : roster;
     }
@@ -148,7 +142,7 @@ final class RosterSchedule {
     }
   }
 
-  /** No answer may rely on an expired roster, so there is none from then on to contradict. */
+  /** A roster in which a window has ended is replaced at once, and not a beat later. */
   private boolean hasExpiredBy(long instantUs) {
     return settled.lastKey() <= instantUs && settled.lastEntry().getValue().hasExpiredAt(instantUs);
   }

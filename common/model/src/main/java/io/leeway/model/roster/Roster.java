@@ -40,6 +40,8 @@ public final class Roster {
 
   private static final int SOURCES_FOR_ONE_CORE = 20_000;
 
+  private static final int REVISION_BITS = 44;
+
   private final long version;
   private final List<Metric> metrics;
   private final Zone[] byNumber;
@@ -177,6 +179,19 @@ public final class Roster {
   public Zone versionOf(Zone zone) {
     Zone here = zone(zone.number());
     return here != null ? here : Zone.empty(zone.number(), zone.name());
+  }
+
+  /**
+   * Returns the version of a roster or a zone once so many ends of its maintenance have come, and
+   * the catalog has not recorded them. No revision is as large.
+   */
+  public static long lapsedVersion(long revision, int ends) {
+    return revision | ((long) ends << REVISION_BITS);
+  }
+
+  /** Returns the catalog's revision that a version comes from, by which versions are ordered. */
+  public static long revisionOf(long version) {
+    return version < 0 ? version : version & ((1L << REVISION_BITS) - 1);
   }
 
   /**

@@ -38,7 +38,7 @@ final class Absentees {
         part.sources().addTo(missing.computeIfAbsent(part.zone(), first -> new BitSet()));
       }
     }
-    Roster roster = catalog.rosters().settledAt(answer.timestampUs());
+    Roster roster = catalog.rosters().inForceAt(answer.timestampUs());
     lost.follow(missing, requireNonNullElse(roster, Roster.EMPTY)::zone, this::asItWas);
     isFollowing = true;
     before = requireNonNullElse(roster, before);
@@ -62,7 +62,7 @@ final class Absentees {
    */
   @Nullable LastValue valueOf(
       String server, Silence.Origin origin, Answer answer, Catalog catalog) {
-    Roster roster = catalog.rosters().settledAt(answer.timestampUs());
+    Roster roster = catalog.rosters().inForceAt(answer.timestampUs());
     if (roster == null) {
       return null;
     }

@@ -57,7 +57,7 @@ final class GapInquiries {
   }
 
   void ask(Term term, List<Inquiry> untold, long instantUs, Catalog catalog) {
-    Roster roster = untold.isEmpty() ? null : catalog.rosters().settledAt(instantUs);
+    Roster roster = untold.isEmpty() ? null : catalog.rosters().inForceAt(instantUs);
     if (roster == null) {
       return;
     }

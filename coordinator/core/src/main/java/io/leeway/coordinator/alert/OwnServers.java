@@ -51,7 +51,7 @@ final class OwnServers {
         || expression.replacedLabels().contains(Schema.INSTANCE)) {
       return OptionalLong.empty();
     }
-    Roster roster = catalog.rosters().settledAt(answer.timestampUs());
+    Roster roster = catalog.rosters().inForceAt(answer.timestampUs());
     if (roster == null) {
       return OptionalLong.empty();
     } else if (answer.result().coverage().missing().sources().contains(server)) {

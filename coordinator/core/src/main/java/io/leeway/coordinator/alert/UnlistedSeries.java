@@ -128,7 +128,7 @@ final class UnlistedSeries {
     readings.values().removeIf(reading -> reading.instantUs() < freshUs);
     offenders.removeIf(offender -> offender.instantUs() < freshUs);
     offenders.addAll(overflowing.follow(answer, catalog));
-    Roster roster = isCut(answer) ? catalog.rosters().settledAt(answer.timestampUs()) : null;
+    Roster roster = isCut(answer) ? catalog.rosters().inForceAt(answer.timestampUs()) : null;
     if (roster != null) {
       roster.zones().forEach(zone -> ask(zone, answer, catalog));
     }

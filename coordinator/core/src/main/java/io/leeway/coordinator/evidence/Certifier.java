@@ -191,7 +191,7 @@ public final class Certifier {
     if (isConfirmed()) {
       return;
     }
-    Roster confirmed = view.catalog().rosters().settledAt(instantUs);
+    Roster confirmed = view.catalog().rosters().inForceAt(instantUs);
     if (current && confirmed != null && !confirmed.hasExpiredAt(instantUs)) {
       roster = confirmed;
       timetable = view.catalog().settings().timetable();
@@ -247,7 +247,7 @@ public final class Certifier {
       return timetable.isBeat(instantUs)
           ? atInstant
           : requireNonNullElse(
-              view.catalog().rosters().at(timetable.beatAfter(instantUs)), atInstant);
+              view.catalog().rosters().expectedAt(timetable.beatAfter(instantUs)), atInstant);
     }
 
     public boolean isConfirmed() {
@@ -469,7 +469,7 @@ public final class Certifier {
 
     /** The round may have begun while the replica was still reading the log, as after a restart. */
     private boolean isRosterOutOfDate() {
-      Roster known = view.catalog().rosters().settledAt(instantUs);
+      Roster known = view.catalog().rosters().inForceAt(instantUs);
       return known == null || known.version() != answeredBy.version();
     }
 

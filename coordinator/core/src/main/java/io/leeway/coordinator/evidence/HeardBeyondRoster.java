@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.roster.Roster;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.Presence;
@@ -27,7 +28,7 @@ public final class HeardBeyondRoster {
     if (inSession.version() == inRoster.version()) {
       return digest.undescribed();
     }
-    boolean isLater = inSession.version() > inRoster.version();
+    boolean isLater = Roster.revisionOf(inSession.version()) > Roster.revisionOf(inRoster.version());
     List<UndescribedRun> others = new ArrayList<>();
     for (Member member : inSession.members()) {
       int recorded = inRoster.positionOf(member.id());

@@ -79,8 +79,8 @@ public final class SpikeNotifier {
    * found the term does not prove that, since it may be of another version of the zone.
    */
   private static boolean wasMember(Spike spike, LiveTerm term, RosterHistory rosters) {
-    Roster roster = rosters.settledAt(spike.when().earliestUs());
-    Roster later = rosters.at(spike.when().latestUs());
+    Roster roster = rosters.inForceAt(spike.when().earliestUs());
+    Roster later = rosters.inForceAt(spike.when().latestUs());
     Zone home = rosters.zoneOf(spike.source());
     if (roster == null || later == null || home == null || !term.existsIn(roster)) {
       return false;

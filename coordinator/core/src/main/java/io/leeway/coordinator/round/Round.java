@@ -507,7 +507,7 @@ final class Round {
    */
   private BitSet findReturning(Zone inSession) {
     long nextBeatUs = timetable().beatAfter(instantUs);
-    Roster next = requireNonNullElse(context.catalog().rosters().at(nextBeatUs), roster());
+    Roster next = requireNonNullElse(context.catalog().rosters().expectedAt(nextBeatUs), roster());
     Map<String, Long> untilUs = next.versionOf(inSession).maintenance();
     BitSet returning = new BitSet();
     roster().versionOf(inSession).maintenance().keySet().stream()

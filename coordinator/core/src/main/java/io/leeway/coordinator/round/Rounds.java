@@ -198,7 +198,7 @@ public final class Rounds {
       return round.roster();
     }
     RosterHistory rosters = context.catalog().rosters();
-    return Objects.requireNonNullElse(rosters.at(timetable().beatAfter(beatUs)), rosters.latest());
+    return Objects.requireNonNullElse(rosters.expectedAt(timetable().beatAfter(beatUs)), rosters.latest());
   }
 
   /** A large fleet changes many times while it may, and each version would have to be followed. */
@@ -214,7 +214,7 @@ public final class Rounds {
     if (admittedBeatUs != nextBeatUs
         && nextBeatUs - now.time().earliestUs() <= PlanningTimes.ROSTER_CERTAIN_US) {
       admittedBeatUs = nextBeatUs;
-      Roster next = context.catalog().rosters().at(nextBeatUs);
+      Roster next = context.catalog().rosters().expectedAt(nextBeatUs);
       if (next != null && next.sources() >= LARGE_FLEET) {
         registry.admit(next);
       }
@@ -353,7 +353,7 @@ public final class Rounds {
     boolean misjudged = round != null && !round.isBeat() && timetable().isBeat(instantUs);
     if ((round == null || misjudged) && isAlive(instantUs, now)) {
       // A change that is only proposed may yet be postponed, so no answer may go by it.
-      Roster roster = context.catalog().rosters().settledAt(instantUs);
+      Roster roster = context.catalog().rosters().inForceAt(instantUs);
       if (roster != null && (rounds.size() < LIMIT || timetable().isBeat(instantUs))) {
 
         summariser = timetable().isBeat(instantUs) ? summariser.forNextBeat() : summariser;

@@ -618,7 +618,7 @@ public final class RelayManager {
   private boolean hasTrueRoster(Roster roster, long beatUs) {
     if (!hasAssigned && health.hasLoaded()) {
       Roster due = replica.catalog().rosters().settledAt(beatUs);
-      hasAssigned = due == null || roster.version() >= due.version();
+      hasAssigned = due == null || Roster.revisionOf(roster.version()) >= due.version();
     }
     return hasAssigned;
   }

@@ -1,5 +1,7 @@
 package io.leeway.simulation.truth;
 
+import io.leeway.model.roster.Zone;
+import java.util.BitSet;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.simulation.world.Host;
 import static java.util.Objects.requireNonNull;
@@ -60,6 +62,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   /** By its version, when the settling of a roster was committed. */
   private final Map<Long, Long> settledUs = new HashMap<>(Map.of(0L, Long.MIN_VALUE));
 
+  private final Map<List<Object>, Roster> afterMaintenance = new HashMap<>();
   private long clusterChangedUs = Long.MIN_VALUE;
 
   CatalogHistory(World world) {
@@ -118,9 +121,27 @@ public final class CatalogHistory implements CatalogReplica.Observer {
           rosters.clear();
         }
         rosters.add(enrolment.roster());
+        if (enrolment.roster().hasExpiredAt(instantUs)) {
+          rosters.add(afterMaintenance(enrolment.roster(), instantUs));
+        }
       }
     }
     return rosters;
+  }
+
+  /** Returns a roster in which each server counts whose window has ended by an instant. */
+  private Roster afterMaintenance(Roster roster, long instantUs) {
+    List<Zone> zones = new ArrayList<>();
+    for (Zone zone : roster.zones()) {
+      Map<String, Long> rest = new HashMap<>(zone.maintenance());
+      if (rest.values().removeIf(untilUs -> untilUs <= instantUs)) {
+        zones.add(zone.next(zone.version(), new TreeMap<>(), new BitSet(), rest));
+      }
+    }
+    return zones.isEmpty()
+        ? roster
+        : afterMaintenance.computeIfAbsent(
+            List.of(roster, instantUs), first -> roster.withZones(roster.version(), zones));
   }
 
   /**
@@ -138,6 +159,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
             one -> one.roster().version() <= knownVersion && one.startUs() <= answer.timestampUs())
         .map(Enrolment::roster)
         .reduce((earlier, later) -> later)
+        .map(roster -> afterMaintenance(roster, answer.timestampUs()))
         .stream()
         .toList();
   }
