@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
@@ -392,6 +393,11 @@ public final class CoordinatorApi {
         members -> refreshBudget.tryTake(members, roster, now.monotonicUs()),
         now,
         done);
+  }
+
+  /** As {@link PageKeeper#rowlessPagesOf}. */
+  public List<Page> rowlessPagesOf(String queryId) {
+    return pages.rowlessPagesOf(queryId);
   }
 
   /** As {@link PageKeeper#dropSilentSenders}. */

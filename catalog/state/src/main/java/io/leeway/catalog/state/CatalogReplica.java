@@ -94,6 +94,10 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private long ticket;
   private int urgentInFlight;
   private long appendAgainAtUs;
+
+  /** Since when entries have been appended without any sign of a quorum. */
+  private long unansweredSinceUs = Long.MAX_VALUE;
+
   private long lastToken;
   private long confirmedToken;
 
@@ -153,6 +157,12 @@ public final class CatalogReplica implements CatalogLog.Listener {
    */
   public boolean isCatchingUp(long nowUs) {
     return nowUs < busyUntilUs;
+  }
+
+  /** Returns whether the catalog has long failed to take this coordinator's writes. */
+  public boolean isStalled() {
+    return unansweredSinceUs
+        <= clock.monotonicUs() - CatalogTimes.stalledAfterUs(writeTime.leastUs());
   }
 
   /** Calls back once, with an outcome that is durable unless it is uncertain. */
@@ -300,6 +310,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     List<Request> requests = inFlight.stream().map(Write::request).toList();
     byte[] entry = new LogEntry(ticket, stampUs, requests).encode();
     appendAgainAtUs = nowUs + CatalogTimes.appendRetryUs(writeTime.leastUs(), entry.length);
+    unansweredSinceUs = Math.min(unansweredSinceUs, nowUs);
     log.append(entry);
     return appendAgainAtUs;
   }
@@ -464,6 +475,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   }
 
   private void complete(List<Outcome> outcomes) {
+    unansweredSinceUs = Long.MAX_VALUE;
     List<Write> done = List.copyOf(inFlight);
     inFlight.clear();
     for (int i = 0; i < done.size(); i++) {
@@ -509,6 +521,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   @Override
   public void onCurrent(long token) {
+    unansweredSinceUs = inFlight.isEmpty() ? Long.MAX_VALUE : unansweredSinceUs;
     if (confirmedToken < timedToken && token >= timedToken) {
       writeTime.onSample(clock.monotonicUs() - timedFromUs);
     }

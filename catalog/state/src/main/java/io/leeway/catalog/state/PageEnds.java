@@ -129,23 +129,29 @@ public final class PageEnds {
    * number is forgotten, since to send it now would close the new page.
    */
   int takeNumber(StandingQuery query, Page row, long stampUs) {
-    List<End> alike =
-        of(query.id(), row.labels()).stream()
-            .filter(end -> end.page.serverLabels().equals(row.serverLabels()))
-            .filter(end -> end.metadata.labels().equals(query.metadata().labels()))
-            .toList();
+    int number = nextNumber(query, row, stampUs);
+    endsLike(query, row).stream().filter(end -> end.page.number() == number).forEach(this::remove);
+    return number;
+  }
+
+  /** Returns the number that a group's page would be given at some time. */
+  public int nextNumber(StandingQuery query, Page row, long nowUs) {
     Set<Integer> inDoubt =
-        alike.stream()
-            .filter(end -> end.posts.values().stream().anyMatch(atUs -> mayArrive(atUs, stampUs)))
+        endsLike(query, row).stream()
+            .filter(end -> end.posts.values().stream().anyMatch(atUs -> mayArrive(atUs, nowUs)))
             .map(end -> end.page.number())
             .collect(toSet());
-    int number =
-        IntStream.iterate(0, next -> next + 1)
-            .filter(next -> !inDoubt.contains(next))
-            .findFirst()
-            .orElseThrow();
-    alike.stream().filter(end -> end.page.number() == number).forEach(this::remove);
-    return number;
+    return IntStream.iterate(0, next -> next + 1)
+        .filter(next -> !inDoubt.contains(next))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<End> endsLike(StandingQuery query, Page row) {
+    return of(query.id(), row.labels()).stream()
+        .filter(end -> end.page.serverLabels().equals(row.serverLabels()))
+        .filter(end -> end.metadata.labels().equals(query.metadata().labels()))
+        .toList();
   }
 
   void begin(PageChange.BeginPost begun, long stampUs) {

@@ -75,11 +75,16 @@ public final class Pages {
 
   /** Returns whether a row that is gone could be written. There is always room for an overflow. */
   public boolean hasRoomFor(StandingQuery query, Page row) {
+    return hasRoomFor(query, row, 0);
+  }
+
+  /** Returns the same, if so many more rows of its size were written first. */
+  public boolean hasRoomFor(StandingQuery query, Page row, int others) {
     OfQuery known = byQuery.getOrDefault(query.id(), new OfQuery(query.owner()));
     // Each page is sent with the query's annotations, so long ones leave room for fewer pages.
-    long sentBytes = (known.rows.size() + 1L) * query.metadata().characters();
+    long sentBytes = (known.rows.size() + others + 1L) * query.metadata().characters();
     // A server's labels count once they are stored, so that every version of a row fits alike.
-    long more = row.labelled(Collections.emptySortedMap()).bytes();
+    long more = (others + 1L) * row.labelled(Collections.emptySortedMap()).bytes();
     return row.group().equals(Page.OVERFLOW)
         || (known.bytes + more + sentBytes <= MAX_BYTES_PER_QUERY
             && bytesByOwner.getOrDefault(known.owner, 0L) + more <= MAX_BYTES_PER_OWNER

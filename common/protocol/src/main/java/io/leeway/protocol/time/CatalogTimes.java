@@ -146,6 +146,11 @@ public final class CatalogTimes {
     return RETRY_US + 2 * writeUs + Math.min(LARGE_ENTRY_US, bytes * ENTRY_BYTE_US);
   }
 
+  /** Returns how long the catalog may take no write before alerts page without their rows. */
+  public static long stalledAfterUs(long writeUs) {
+    return 1_000_000 + 2 * writeUs;
+  }
+
   /** When a caller is told that the outcome is uncertain. It may have queued behind one entry. */
   public static long giveUpUs(long writeUs) {
     return 2_000_000 + 4 * writeUs;

@@ -53,6 +53,7 @@ final class AlertPages {
   private final SilentTargets silentTargets;
   private final @Nullable UnlistedSeries unlistedSeries;
   private final UnlistedWaits unlistedWaits;
+  private final RowlessPages rowless = new RowlessPages();
 
   /** Since when each silent target has found no room for a row. */
   private Map<Labels, Long> roomlessSinceUs = Map.of();
@@ -87,6 +88,7 @@ final class AlertPages {
   /** Must see every version of a row, or a firing that another wrote would be paged again. */
   void onRow(Page row, long nowUs) {
     if (row.isActive() && !unwritten.isEmpty()) {
+      rowless.onWritten(row);
       unwritten.computeIfPresent(
           row.labels(),
           (same, one) -> PageRules.next(row, one.firing(), nowUs, 0).equals(row) ? null : one);
@@ -109,6 +111,10 @@ final class AlertPages {
     if (unlistedSeries != null) {
       unlistedSeries.onTold(zone, reply);
     }
+  }
+
+  RowlessPages rowless() {
+    return rowless;
   }
 
   boolean hasUnwritten() {
@@ -142,11 +148,14 @@ final class AlertPages {
                         .equals(Finding.NONE))) {
       absentees.stopFollowing();
       roomlessSinceUs = Map.of();
+      rowless.onReview(List.of(), Set.of(), List.of());
       return new Review(Verdicts.checked(query, answer), List.of(), List.of());
     } else if (!query.query().tolerance().isNone()) {
       absentees.follow(answer, catalog);
     }
-    return new Pass(query, answer, catalog, sightings).over(groups, silent);
+    Review review = new Pass(query, answer, catalog, sightings).over(groups, silent);
+    rowless.onReview(review.writes(), unwritten.keySet(), silent.withoutRows());
+    return review;
   }
 
   /** Takes note of the firings of the series that answers do not list. */
@@ -407,7 +416,7 @@ final class AlertPages {
     }
 
     private boolean lacksRoom(Page row) {
-      return row.phase() == Page.Phase.GONE && !pages.hasRoomFor(query, row);
+      return row.phase() == Page.Phase.GONE && !rowless.hasRoomFor(query, pages, row);
     }
   }
 }

@@ -37,7 +37,7 @@ public final class Alerts {
     Catalog catalog = replica.catalog();
     return byQuery
         .computeIfAbsent(standing.id(), first -> new AlertVerdicts(standing.query()))
-        .decide(assessment, catalog.pages().of(standing.id()), catalog.settings().timetable());
+        .decide(assessment, pages.rowsOf(standing.id()), catalog.settings().timetable());
   }
 
   /** Delivers an answer, as far as an alert's pages allow it to be told. */

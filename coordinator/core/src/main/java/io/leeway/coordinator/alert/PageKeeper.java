@@ -1,5 +1,8 @@
 package io.leeway.coordinator.alert;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.SortedMap;
+import io.leeway.model.formula.Labels;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.CatalogReplica;
@@ -74,6 +77,11 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   /** The rows to be written, by query, in the order of their turns. */
   private final Map<String, Iterator<PageChange.Row>> due = new LinkedHashMap<>();
 
+  /** The queries that have been reviewed since their writes were last stood in for. */
+  private final Set<String> awaitingRows = new LinkedHashSet<>();
+
+  private final Map<String, List<Page>> rowlessPages = new ConcurrentHashMap<>();
+
   private boolean isWriting;
   private boolean isNaming;
   private boolean isReconsidering;
@@ -127,6 +135,10 @@ public final class PageKeeper implements AnsweredQueries.Pages {
               replica.catalog(),
               latestTimeUs.getAsLong());
       queue(query, review.writes());
+      publishRowless(query.id(), followed);
+      if (!review.writes().isEmpty()) {
+        awaitingRows.add(query.id());
+      }
       name(query, review.named());
       if (query.query().waitsOnEachSeries()) {
         gaps.askAbout(query.query(), answer, replica.catalog());
@@ -164,6 +176,11 @@ public final class PageKeeper implements AnsweredQueries.Pages {
         stale.add(written.query());
       }
     }
+    write.rows().stream()
+        .map(PageChange.Row::query)
+        .distinct()
+        .filter(rowlessPages::containsKey)
+        .forEach(query -> publishRowless(query, requireNonNull(byQuery.get(query))));
   }
 
   /**
@@ -187,12 +204,51 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   public void forget(String query) {
     byQuery.remove(query);
     due.remove(query);
+    awaitingRows.remove(query);
+    rowlessPages.remove(query);
   }
 
   /** The whole catalog has been replaced, so what became of the firings seen here is not known. */
   public void onReplaced() {
     byQuery.clear();
     due.clear();
+    rowlessPages.clear();
+  }
+
+  /**
+   * Returns an alert's pages whose rows the catalog has been too slow to take. Any thread may call.
+   */
+  public List<Page> rowlessPagesOf(String query) {
+    return rowlessPages.getOrDefault(query, List.of());
+  }
+
+  /** Returns the catalog's rows of an alert, and the waits that run here without a row. */
+  SortedMap<Labels, Page> rowsOf(String query) {
+    SortedMap<Labels, Page> rows = replica.catalog().pages().of(query);
+    Followed followed = byQuery.get(query);
+    return followed == null ? rows : followed.pages.rowless().beside(rows);
+  }
+
+  private void standInForRows() {
+    for (String id : awaitingRows) {
+      StandingQuery query = replica.catalog().queries().get(id);
+      Followed followed = byQuery.get(id);
+      if (query != null
+          && followed != null
+          && followed.sinceUs == query.sinceUs()
+          && followed
+              .pages
+              .rowless()
+              .standIn(query, replica.catalog().pages(), latestTimeUs.getAsLong())) {
+        publishRowless(id, followed);
+      }
+    }
+    awaitingRows.clear();
+  }
+
+  private void publishRowless(String query, Followed followed) {
+    List<Page> pages = followed.pages.rowless().pages();
+    rowlessPages.compute(query, (id, earlier) -> pages.isEmpty() ? null : pages);
   }
 
   /** Takes a relay's reply, which counts from the alert's next review. */
@@ -244,6 +300,9 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   /** Sends what the reviews have asked for. Queries take turns, so that none holds up another. */
   public void flush() {
     replays.send(replica.catalog().placement());
+    if (!awaitingRows.isEmpty() && replica.isStalled()) {
+      standInForRows();
+    }
     if (isWriting || due.isEmpty()) {
       return;
     }

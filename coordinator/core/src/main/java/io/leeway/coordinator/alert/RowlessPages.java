@@ -40,6 +40,11 @@ final class RowlessPages {
             .toList();
   }
 
+  /** Takes an active row of the catalog, which pages from now on. */
+  void onWritten(Page row) {
+    pages.remove(row.labels());
+  }
+
   /** Stands in for the latest review's writes, and returns whether there were any new ones. */
   boolean standIn(StandingQuery query, Pages recorded, long nowUs) {
     int before = pages.size() + waits.size();

@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import io.leeway.catalog.state.Pages;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.Page;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problem why this coordinator may know less than the others, if it may
  * @param hasCatalog false until it has loaded the catalog, and so knows which alerts there are
+ * @param mayWrite whether it can reach a quorum of the catalog
  * @param alerts those that this coordinator answers, by query id
  * @param pagingElsewhere the ids of the other alerts that have active pages
  * @param isShared whether there are other alerts at all
@@ -40,6 +42,7 @@ public record AlertSnapshot(
     String coordinator,
     @Nullable String problem,
     boolean hasCatalog,
+    boolean mayWrite,
     Instant now,
     Map<String, Entry> alerts,
     Set<String> pagingElsewhere,
@@ -51,7 +54,7 @@ public record AlertSnapshot(
     List<ClusterLabels> clusterLabels,
     Map<String, List<RestingHolders>> resting) {
 
-  /** A query, its latest answer and its active pages. */
+  /** A query, its latest answer and its active pages, with or without their rows. */
   public record Entry(StandingQuery query, Answer answer, List<Page> pages) {
     /** Returns the results of its groups. An answer without groups is its own only group. */
     Map<Labels, Result> results() {
@@ -75,9 +78,7 @@ public record AlertSnapshot(
           pagingElsewhere.add(query.id());
         }
       } else if (query.query().alert() != null) {
-        List<Page> pages =
-            catalog.pages().of(query.id()).values().stream().filter(Page::isSent).toList();
-        alerts.put(query.id(), new Entry(query, api.latest(query), pages));
+        alerts.put(query.id(), new Entry(query, api.latest(query), pagesOf(query.id(), api)));
       } else {
         rankings.put(query.id(), new Entry(query, api.latest(query), List.of()));
       }
@@ -86,6 +87,7 @@ public record AlertSnapshot(
         api.id(),
         api.fault(),
         catalog.revision() > 0,
+        api.mayWrite(),
         instantOf(api.nowUs()),
         alerts,
         pagingElsewhere,
@@ -96,6 +98,15 @@ public record AlertSnapshot(
         api.unheardZones(),
         catalog.pages().clusterLabels(),
         restingHoldersOf(alerts, catalog));
+  }
+
+  private static List<Page> pagesOf(String query, CoordinatorApi api) {
+    Pages rows = api.catalog().pages();
+    return Stream.concat(
+            rows.of(query).values().stream().filter(Page::isSent),
+            api.rowlessPagesOf(query).stream()
+                .filter(page -> !rows.rowOf(query, page.group()).isSent()))
+        .toList();
   }
 
   private static Map<String, List<RestingHolders>> restingHoldersOf(

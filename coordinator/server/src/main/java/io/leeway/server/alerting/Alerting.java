@@ -116,6 +116,10 @@ public final class Alerting implements MeterBinder, AutoCloseable {
       List<String> problems =
           notifiers.stream().flatMap(notifier -> Stream.ofNullable(notifier.problem())).toList();
       coordinator.thread().execute(() -> coordinator.api().setDeliveryProblems(problems));
+      if (!snapshot.mayWrite()) {
+        // Each write would keep the next look waiting for seconds.
+        return;
+      }
       CompletableFuture.allOf(
               rankings.changes(snapshot).stream()
                   .map(coordinator::submit)

@@ -133,7 +133,7 @@ final class Notifier implements AutoCloseable {
       isInReach = note(alertmanager.post(List.of(), () -> true)).wasAnswered();
     }
     List<PageEnds.End> repeats = mirror.endsToRepeat(seen);
-    if (settle(coordinator) && isInReach) {
+    if (seen.mayWrite() && settle(coordinator) && isInReach) {
       List<PageEnds.End> due = mirror.dueEnds(seen);
       List<PageEnds.End> next = nextOf(due);
       if (sendEnds(next, receiver(), coordinator) == Fate.IN_DOUBT && isCurrent.getAsBoolean()) {

@@ -31,6 +31,7 @@ final class OwnAlerts {
   private static final String UNKNOWN = "LeewayAlertUnknown";
   private static final String ZONE_SILENT = "LeewayZoneSilent";
   private static final String CANNOT_DECIDE = "LeewayCoordinatorCannotDecide";
+  private static final String NO_QUORUM = "LeewayCatalogUnreachable";
   private static final String SEVERITY = "severity";
   private static final String SUMMARY = "summary";
   private static final int MAX_QUERIES_NAMED = 50;
@@ -49,6 +50,7 @@ final class OwnAlerts {
   private Map<String, Undecided> undecided = Map.of();
   private Map<String, Dark> darkZones = Map.of();
   private @Nullable Instant withoutCatalogSince;
+  private @Nullable Instant withoutQuorumSince;
   private @Nullable Trouble trouble;
 
   OwnAlerts(AlertMessages messages, Duration unknownAfter) {
@@ -78,7 +80,11 @@ final class OwnAlerts {
         followAlerts(snapshot, !alerts.isEmpty() && snapshot.problem() == null);
     withoutCatalogSince =
         snapshot.hasCatalog() ? null : requireNonNullElse(withoutCatalogSince, now);
+    withoutQuorumSince = snapshot.mayWrite() ? null : requireNonNullElse(withoutQuorumSince, now);
     if (trouble == null) {
+      if (withoutQuorumSince != null && isOverdue(withoutQuorumSince, now)) {
+        alerts.add(ofCatalog(now));
+      }
       overdue.forEach((cause, entries) -> alerts.add(ofCause(cause, entries, now)));
       return alerts;
     }
@@ -187,6 +193,18 @@ final class OwnAlerts {
 
   private boolean isOverdue(Instant due, Instant now) {
     return due.plus(unknownAfter).isBefore(now);
+  }
+
+  private AlertmanagerAlert ofCatalog(Instant now) {
+    return messages.own(
+        Map.of(NAME_LABEL, NO_QUORUM, SEVERITY, "critical"),
+        Map.of(
+            SUMMARY,
+            "The catalog has no quorum. Answers go on only while every coordinator runs, and no page ends",
+            "description",
+            "Start the catalog's members, which leeway status lists. Restart no coordinator until then."),
+        now,
+        now.plus(VALIDITY));
   }
 
   private AlertmanagerAlert ofZone(Zone zone, Instant now) {

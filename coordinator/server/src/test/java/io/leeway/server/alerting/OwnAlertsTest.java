@@ -347,7 +347,7 @@ class OwnAlertsTest {
           new AlertSnapshot(
               "c1",
               problem,
-              true,
+              true, true,
               now,
               alerts,
               Set.of(),

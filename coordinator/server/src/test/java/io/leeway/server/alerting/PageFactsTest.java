@@ -37,7 +37,7 @@ class PageFactsTest {
         new AlertSnapshot(
             "c1",
             null,
-            true,
+            true, true,
             Instant.EPOCH,
             Map.of("Hot", alert),
             Set.of(),
