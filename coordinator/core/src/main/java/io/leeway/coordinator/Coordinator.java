@@ -400,6 +400,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     failover.poll(now.monotonicUs());
     recordedOutliers.poll(now.monotonicUs());
     coordinatorApi.noteTrouble(now);
+    decisions.noteQuorum(health);
     decisions.noteProblem(coordinatorApi.problem());
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, relayManager.poll(now, roster));

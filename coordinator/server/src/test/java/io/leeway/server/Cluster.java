@@ -1,5 +1,6 @@
 package io.leeway.server;
 
+import io.leeway.catalog.state.Command;
 import io.leeway.agent.Agent;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.zookeeper.CatalogMember;
@@ -141,6 +142,20 @@ final class Cluster implements AutoCloseable {
         LeewayClient.builder(Arrays.stream(hosts).map(CoordinatorHost::httpAddress).toList())
             .timeout(PATIENCE)
             .build());
+  }
+
+  /** Stops the catalog while a listed coordinator is down, so that the others cannot agree. */
+  void closeCatalogWithACoordinatorDown(CoordinatorHost... running) throws Exception {
+    String address = "127.0.0.1:" + freePorts(1).getPort();
+    try (DirectWriter writer = new DirectWriter(this)) {
+      writer.write(new Command.Announce("absent", address, address), 1);
+    }
+    for (CoordinatorHost host : running) {
+      await(
+          () -> new Http(host.httpAddress()).get("/v1/status").text(),
+          status -> status.contains("absent"));
+    }
+    catalog.close();
   }
 
   /** Looks until it sees what is wanted, and returns that. */

@@ -86,7 +86,8 @@ class CutOffCoordinatorTest {
     try (Cluster cluster = new Cluster(dir)) {
       CoordinatorHost host = cluster.coordinator("c1");
       Http one = new Http(host.httpAddress());
-      Http other = new Http(cluster.coordinator("c2").httpAddress());
+      CoordinatorHost peer = cluster.coordinator("c2");
+      Http other = new Http(peer.httpAddress());
       cluster.client(host).putMetric(Cluster.LOAD);
       cluster.client(host).putQuery("q", "sum(load) within 1");
       for (Http http : List.of(one, other)) {

@@ -63,7 +63,7 @@ class MissingMembersTest implements ClusterMode {
               scrape.contains("leeway_query_usable_hi{")
                   && scrape.contains("leeway_query_missing{query=\"total\"} 120.0"));
 
-      cluster.catalog.close();
+      cluster.closeCatalogWithACoordinatorDown(host);
       Answer stale =
           await(
               () -> client.staleAnswer("total"),

@@ -335,17 +335,17 @@ class PageDeliveryTest {
     cluster.client(host).putMetric(Cluster.LOAD);
     assertThat(statusOf(host, "/v1/alerts")).isEqualTo(200);
 
-    cluster.catalog.close();
+    cluster.closeCatalogWithACoordinatorDown(host);
 
     assertThat(statusOf(host, "/v1/alerts")).isEqualTo(503);
   }
 
   @Test
   void aPageThatIsAboutToLapseIsRenewedWithoutTheCatalog() throws Exception {
-    fire(cluster);
+    Incident incident = fire(cluster);
     BooleanSupplier isRenewed = letThePageAge();
 
-    cluster.catalog.close();
+    cluster.closeCatalogWithACoordinatorDown(incident.host());
 
     await(isRenewed::getAsBoolean, renewed -> renewed);
   }

@@ -19,6 +19,7 @@ public final class Decisions {
   private final CatalogReplica replica;
   private @Nullable String lastProblem;
   private boolean everServed;
+  private boolean answersAlone;
 
   public Decisions(String self, CatalogReplica replica) {
     this.self = self;
@@ -46,6 +47,18 @@ public final class Decisions {
   /** Logs a decision that needs no command. */
   public void note(String action, String reason) {
     LOG.info("{} {}: {}", self, action, reason);
+  }
+
+  /** Logs when this coordinator begins and ceases to answer without a quorum of the catalog. */
+  public void noteQuorum(Health health) {
+    if (health.mayAnswer() && answersAlone == health.mayWrite()) {
+      answersAlone = !answersAlone;
+      if (answersAlone) {
+        LOG.warn("{} takes no writes, and answers while all the coordinators agree: it cannot reach a quorum of the catalog", self);
+      } else {
+        note("takes writes again", "the catalog has confirmed one");
+      }
+    }
   }
 
   /** Logs each change in why this coordinator sends clients away, which is null if it does not. */

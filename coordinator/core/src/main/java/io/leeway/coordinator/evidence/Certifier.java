@@ -192,7 +192,7 @@ public final class Certifier {
       return;
     }
     Roster confirmed = view.catalog().rosters().inForceAt(instantUs);
-    if (current && confirmed != null && !confirmed.hasExpiredAt(instantUs)) {
+    if (current && confirmed != null) {
       roster = confirmed;
       timetable = view.catalog().settings().timetable();
 

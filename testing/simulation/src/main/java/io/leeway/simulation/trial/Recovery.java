@@ -1,5 +1,6 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.simulation.world.Conditions;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.agent.SourceConfig;
@@ -49,6 +50,7 @@ final class Recovery {
   private static final int BEATS_TO_RECOVER = 10;
 
   private static final int BEATS_TO_PROVE_IT = 3;
+  private static final int BEATS_AFTER_AN_OUTAGE = 2;
 
   /** Past the time at which evidence is due, even by the slowest clock. */
   private static final long LOOK_AFTER_US = AnswerTimes.LOCAL_DUE_US + 150_000;
@@ -67,6 +69,7 @@ final class Recovery {
   private final ClockDoubts doubts;
   private final Watchers watchers;
   private final BooleanSupplier writesFinished;
+  private boolean isCatalogCut;
 
   Recovery(TrialContext context, Fleet fleet, Watchers watchers, BooleanSupplier writesFinished) {
     this.watchers = watchers;
@@ -99,6 +102,28 @@ final class Recovery {
             this, "faults stopped at " + context.calmFromUs() + ", yet " + complaint.get());
       }
     }
+  }
+
+  /**
+   * Cuts a recovered cluster off from its catalog. Every beat must stay as good as it was, from the
+   * first of the outage until the catalog is back.
+   */
+  void checkWithoutTheCatalog(SeededRandom random) {
+    context.timeline().runUntil(context.nowUs() + random.between(0, context.timetable().beatUs()));
+    context.trace().note("the catalog loses its majority");
+    Runnable restore = context.world().log().impair((host, way) -> true, Conditions.CUT);
+    isCatalogCut = true;
+    for (int beat = 0; beat < BEATS_TO_PROVE_IT + BEATS_AFTER_AN_OUTAGE; beat++) {
+      long beatUs = context.timetable().beatAfter(context.nowUs());
+      context.timeline().runUntil(beatUs + lookAfterUs());
+      Optional<String> complaint = complaints(beatUs).findFirst();
+      if (complaint.isPresent()) {
+        throw new Violation(this, "only the catalog was lost, yet " + complaint.get());
+      } else if (beat == BEATS_TO_PROVE_IT - 1) {
+        restore.run();
+      }
+    }
+    isCatalogCut = false;
   }
 
   /**
@@ -303,7 +328,7 @@ final class Recovery {
     long previousUs = context.timetable().beatAtOrBefore(instantUs - context.timetable().beatUs());
     return !query.tolerance().equals(Tolerance.NONE)
         && holds(query, alert, instantUs)
-        && !holds(query, alert, previousUs);
+        && (isCatalogCut || !holds(query, alert, previousUs));
   }
 
   private boolean holds(Query query, Alert alert, long instantUs) {

@@ -1,5 +1,7 @@
 package io.leeway.simulation.world;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -31,6 +33,7 @@ public final class SimulatedLog {
   private final List<Impairment> impairments = new ArrayList<>();
   private final List<Long> committedUs = new ArrayList<>();
   private final List<ObjLongConsumer<Host>> readers = new ArrayList<>();
+  private final Map<Host, Integer> lastEntries = new HashMap<>();
   private int snapshotIndex;
   private byte[] snapshot = {};
 
@@ -59,6 +62,15 @@ public final class SimulatedLog {
   /** Tells of each host as it is handed an entry, and of when that entry was committed. */
   public void followReading(ObjLongConsumer<Host> reader) {
     readers.add(reader);
+  }
+
+  public int length() {
+    return entries.size();
+  }
+
+  /** Gives a host only so many entries, as a member would that lags and then loses its majority. */
+  public void endFor(Host host, int length) {
+    lastEntries.put(host, length);
   }
 
   /** Drops every entry so far, in favour of a snapshot of their result. */
@@ -129,7 +141,7 @@ public final class SimulatedLog {
     }
 
     void announce() {
-      int committed = entries.size();
+      int committed = lastEntries.getOrDefault(program.host(), entries.size());
       news.send(() -> program.handle(() -> deliverUpTo(committed)));
     }
 

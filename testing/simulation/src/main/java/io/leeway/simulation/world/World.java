@@ -1,5 +1,7 @@
 package io.leeway.simulation.world;
 
+import io.leeway.catalog.state.LogEntry;
+import io.leeway.catalog.state.Command;
 import io.leeway.agent.SourceConfig;
 import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.allocation.Allocator;
@@ -26,6 +28,9 @@ public final class World {
   private static final int COORDINATOR_PORT = 7410;
   private static final long COORDINATOR_HEAP_BYTES = 8L << 30;
   private static final int HTTP_PORT = 7480;
+
+  /** An entry has reached every coordinator after this long, unless the log is impaired. */
+  private static final long READING_US = 3_000;
 
   private final Timeline timeline = new Timeline(START_US);
   private final SplittableRandom random;
@@ -101,6 +106,21 @@ public final class World {
     CoordinatorHost host = new CoordinatorHost(this, config, answerListener);
     coordinators.add(host);
     return host;
+  }
+
+  /** Lists a coordinator that is down, so that the others cannot agree without the catalog. */
+  public void listAbsentCoordinator() {
+    CoordinatorConfig config = configure("absent", 0, ReportTimes.SPREAD_US, Allocator.PRICED);
+    CoordinatorHost absent =
+        new CoordinatorHost(
+            this,
+            config,
+            host -> {
+              throw new IllegalStateException(host + " is never started");
+            });
+    Command listing = new Command.Announce(absent.config().id(), config.address(), config.httpAddress());
+    log().commit(LogEntry.encode(timeline().nowUs(), List.of(listing)));
+    timeline().runUntil(timeline().nowUs() + READING_US);
   }
 
   /** Adds a host that can be dialled as a coordinator, and is not among {@link #coordinators}. */

@@ -28,6 +28,7 @@ class AwaitedInstantsTest {
     fleet.runBeats(4);
     CoordinatorHost ahead = fleet.world.coordinators().get(0);
     CoordinatorHost behind = fleet.world.coordinators().get(2);
+    fleet.world.listAbsentCoordinator();
     fleet.world.log().impair((host, way) -> host == behind, Conditions.CUT);
 
     int timesBehind = 0;

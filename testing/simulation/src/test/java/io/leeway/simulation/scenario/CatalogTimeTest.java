@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.catalog.state.LogEntry;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static java.util.Objects.requireNonNull;
@@ -218,6 +219,9 @@ class CatalogTimeTest {
     wrong.clock().stepWall(errorUs);
     wrong.start();
     scene.run(15 * SECOND_US);
+    // It acknowledges nothing unless one of the others has read of it.
+    Command admit = new Command.Admit(scene.catalog().revision());
+    scene.world.log().commit(LogEntry.encode(scene.nowUs(), List.of(admit)));
     assertThat(scene.catalog().placement().isActive(wrong.config().id())).isTrue();
     return wrong;
   }

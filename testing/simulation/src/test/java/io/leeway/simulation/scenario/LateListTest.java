@@ -57,6 +57,7 @@ class LateListTest {
   void aQueryThatIsAnsweredAfterTheListHasComeMissesIt() {
     scene.put("q", "sum(load) within 1% tolerate 1 missing");
     // A query that already lacks a member waits for the catalog.
+    scene.world.listAbsentCoordinator();
     scene.source("a1").kill();
     joinJustBeforeABeat();
     Runnable lift =

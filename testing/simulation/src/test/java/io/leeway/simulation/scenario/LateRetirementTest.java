@@ -98,6 +98,8 @@ class LateRetirementTest {
 
   @Test
   void soIsOneThatWasBeingRetiredForItsSilence() {
+    // Otherwise the next beat would close in time to propose the retirement again.
+    scene.world.listAbsentCoordinator();
     scene.submit(new Command.Configure(new Settings(Timetable.DEFAULT, 41 * BEAT_US / 2)));
     Runnable resume = first.pause();
     scene.run(21 * BEAT_US);

@@ -34,6 +34,7 @@ class MissingMembersTest {
   @Test
   void withoutTheCatalogEveryBeatStillGivesTheIntervalOverThoseThatReported() {
     scene.source("a2").kill();
+    scene.world.listAbsentCoordinator();
     scene.world.log().impair((host, way) -> true, Conditions.CUT);
     scene.run(2 * BEAT_US);
 

@@ -148,7 +148,7 @@ class OverloadTest {
         .impair((host, way) -> host == starved, Conditions.delayed(3 * SECOND_US, 0));
     loaded.run(4);
 
-    assertThat(starved.isHealthy()).isFalse();
+    assertThat(starved.coordinatorApi().mayWrite()).isFalse();
     assertThat(loaded.evictions()).isZero();
   }
 

@@ -59,7 +59,14 @@ class PostponedRosterTest {
               }
             });
 
-    postponeAJoin(300_000);
+    scene.startRun("a3", "a", 1);
+    while (!scene.catalog().rosters().isEnrolled("a3")) {
+      scene.run(100);
+    }
+    Runnable endStall = stall(SimulatedLog.Way.WRITING);
+    scene.run(3 * BEAT_US);
+    endStall.run();
+    scene.run(4 * BEAT_US);
 
     assertThat(sent)
         .noneMatch(frame -> frame instanceof Assignment || frame instanceof ShortAssignment)

@@ -365,7 +365,8 @@ class ScenariosTest {
   }
 
   @Test
-  void nothingIsBoundedWithoutTheCatalog() {
+  void nothingIsBoundedWithoutTheCatalogWhileACoordinatorIsDown() {
+    scene.world.listAbsentCoordinator();
     Runnable restore = scene.world.log().impair((host, way) -> true, Conditions.CUT);
 
     assertThat(scene.run(3 * BEAT_US))

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.coordinator.answer.Status;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,6 +31,26 @@ class UnsettledRosterTest {
   @ParameterizedTest
   @MethodSource("changes")
   void allServersAreStillReportedByTheSettledRoster(Command change) {
+    scene.world.listAbsentCoordinator();
+    submitAndLoseTheCatalog(change);
+
+    assertThat(answersTo("all", scene.run(6 * BEAT_US)))
+        .extracting(Answer::reason, Answer::members, Answer::missing)
+        .containsOnly(tuple(Reason.CATALOG_UNCONFIRMED, 8, 0));
+  }
+
+  @ParameterizedTest
+  @MethodSource("changes")
+  void coordinatorsThatAgreeBoundEveryBeatByTheSettledRoster(Command change) {
+    submitAndLoseTheCatalog(change);
+
+    assertThat(answersTo("all", scene.run(6 * BEAT_US)))
+        .hasSize(6 * scene.world.coordinators().size())
+        .extracting(Answer::status, Answer::members)
+        .containsOnly(tuple(Status.BOUNDED, 8));
+  }
+
+  private void submitAndLoseTheCatalog(Command change) {
     scene
         .catalogHistory()
         .follow(
@@ -39,9 +60,5 @@ class UnsettledRosterTest {
               }
             });
     scene.submit(change);
-
-    assertThat(answersTo("all", scene.run(6 * BEAT_US)))
-        .extracting(Answer::reason, Answer::members, Answer::missing)
-        .containsOnly(tuple(Reason.CATALOG_UNCONFIRMED, 8, 0));
   }
 }

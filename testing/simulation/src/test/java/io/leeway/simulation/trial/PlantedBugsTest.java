@@ -1,5 +1,6 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.simulation.scenario.WritesBeyondACut;
 import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -395,6 +396,30 @@ layout.apply(
             "view.whenCurrent(current -> onReply(current, done));",
             "onReply(true, done);")),
 
+    ONLY_THE_COORDINATORS_THAT_REPLY_NEED_AGREE(
+        "CurrentRevision",
+        new Patch(
+            "coordinator.cluster.PeerLog",
+            "afterBeats.latestReached(peers.ids(), toldBeatUs, copy.index())",
+            "afterBeats.latestReached(peers.ids().stream().filter(id -> peers.isInTouch(id, nowUs)).toList(), toldBeatUs, copy.index())")),
+    A_COPY_AGREES_WITH_A_PEER_THAT_HAS_READ_FURTHER(
+        "CurrentRevision|Membership",
+        new Patch("coordinator.cluster.PeerPositions", "position.getValue() <= index", "true")),
+    A_RESTARTED_COORDINATOR_AGREES_WITHOUT_THE_CATALOG(
+        "CurrentRevision",
+        new Patch(
+            "coordinator.cluster.PeerLog",
+            "private boolean isLoaded;",
+            "private boolean isLoaded = true;")),
+    A_NEW_COORDINATOR_ACKNOWLEDGES_AT_ONCE(
+        "Unknown",
+        new Patch(
+            "coordinator.CoordinatorApi",
+            "catalog -> catalog.placement().isEstablished(id)",
+            "catalog -> true")),
+    ANSWERS_NEED_THE_CATALOG(
+        "Recovery",
+        new Patch("coordinator.cluster.PeerLog", "peers.broadcast(", "java.util.Objects.hash(")),
     A_DELETE_IS_ACKNOWLEDGED_BEFORE_IT_IS_DURABLE(
         "Durability",
         new Patch(
@@ -566,7 +591,7 @@ reports[source] = said = new SourceReport(
 
     AN_EXPIRED_ROSTER_IS_RELIED_ON(
         "MaintenanceEnds",
-        new Patch("coordinator.evidence.Certifier", "&& !confirmed.hasExpiredAt(instantUs)", "")),
+        new Patch("catalog.state.LapsedRosters", "endUs <= instantUs", "false")),
 
     MAINTENANCE_NEVER_ENDS(
         "Recovery",
@@ -675,6 +700,9 @@ reports[source] = said = new SourceReport(
                   Bug.A_GAUGE_HIDES_THE_SERIES_OF_OTHER_SOURCES,
                   new RareCases.SeriesBesideAGauge()),
               entry(Bug.A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT, new RenewedKeys()),
+              entry(Bug.ONLY_THE_COORDINATORS_THAT_REPLY_NEED_AGREE, new WritesBeyondACut.Unreachable()),
+              entry(Bug.A_RESTARTED_COORDINATOR_AGREES_WITHOUT_THE_CATALOG, new WritesBeyondACut.Restarted()),
+              entry(Bug.A_NEW_COORDINATOR_ACKNOWLEDGES_AT_ONCE, new WritesBeyondACut.Unknown()),
               entry(Bug.ALERTS_ARE_SHED_FIRST, new ShedAlerts()),
               entry(
                   Bug.A_TURN_ENDS_THE_PAGES_OF_SERVERS_THAT_IT_DID_NOT_READ,

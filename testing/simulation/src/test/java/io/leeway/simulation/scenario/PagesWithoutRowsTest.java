@@ -1,0 +1,143 @@
+package io.leeway.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Page;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.SourceHost;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Alerts page while the catalog takes no writes, and get their rows when it is back. */
+class PagesWithoutRowsTest {
+  private final ExporterFleet fleet = new ExporterFleet(3);
+  private final SourceHost server = fleet.addServer("a", "ams");
+  private final SourceHost other = fleet.addServer("b", "ams");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " tolerate 1 missing"})
+  void aFiringPagesAtOnceAndEndsAfterItsRowIsWritten(String tolerance) {
+    Runnable restore = beginOutageWith("heat > 80" + tolerance);
+    show(99);
+    fleet.runBeats(3);
+    assertThat(rowless()).containsExactly("a", "a", "a");
+
+    show(50);
+    fleet.runBeats(5);
+    assertThat(rowless()).containsExactly("a", "a", "a");
+
+    restore.run();
+    while (!rowless().isEmpty()) {
+      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 10_000);
+    }
+    assertThat(fleet.activePages("hot")).hasSize(1);
+    fleet.runBeats(4);
+    assertThat(fleet.activePages("hot")).isEmpty();
+    assertThat(rowless()).isEmpty();
+  }
+
+  @Test
+  void aWaitRunsInFullAndNoLonger() {
+    beginOutageWith("heat > 80 for 18s");
+    show(99);
+    fleet.runBeats(10);
+    assertThat(rowless()).isEmpty();
+
+    fleet.runBeats(3);
+    assertThat(rowless()).containsExactly("a", "a", "a");
+  }
+
+  /** The wait's row cannot be removed, and must not count for the next wait. */
+  @Test
+  void aWaitThatIsBrokenStartsAgainWhateverItsRowSays() {
+    beginOutageWith("heat > 80 for 36s").run();
+    show(99);
+    fleet.runBeats(16);
+    cutTheCatalog();
+    show(50);
+    fleet.runBeats(3);
+    show(99);
+
+    fleet.runBeats(20);
+    assertThat(rowless()).isEmpty();
+    fleet.runBeats(3);
+    assertThat(rowless()).containsExactly("a", "a", "a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leeway_source_up == 0 for 5s", "up == 0 for 5s or silent"})
+  void aServerThatDiesPagesAndOneThatSaysGoodbyeDoesNot(String rule) {
+    List<SourceHost> all = List.of(server, other, fleet.addServer("c", "ams"));
+    all.forEach(one -> fleet.show(one, "up", "job", Map.of("node", 1.0)));
+    fleet.put("hot", rule + " tolerate 2 missing");
+    fleet.runBeats(8);
+    cutTheCatalog();
+    other.source().leave();
+    fleet.runBeats(1);
+    other.kill();
+    server.kill();
+
+    fleet.runBeats(10);
+    assertThat(rowless()).containsExactly("a", "a", "a");
+  }
+
+  @Test
+  void aCatalogThatTakesWritesHasNoPageWithoutItsRow() {
+    beginOutageWith("heat > 80").run();
+    show(99);
+    fleet.runBeats(1);
+    for (int step = 0; step < 36; step++) {
+      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 50_000);
+      assertThat(rowless()).isEmpty();
+    }
+    assertThat(fleet.activePages("hot")).hasSize(1);
+  }
+
+  @Test
+  void noMorePagesAreSentThanTheCatalogHasRoomFor() {
+    beginOutageWith("heat > 80");
+    String padding = "x".repeat(100);
+    for (int beat = 0; beat < 70; beat++) {
+      String prefix = padding + beat + "-";
+      fleet.show(
+          server,
+          "heat",
+          "disk",
+          IntStream.range(0, 90).boxed().collect(Collectors.toMap(one -> prefix + one, any -> 99.0)));
+      fleet.runBeats(1);
+    }
+
+    List<Page> pages = fleet.world.coordinators().get(0).coordinatorApi().rowlessPagesOf("hot");
+    assertThat(pages).anyMatch(page -> page.group().equals(Page.OVERFLOW));
+    assertThat(pages.stream().mapToLong(Page::bytes).sum()).isBetween(1_900_000L, 2_010_000L);
+  }
+
+  private Runnable beginOutageWith(String rule) {
+    fleet.show(other, "heat", "disk", Map.of("d0", 50.0));
+    show(50);
+    fleet.put("hot", rule);
+    fleet.runBeats(4);
+    return cutTheCatalog();
+  }
+
+  private void show(double heat) {
+    fleet.show(server, "heat", "disk", Map.of("d0", heat));
+  }
+
+  /** Returns the server of each page that any coordinator holds without a row. */
+  private List<String> rowless() {
+    return fleet.world.coordinators().stream()
+        .flatMap(host -> host.coordinatorApi().rowlessPagesOf("hot").stream())
+        .map(page -> page.labels().get("instance"))
+        .toList();
+  }
+
+  private Runnable cutTheCatalog() {
+    return fleet.world.log().impair((host, way) -> true, Conditions.CUT);
+  }
+}
