@@ -1,13 +1,12 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.frame.Confirmation;
-import io.leeway.coordinator.cluster.PeerLog;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Announce;
 import io.leeway.catalog.state.Command.DeclareHeap;
+import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Admission;
@@ -27,6 +26,7 @@ import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Failover;
 import io.leeway.coordinator.cluster.Health;
+import io.leeway.coordinator.cluster.PeerLog;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.estimate.EstimateContext;
@@ -548,6 +548,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
       replica.whenCurrent(done);
     }
 
+    @Override
+    public void onRowlessPages(Map<String, List<Page>> before, Map<String, List<Page>> now) {
+      pages.onRowlessElsewhere(before, now);
+    }
+
     /** An answer is taken only while this thread could have given one itself. */
     @Override
     public void onAnswers(EvaluatorHandle from, List<Answer> answers) {
@@ -626,7 +631,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public void onConfirmed(long instantUs) {
-      evaluators.onConfirmed(new Confirmation(instantUs, catalog().revision()));
+      evaluators.onConfirmed(
+          new Confirmation(instantUs, catalog().revision()), confirmations.currentAsOfUs());
     }
 
     @Override

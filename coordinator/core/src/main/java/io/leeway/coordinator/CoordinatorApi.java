@@ -1,12 +1,12 @@
 package io.leeway.coordinator;
 
-import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.RecordRead;
 import io.leeway.catalog.state.StandingQuery;
@@ -188,7 +188,10 @@ public final class CoordinatorApi {
             if (isEstablished) {
               write(key, command, done);
             } else {
-              done.accept(Outcome.failed(Outcome.Kind.UNCERTAIN, Objects.requireNonNullElse(health.problem(), UNKNOWN_TO_THE_OTHERS)));
+              done.accept(
+                  Outcome.failed(
+                      Outcome.Kind.UNCERTAIN,
+                      Objects.requireNonNullElse(health.problem(), UNKNOWN_TO_THE_OTHERS)));
             }
           });
     }

@@ -4,6 +4,7 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
@@ -84,6 +85,9 @@ final class Evaluator implements StateMachine {
      * @param followed the alerts that must go on being answered, for the sake of their pages
      */
     void onClosed(long beatUs, Set<String> followed, long busyUs);
+
+    /** Gives all its pages that have no rows, by query. */
+    void onRowlessPages(Map<String, List<Page>> pages);
 
     void sendToZone(int zone, Frame frame);
 
@@ -228,8 +232,8 @@ final class Evaluator implements StateMachine {
   }
 
   /** Takes the coordinator's word, which follows every entry of the log that it rests on. */
-  void onConfirmation(Confirmation confirmation) {
-    rounds.onConfirmation(confirmation, wallClock.read());
+  void onConfirmation(Confirmation confirmation, long asOfUs) {
+    rounds.onConfirmation(confirmation, asOfUs, wallClock.read());
   }
 
   /** Takes a relay's reply to this coordinator. Some other thread may have asked for it. */
@@ -275,6 +279,7 @@ final class Evaluator implements StateMachine {
     pages.reconsider(latestAnswers);
     long nextUs = rounds.poll(now);
     pages.flush();
+    pages.tellRowless(front::onRowlessPages);
     maybeReportClosing(now);
     recordedOutliers.poll(now.monotonicUs());
     nextUs = Math.min(nextUs, plans.poll(now.monotonicUs()));

@@ -1,6 +1,7 @@
 package io.leeway.coordinator;
 
 import io.leeway.catalog.state.CatalogLog;
+import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.frame.CoordinatorFrames;
 import io.leeway.coordinator.frame.Feedback;
@@ -11,6 +12,7 @@ import io.leeway.model.roster.Progress;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -30,6 +32,8 @@ final class EvaluatorHandle {
     void whenCurrent(Consumer<Boolean> done);
 
     void onAnswers(EvaluatorHandle from, List<Answer> answers);
+
+    void onRowlessPages(Map<String, List<Page>> before, Map<String, List<Page>> now);
 
     void sendToZone(int zone, Frame frame);
 
@@ -56,6 +60,7 @@ final class EvaluatorHandle {
   private boolean isDismissed;
   private long closedBeatUs = Long.MIN_VALUE;
   private Set<String> followed = Set.of();
+  private Map<String, List<Page>> rowlessPages = Map.of();
   private long busyUs;
   private long busyWhenMeasuredUs;
 
@@ -148,6 +153,7 @@ final class EvaluatorHandle {
   void dismiss() {
     isDismissed = true;
     thread.end();
+    takeRowless(Map.of());
   }
 
   boolean hasClosed(long beatUs) {
@@ -163,6 +169,11 @@ final class EvaluatorHandle {
     long sinceUs = busyUs - busyWhenMeasuredUs;
     busyWhenMeasuredUs = busyUs;
     return sinceUs;
+  }
+
+  private void takeRowless(Map<String, List<Page>> pages) {
+    listener.onRowlessPages(rowlessPages, pages);
+    rowlessPages = pages;
   }
 
   /** Any thread may call this. */
@@ -228,6 +239,11 @@ final class EvaluatorHandle {
             followed = alerts;
             busyUs = totalUs;
           });
+    }
+
+    @Override
+    public void onRowlessPages(Map<String, List<Page>> pages) {
+      toCoordinator(() -> takeRowless(pages));
     }
 
     @Override

@@ -167,8 +167,8 @@ final class Evaluators {
     }
   }
 
-  void onConfirmed(Confirmation confirmation) {
-    post(evaluator -> evaluator.onConfirmation(confirmation));
+  void onConfirmed(Confirmation confirmation, long asOfUs) {
+    post(evaluator -> evaluator.onConfirmation(confirmation, asOfUs));
   }
 
   void onReply(StreakTold reply) {

@@ -1,11 +1,9 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.frame.LogEntries;
-import io.leeway.coordinator.frame.LogPosition;
-import io.leeway.coordinator.cluster.PeerLog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.cluster.Health;
+import io.leeway.coordinator.cluster.PeerLog;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evidence.Partial;
@@ -14,6 +12,8 @@ import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.HomeOffer;
+import io.leeway.coordinator.frame.LogEntries;
+import io.leeway.coordinator.frame.LogPosition;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.coordinator.frame.PeerMoves;
 import io.leeway.coordinator.frame.StatisticsReply;

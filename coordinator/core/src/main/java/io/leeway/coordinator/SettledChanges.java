@@ -1,8 +1,8 @@
 package io.leeway.coordinator;
 
-import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.RosterHistory;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.WallClock;
 import java.util.Map;

@@ -53,11 +53,10 @@ class CatalogOutageTest {
       long lastUs = 0;
       for (int read = 0; read < 4; read++) {
         String path = "/v1/queries/often/answer?fresh=" + (read == 2);
-        JsonNode answer = await(() -> both.get(0).get(path), got -> got.status() == 200).json();
+        JsonNode answer = both.get(read % 2).get(path).json();
         long timestampUs = answer.get("timestamp_us").asLong();
         assertThat(timestampUs).isGreaterThanOrEqualTo(lastUs).matches(Timetable.DEFAULT::isBeat);
         lastUs = timestampUs;
-        both = List.of(both.get(1), both.get(0));
       }
       assertThat(both.get(0).get("/v1/queries").text()).contains("often");
       assertThat(both.get(0).get("/readyz").status()).isEqualTo(200);

@@ -1,8 +1,8 @@
 package io.leeway.server;
 
-import io.leeway.catalog.state.Command;
 import io.leeway.agent.Agent;
 import io.leeway.agent.SourceConfig;
+import io.leeway.catalog.state.Command;
 import io.leeway.catalog.zookeeper.CatalogMember;
 import io.leeway.catalog.zookeeper.MemberConfig;
 import io.leeway.client.LeewayClient;

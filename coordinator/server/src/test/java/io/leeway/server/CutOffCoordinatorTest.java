@@ -97,7 +97,7 @@ class CutOffCoordinatorTest {
         await(() -> http.get("/v1/sources").status(), status -> status == 200);
       }
 
-      cluster.catalog.close();
+      cluster.closeCatalogWithACoordinatorDown(host, peer);
       for (Http http : List.of(one, other)) {
         await(() -> http.get("/readyz").status(), status -> status == 503);
       }

@@ -379,7 +379,9 @@ public final class CatalogReplica implements CatalogLog.Listener {
     Deque<Read> unsent = new ArrayDeque<>();
     while (!reads.isEmpty() && reads.getLast().token() > lastToken) {
       Read read = reads.removeLast();
-      unsent.addFirst(new Read(read.token(), read.needsQuorum(), Math.max(read.deadlineUs(), untilUs), read.done()));
+      unsent.addFirst(
+          new Read(
+              read.token(), read.needsQuorum(), Math.max(read.deadlineUs(), untilUs), read.done()));
     }
     reads.addAll(unsent);
   }

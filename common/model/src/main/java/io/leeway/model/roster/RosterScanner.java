@@ -202,7 +202,10 @@ public final class RosterScanner {
 
   /** In this roster or a newer one, so that the indexes never move back. */
   private MemberSet search(Selector selector, Roster roster) {
-    searched = Roster.revisionOf(roster.version()) >= Roster.revisionOf(searched.version()) ? roster : searched;
+    searched =
+        Roster.revisionOf(roster.version()) >= Roster.revisionOf(searched.version())
+            ? roster
+            : searched;
     List<Holders> indexed = new ArrayList<>();
     int[] zones = findCandidateZones(selector, indexed);
     if (!indexed.isEmpty() && indexed.size() == selector.matchers().size()) {

@@ -1,8 +1,5 @@
 package io.leeway.coordinator.alert;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.SortedMap;
-import io.leeway.model.formula.Labels;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.CatalogReplica;
@@ -21,6 +18,7 @@ import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.SeriesTold;
 import io.leeway.link.evidence.StreakAsked;
 import io.leeway.link.evidence.StreakTold;
+import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Alert;
 import io.leeway.protocol.datagram.ForgottenValues;
 import java.util.ArrayList;
@@ -32,8 +30,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Reviews every answer to an alert before clients get it, and writes the rows that follow from it.
@@ -80,7 +80,11 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   /** The queries that have been reviewed since their writes were last stood in for. */
   private final Set<String> awaitingRows = new LinkedHashSet<>();
 
-  private final Map<String, List<Page>> rowlessPages = new ConcurrentHashMap<>();
+  /** By query, the pages that have no rows: those of this thread, and those of the evaluators. */
+  private final Map<String, List<Page>> rowlessPages = new HashMap<>();
+
+  private final Map<String, List<Page>> rowlessElsewhere = new HashMap<>();
+  private boolean hasRowlessNews;
 
   private boolean isWriting;
   private boolean isNaming;
@@ -205,7 +209,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     byQuery.remove(query);
     due.remove(query);
     awaitingRows.remove(query);
-    rowlessPages.remove(query);
+    hasRowlessNews |= rowlessPages.remove(query) != null;
   }
 
   /** The whole catalog has been replaced, so what became of the firings seen here is not known. */
@@ -213,13 +217,30 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     byQuery.clear();
     due.clear();
     rowlessPages.clear();
+    hasRowlessNews = true;
+  }
+
+  /** Returns an alert's pages whose rows the catalog has been too slow to take. */
+  public List<Page> rowlessPagesOf(String query) {
+    return Stream.of(rowlessPages, rowlessElsewhere)
+        .flatMap(pages -> pages.getOrDefault(query, List.of()).stream())
+        .toList();
   }
 
   /**
-   * Returns an alert's pages whose rows the catalog has been too slow to take. Any thread may call.
+   * Gives all this thread's pages without rows, by query, if they have changed since it last did.
    */
-  public List<Page> rowlessPagesOf(String query) {
-    return rowlessPages.getOrDefault(query, List.of());
+  public void tellRowless(Consumer<Map<String, List<Page>>> reader) {
+    if (hasRowlessNews) {
+      hasRowlessNews = false;
+      reader.accept(Map.copyOf(rowlessPages));
+    }
+  }
+
+  /** Takes what another thread has told of its pages without rows, and what it told before. */
+  public void onRowlessElsewhere(Map<String, List<Page>> before, Map<String, List<Page>> now) {
+    rowlessElsewhere.keySet().removeAll(before.keySet());
+    rowlessElsewhere.putAll(now);
   }
 
   /** Returns the catalog's rows of an alert, and the waits that run here without a row. */
@@ -248,7 +269,9 @@ public final class PageKeeper implements AnsweredQueries.Pages {
 
   private void publishRowless(String query, Followed followed) {
     List<Page> pages = followed.pages.rowless().pages();
-    rowlessPages.compute(query, (id, earlier) -> pages.isEmpty() ? null : pages);
+    List<Page> earlier =
+        pages.isEmpty() ? rowlessPages.remove(query) : rowlessPages.put(query, pages);
+    hasRowlessNews |= !pages.equals(earlier == null ? List.of() : earlier);
   }
 
   /** Takes a relay's reply, which counts from the alert's next review. */

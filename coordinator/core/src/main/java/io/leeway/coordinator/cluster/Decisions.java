@@ -54,7 +54,9 @@ public final class Decisions {
     if (health.mayAnswer() && answersAlone == health.mayWrite()) {
       answersAlone = !answersAlone;
       if (answersAlone) {
-        LOG.warn("{} takes no writes, and answers while all the coordinators agree: it cannot reach a quorum of the catalog", self);
+        LOG.warn(
+            "{} takes no writes, and answers while all the coordinators agree: it cannot reach a quorum of the catalog",
+            self);
       } else {
         note("takes writes again", "the catalog has confirmed one");
       }

@@ -51,7 +51,13 @@ public final class Health {
   private long healthyAtUs;
   private long notEvictableAtUs;
 
-  public Health(String self, Clock clock, CatalogReplica replica, Peers peers, PeerLog peerLog, WallClock wallClock) {
+  public Health(
+      String self,
+      Clock clock,
+      CatalogReplica replica,
+      Peers peers,
+      PeerLog peerLog,
+      WallClock wallClock) {
     this.self = self;
     this.peerLog = peerLog;
     this.clock = clock;

@@ -40,8 +40,7 @@ final class PeerPositions {
     return latest;
   }
 
-  private static long latestReached(
-      @Nullable NavigableMap<Long, Long> told, long index) {
+  private static long latestReached(@Nullable NavigableMap<Long, Long> told, long index) {
     if (told != null) {
       for (Map.Entry<Long, Long> position : told.descendingMap().entrySet()) {
         if (position.getValue() <= index) {

@@ -108,8 +108,8 @@ public final class QueryEvaluator {
   }
 
   /** Does the same on the word of a peer, which confirmed the catalog at this revision. */
-  public void confirmByPeer(long revision, TimeFix now, Consumer<Roster> done) {
-    certifier.confirmByPeer(revision, now, confirmed -> onConfirmed(confirmed, done));
+  public void confirmByPeer(long revision, long asOfUs, TimeFix now, Consumer<Roster> done) {
+    certifier.confirmByPeer(revision, asOfUs, now, confirmed -> onConfirmed(confirmed, done));
   }
 
   private void onConfirmed(Roster confirmed, Consumer<Roster> done) {

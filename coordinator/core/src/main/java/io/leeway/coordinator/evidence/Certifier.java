@@ -144,10 +144,16 @@ public final class Certifier {
     view.whenCurrent(current -> onReply(current, done));
   }
 
-  /** Takes a revision of the same history that holds all that was acknowledged by the instant. */
-  public void confirmByPeer(long revision, TimeFix now, Consumer<Roster> done) {
-    if (view.catalog().revision() >= revision
-        && view.catalog().knowsRosterAt(instantUs, now.time().latestUs())) {
+  /**
+   * Takes a revision of the same history that holds all that was acknowledged by the instant, and
+   * by a time that may be later.
+   */
+  public void confirmByPeer(long revision, long asOfUs, TimeFix now, Consumer<Roster> done) {
+    Catalog catalog = view.catalog();
+    long nowUs = now.time().latestUs();
+    if (catalog.revision() >= revision
+        && (catalog.knowsRosterAt(instantUs, nowUs)
+            || catalog.knowsRosterAt(Math.max(instantUs, asOfUs), nowUs))) {
       onReply(/* current= */ true, done);
     }
   }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.roster.Roster;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.Presence;
@@ -10,6 +9,7 @@ import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +28,8 @@ public final class HeardBeyondRoster {
     if (inSession.version() == inRoster.version()) {
       return digest.undescribed();
     }
-    boolean isLater = Roster.revisionOf(inSession.version()) > Roster.revisionOf(inRoster.version());
+    boolean isLater =
+        Roster.revisionOf(inSession.version()) > Roster.revisionOf(inRoster.version());
     List<UndescribedRun> others = new ArrayList<>();
     for (Member member : inSession.members()) {
       int recorded = inRoster.positionOf(member.id());

@@ -370,7 +370,10 @@ public final class OutlierRegistry {
         || (instantUs == known.instantUs() && !known.hasLateNews())) {
       entries.put(zone.number(), new Entry(zone, instantUs, false, told));
     } else if (!told.isEmpty()) {
-      Zone newest = Roster.revisionOf(zone.version()) > Roster.revisionOf(known.zone().version()) ? zone : known.zone();
+      Zone newest =
+          Roster.revisionOf(zone.version()) > Roster.revisionOf(known.zone().version())
+              ? zone
+              : known.zone();
       Map<Metric, Outliers> all = new HashMap<>();
       known
           .byMetric()

@@ -1,8 +1,8 @@
 package io.leeway.coordinator.notice;
 
+import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.TimeFix;
-import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.protocol.time.WallClock;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,10 +43,16 @@ public final class CatalogConfirmations {
         });
   }
 
+  /** Returns when the last confirmation that succeeded was asked for. */
+  public long currentAsOfUs() {
+    return currentAsOfUs;
+  }
+
   private void awaitRoster(long askedAtUs, Consumer<Boolean> done) {
     TimeFix now = clock.read();
     long fromUs = replica.catalog().rosters().unsettledFromUs();
-    boolean mayPassOver = fromUs <= askedAtUs && !replica.catalog().rosters().isOverdueAt(askedAtUs);
+    boolean mayPassOver =
+        fromUs <= askedAtUs && !replica.catalog().rosters().isOverdueAt(askedAtUs);
     replica.await(
         catalog -> catalog.knowsRosterAt(askedAtUs, now.time().latestUs()),
         mayPassOver ? now.monotonicAfter(fromUs + CatalogTimes.SETTLING_WAIT_US) : Long.MAX_VALUE,
@@ -54,7 +60,8 @@ public final class CatalogConfirmations {
           if (isKnown) {
             currentAsOfUs = askedAtUs;
             done.accept(true);
-          } else if (mayPassOver && replica.catalog().rosters().isOverdueAt(clock.read().time().earliestUs())) {
+          } else if (mayPassOver
+              && replica.catalog().rosters().isOverdueAt(clock.read().time().earliestUs())) {
             whenCurrent(done);
           } else {
             done.accept(false);

@@ -71,6 +71,8 @@ final class Round {
   /** The least revision that is known to hold all that was acknowledged before the instant. */
   private long confirmedRevision = Long.MAX_VALUE;
 
+  private long confirmedAsOfUs;
+
   Round(
       long instantUs,
       Roster roster,
@@ -256,8 +258,11 @@ final class Round {
     }
   }
 
-  void onConfirmedByPeer(long revision) {
+  void onConfirmedByPeer(long revision, long asOfUs) {
     confirmedRevision = Math.min(confirmedRevision, revision);
+    if (revision == confirmedRevision) {
+      confirmedAsOfUs = asOfUs;
+    }
   }
 
   void onFeedback(Feedback feedback) {
@@ -299,7 +304,7 @@ final class Round {
       }
       begin(now);
     }
-    evaluator.confirmByPeer(confirmedRevision, now, this::onConfirmed);
+    evaluator.confirmByPeer(confirmedRevision, confirmedAsOfUs, now, this::onConfirmed);
     if (nowUs >= own.dueAtUs()) {
       publishChanges(nowUs);
     }

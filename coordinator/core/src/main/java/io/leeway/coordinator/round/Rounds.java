@@ -125,9 +125,14 @@ public final class Rounds {
   }
 
   public void onConfirmation(Confirmation confirmation, TimeFix now) {
+    onConfirmation(confirmation, confirmation.beatUs(), now);
+  }
+
+  /** Takes one whose revision also holds all that was acknowledged by another time. */
+  public void onConfirmation(Confirmation confirmation, long asOfUs, TimeFix now) {
     Round round = open(confirmation.beatUs(), now);
     if (round != null) {
-      round.onConfirmedByPeer(confirmation.revision());
+      round.onConfirmedByPeer(confirmation.revision(), asOfUs);
     }
   }
 
@@ -198,7 +203,8 @@ public final class Rounds {
       return round.roster();
     }
     RosterHistory rosters = context.catalog().rosters();
-    return Objects.requireNonNullElse(rosters.expectedAt(timetable().beatAfter(beatUs)), rosters.latest());
+    return Objects.requireNonNullElse(
+        rosters.expectedAt(timetable().beatAfter(beatUs)), rosters.latest());
   }
 
   /** A large fleet changes many times while it may, and each version would have to be followed. */

@@ -101,7 +101,8 @@ public final class Sharing {
     reads.onBeatClosed(beatUs);
     answered.onBeatClosed(
         beatUs / catalog.settings().timetable().beatUs(),
-        Objects.requireNonNullElse(catalog.rosters().expectedAt(beatUs), catalog.rosters().latest()));
+        Objects.requireNonNullElse(
+            catalog.rosters().expectedAt(beatUs), catalog.rosters().latest()));
     counts.onBeatClosed(now);
     // An offer counts from the next beat's close until that of the beat after.
     long offeredUntilUs = now.monotonicUs() + 2 * catalog.settings().timetable().beatUs();

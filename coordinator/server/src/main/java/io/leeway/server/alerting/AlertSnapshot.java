@@ -1,10 +1,10 @@
 package io.leeway.server.alerting;
 
-import io.leeway.catalog.state.Pages;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageEnds;
+import io.leeway.catalog.state.Pages;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AlertState;

@@ -146,6 +146,8 @@ final class Mirror {
       left.putAll(posted);
       wanted.keySet().forEach(left::remove);
       left.keySet().removeIf(labels -> snapshot.pagingElsewhere().contains(queryOf(labels)));
+      // Without the catalog, a page that has no row may only have been forgotten here.
+      left.keySet().removeIf(labels -> !snapshot.mayWrite() && !queryOf(labels).isEmpty());
       snapshot.ends().forEach(end -> left.remove(labelsOf(end)));
       for (Map<String, String> labels : List.copyOf(left.keySet())) {
         if (snapshot.isShared() && OwnAlerts.isOfCause(labels)) {

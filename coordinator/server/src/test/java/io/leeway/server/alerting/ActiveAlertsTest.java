@@ -120,7 +120,8 @@ class ActiveAlertsTest {
     return new AlertSnapshot(
         "c1",
         null,
-        true, true,
+        true,
+        true,
         Instant.EPOCH,
         alerts,
         Set.of(),

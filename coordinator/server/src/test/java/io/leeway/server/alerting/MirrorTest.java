@@ -603,7 +603,8 @@ class MirrorTest {
     return new AlertSnapshot(
         "c1",
         problem,
-        true, true,
+        true,
+        true,
         Instant.ofEpochSecond(second),
         isAnswered ? Map.of("Hot", Snapshots.entry(query, result, pages)) : Map.of(),
         isAnswered ? Set.of() : Set.of("Hot"),

@@ -347,7 +347,8 @@ class OwnAlertsTest {
           new AlertSnapshot(
               "c1",
               problem,
-              true, true,
+              true,
+              true,
               now,
               alerts,
               Set.of(),

@@ -37,7 +37,8 @@ class PageFactsTest {
         new AlertSnapshot(
             "c1",
             null,
-            true, true,
+            true,
+            true,
             Instant.EPOCH,
             Map.of("Hot", alert),
             Set.of(),

@@ -260,7 +260,8 @@ final class ScriptedCluster {
           new AlertSnapshot(
               "c1",
               null,
-              true, true,
+              true,
+              true,
               now,
               Map.of(ID, new AlertSnapshot.Entry(query(), answer, rows)),
               Set.of(),

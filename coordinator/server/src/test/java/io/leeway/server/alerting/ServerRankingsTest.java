@@ -94,7 +94,8 @@ class ServerRankingsTest {
     return new AlertSnapshot(
         "c1",
         null,
-        true, true,
+        true,
+        true,
         Instant.ofEpochSecond(second),
         Map.of(
             "Hot",

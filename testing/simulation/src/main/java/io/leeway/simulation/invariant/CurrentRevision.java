@@ -1,6 +1,7 @@
 package io.leeway.simulation.invariant;
 
 import io.leeway.simulation.truth.CatalogHistory;
+
 /**
  * No answer is called bounded by a revision whose replacement or deletion could have been
  * acknowledged before its timestamp. That is so from when any coordinator has read the change.

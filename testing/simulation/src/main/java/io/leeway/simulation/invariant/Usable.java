@@ -63,7 +63,10 @@ final class Usable implements Invariant {
     Range interval = answer.result().actOn() == Basis.ALL ? answer.range() : answer.reported();
     require(meets(interval, 1, claim), "the interval to act on misses the bound", claim);
     require(
-        answer.timestampUs() <= truth.catalogHistory().acknowledgeableUs(claim.revision().untilUs()), "its revision was out of force", claim);
+        answer.timestampUs()
+            <= truth.catalogHistory().acknowledgeableUs(claim.revision().untilUs()),
+        "its revision was out of force",
+        claim);
     require(
         claim.matching().anyMatch(moment -> isTolerated(moment, claim)),
         "more are missing than it tolerates",

@@ -1,6 +1,5 @@
 package io.leeway.simulation.trial;
 
-import io.leeway.simulation.world.Conditions;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.agent.SourceConfig;
@@ -28,6 +27,7 @@ import io.leeway.simulation.truth.GaugeFormula;
 import io.leeway.simulation.truth.Pages;
 import io.leeway.simulation.truth.SeriesQuestion;
 import io.leeway.simulation.truth.TrueValue;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import java.math.BigDecimal;
 import java.util.HashSet;

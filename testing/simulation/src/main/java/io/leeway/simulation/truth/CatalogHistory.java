@@ -1,9 +1,5 @@
 package io.leeway.simulation.truth;
 
-import io.leeway.model.roster.Zone;
-import java.util.BitSet;
-import io.leeway.protocol.time.CatalogTimes;
-import io.leeway.simulation.world.Host;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -17,10 +13,14 @@ import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -75,7 +75,8 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   }
 
   private void onRead(Host reader, long committedUs) {
-    if (committedUs > firstReadUs.lastKey() && catalog().placement().isEstablished(reader.toString())) {
+    if (committedUs > firstReadUs.lastKey()
+        && catalog().placement().isEstablished(reader.toString())) {
       firstReadUs.put(committedUs, timeline.nowUs());
     }
   }

@@ -1,13 +1,13 @@
 package io.leeway.simulation.world;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.ObjLongConsumer;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /**

@@ -1,8 +1,8 @@
 package io.leeway.simulation.world;
 
-import io.leeway.catalog.state.LogEntry;
-import io.leeway.catalog.state.Command;
 import io.leeway.agent.SourceConfig;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.LogEntry;
 import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -118,7 +118,8 @@ public final class World {
             host -> {
               throw new IllegalStateException(host + " is never started");
             });
-    Command listing = new Command.Announce(absent.config().id(), config.address(), config.httpAddress());
+    Command listing =
+        new Command.Announce(absent.config().id(), config.address(), config.httpAddress());
     log().commit(LogEntry.encode(timeline().nowUs(), List.of(listing)));
     timeline().runUntil(timeline().nowUs() + READING_US);
   }

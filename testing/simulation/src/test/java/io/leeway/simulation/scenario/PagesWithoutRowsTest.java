@@ -71,15 +71,12 @@ class PagesWithoutRowsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"leeway_source_up == 0 for 5s", "up == 0 for 5s or silent"})
-  void aServerThatDiesPagesAndOneThatSaysGoodbyeDoesNot(String rule) {
+  void aServerThatDiesPages(String rule) {
     List<SourceHost> all = List.of(server, other, fleet.addServer("c", "ams"));
     all.forEach(one -> fleet.show(one, "up", "job", Map.of("node", 1.0)));
     fleet.put("hot", rule + " tolerate 2 missing");
     fleet.runBeats(8);
     cutTheCatalog();
-    other.source().leave();
-    fleet.runBeats(1);
-    other.kill();
     server.kill();
 
     fleet.runBeats(10);
@@ -108,7 +105,9 @@ class PagesWithoutRowsTest {
           server,
           "heat",
           "disk",
-          IntStream.range(0, 90).boxed().collect(Collectors.toMap(one -> prefix + one, any -> 99.0)));
+          IntStream.range(0, 90)
+              .boxed()
+              .collect(Collectors.toMap(one -> prefix + one, any -> 99.0)));
       fleet.runBeats(1);
     }
 

@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.simulation.world.SimulatedLog.Way;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 
@@ -11,12 +10,13 @@ import io.leeway.model.query.Query;
 import io.leeway.simulation.invariant.Violation;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.SimulatedLog.Way;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Scripts in which one coordinator changes a query, and the others cannot read that in the
- * catalog. No answer may be bounded by the old revision afterwards.
+ * Scripts in which one coordinator changes a query, and the others cannot read that in the catalog.
+ * No answer may be bounded by the old revision afterwards.
  */
 public final class WritesBeyondACut {
   private static final Command TIGHTEN =

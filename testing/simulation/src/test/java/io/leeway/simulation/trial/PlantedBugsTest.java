@@ -1,6 +1,5 @@
 package io.leeway.simulation.trial;
 
-import io.leeway.simulation.scenario.WritesBeyondACut;
 import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.leeway.simulation.scenario.ShedAlerts;
 import io.leeway.simulation.scenario.SteppedClocks;
 import io.leeway.simulation.scenario.TrueWideIncidents;
 import io.leeway.simulation.scenario.UnlistedOffender;
+import io.leeway.simulation.scenario.WritesBeyondACut;
 import io.leeway.simulation.trial.Mutant.Patch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -590,8 +590,7 @@ reports[source] = said = new SourceReport(
         new Patch("model.roster.Zone", "&& !maintenance.containsKey(member.id())", "")),
 
     AN_EXPIRED_ROSTER_IS_RELIED_ON(
-        "MaintenanceEnds",
-        new Patch("catalog.state.LapsedRosters", "endUs <= instantUs", "false")),
+        "MaintenanceEnds", new Patch("catalog.state.LapsedRosters", "endUs <= instantUs", "false")),
 
     MAINTENANCE_NEVER_ENDS(
         "Recovery",
@@ -700,8 +699,12 @@ reports[source] = said = new SourceReport(
                   Bug.A_GAUGE_HIDES_THE_SERIES_OF_OTHER_SOURCES,
                   new RareCases.SeriesBesideAGauge()),
               entry(Bug.A_KEYS_NUMBER_IS_REUSED_WHILE_AN_INSTANT_REFERS_TO_IT, new RenewedKeys()),
-              entry(Bug.ONLY_THE_COORDINATORS_THAT_REPLY_NEED_AGREE, new WritesBeyondACut.Unreachable()),
-              entry(Bug.A_RESTARTED_COORDINATOR_AGREES_WITHOUT_THE_CATALOG, new WritesBeyondACut.Restarted()),
+              entry(
+                  Bug.ONLY_THE_COORDINATORS_THAT_REPLY_NEED_AGREE,
+                  new WritesBeyondACut.Unreachable()),
+              entry(
+                  Bug.A_RESTARTED_COORDINATOR_AGREES_WITHOUT_THE_CATALOG,
+                  new WritesBeyondACut.Restarted()),
               entry(Bug.A_NEW_COORDINATOR_ACKNOWLEDGES_AT_ONCE, new WritesBeyondACut.Unknown()),
               entry(Bug.ALERTS_ARE_SHED_FIRST, new ShedAlerts()),
               entry(
