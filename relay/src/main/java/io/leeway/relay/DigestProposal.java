@@ -358,7 +358,7 @@ final class DigestProposal implements DigestChecker.Proposal {
     Slacks slacks = layout.slacks(number);
     Combination combination = combinationOf(number);
     int most = Math.min(rule.listing().valueBits(), RowCodec.MOST_BITS);
-    int bits = FEWEST_BITS;
+    int bits = isRounded ? FEWEST_BITS : RowCodec.COARSEST_BITS;
     int spare = isRounded ? SPARE_BITS : SPARE_BITS_IF_SHARP;
     for (int cell = rows.start(number); cell < rows.end(number) && bits < most; cell++) {
       double size = Math.max(-rows.lo(cell), rows.hi(cell));

@@ -8,6 +8,7 @@ import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -83,6 +84,15 @@ class StepsTest {
     assertThat(read(sent, rowOf(keys, 1, 2)).size(0)).isEqualTo(2);
     assertThatThrownBy(() -> read(sent, rowOf(keys, 2, 1)))
         .isInstanceOf(MalformedMessageException.class);
+  }
+
+  /** Some hashes of keys are seeded in each process, and the checksum must use none of those. */
+  @Test
+  void aMessageThatAnotherProcessWroteIsRead() {
+    KeyTable keys = keys();
+    Bytes sent = Bytes.of(HexFormat.of().parseHex("09089d88022a3af55301"));
+
+    assertThat(read(sent, new Rows(keys)).isSame(0, rowOf(keys, 1, 2), 0)).isTrue();
   }
 
   @Test

@@ -22,12 +22,6 @@ import java.util.function.IntUnaryOperator;
  * of its term. Values are rounded outwards.
  */
 public final class SummaryWriter {
-  /** Rounding adds about one part in two to this power to the width of a sum that is not sharp. */
-  private static final int SPARE_BITS = 6;
-
-  /** No end of such a sum is moved by more than one part in two to this power. */
-  private static final int FEWEST_BITS = 9;
-
   /** It starts afresh once it has numbered so many more terms than twice the most in a message. */
   private static final int SPARE_TERMS = 1_000;
 
@@ -158,12 +152,11 @@ public final class SummaryWriter {
     Rows values = all.values();
     int most = RowCodec.MOST_BITS;
     // Only one end of a max may matter, however wide the value is, so both are kept as they are.
-    boolean adds = all.combination(row).adds();
-    boolean isCoarse = adds && !all.isSharp(row);
-    int least = isCoarse ? FEWEST_BITS : adds ? RowCodec.COARSEST_BITS : most;
-    int bits =
-        RowCodec.bitsFor(values, row, least, most, isCoarse ? SPARE_BITS : RowCodec.SPARE_BITS);
-    int ofRest = isCoarse ? Math.max(bits, RowCodec.COARSEST_BITS) : most;
+    // A sum is rounded very little, since its owner sees it unrounded and may be the one to probe
+    // it.
+    int least = all.combination(row).adds() ? RowCodec.COARSEST_BITS : most;
+    int bits = RowCodec.bitsFor(values, row, least, most, RowCodec.SPARE_BITS);
+    int ofRest = all.combination(row).adds() && !all.isSharp(row) ? Math.max(bits, least) : most;
     steps.write(values, row, bits, ofRest, last.values, number, nameOf, /* becomesBase= */ true);
   }
 }
