@@ -2,6 +2,7 @@ package io.leeway.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.share.AnsweredQueries;
@@ -96,12 +97,13 @@ final class Delegation implements EvaluatedQueries {
     return lots.ofTerm(key);
   }
 
-  /** Returns whether an evaluator's answer is to a query that it still has, as that now stands. */
+  /** Returns whether an evaluator's answer is to a query that it still has, as that now stands. It is not if the query has since been shed or resumed. */
   boolean accepts(EvaluatorHandle evaluator, Answer answer) {
     LiveQuery query = registry.query(answer.query());
     return query != null
         && evaluator.answered().get(query.number())
-        && query.standing().revision() == answer.revision();
+        && query.standing().revision() == answer.revision()
+        && query.isShed() == (answer.reason() == Reason.OVERLOADED);
   }
 
   /** Returns whether some evaluator still waits to give answers for a beat. */

@@ -208,7 +208,12 @@ final class Evaluator implements StateMachine {
 
   void onOrders(List<EvaluatorShare.Order> orders, boolean tunesAll) {
     BitSet before = (BitSet) share.numbers().clone();
+    BitSet resumed = (BitSet) registry.shed().clone();
     share.follow(orders, tunesAll);
+    // These orders may come so late in a beat that it has already given those queries up.
+    resumed.andNot(registry.shed());
+    queries(resumed).forEach(query -> rounds.onQueryChanged(query, clock.monotonicUs()));
+
     BitSet added = (BitSet) share.numbers().clone();
     added.andNot(before);
     before.andNot(share.numbers());
