@@ -143,6 +143,7 @@ These explain today's design.
 
 | entry | decision |
 | --- | --- |
+| [threads](threads.md) | Workers apply digests side by side, and evaluators answer the queries of series from copies of their own. |
 | [flat-data-path](flat-data-path.md) | Values are numbered keys and rows of primitive arrays, and a number is retired only with its whole table. |
 | [folding](folding.md) | A coordinator folds each zone as it arrives, and plans a term only when there is news of it. Only the second gained much. |
 | [relay-by-numbers](relay-by-numbers.md) | A session names each key once, slacks are found by number, and a ranking probes only the groups that make it wide. Relays are still far from their budget. |

@@ -566,6 +566,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
+    public void onMeasured(EvaluatorHandle from, Map<String, TimeBudget.Measurement> byQuery) {
+      byQuery.forEach((id, measured) -> delegation.onMeasured(from, id, measured));
+    }
+
+    @Override
     public void sendToZone(int zone, Frame frame) {
       RelaySession relaySession = relayManager.relaySessions().get(zone);
       if (relaySession != null) {

@@ -2,9 +2,10 @@ package io.leeway.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.coordinator.answer.Reason;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.admission.TimeBudget.Measurement;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.coordinator.share.EvaluatedQueries;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -97,13 +98,24 @@ final class Delegation implements EvaluatedQueries {
     return lots.ofTerm(key);
   }
 
-  /** Returns whether an evaluator's answer is to a query that it still has, as that now stands. It is not if the query has since been shed or resumed. */
+  /**
+   * Returns whether an evaluator's answer is to a query that it still has, as that now stands. It
+   * is not if the query has since been shed or resumed.
+   */
   boolean accepts(EvaluatorHandle evaluator, Answer answer) {
     LiveQuery query = registry.query(answer.query());
     return query != null
         && evaluator.answered().get(query.number())
         && query.standing().revision() == answer.revision()
         && query.isShed() == (answer.reason() == Reason.OVERLOADED);
+  }
+
+  /** Charges a query's token for what an evaluator has measured, so that a token has one share. */
+  void onMeasured(EvaluatorHandle evaluator, String id, Measurement measured) {
+    LiveQuery query = registry.query(id);
+    if (query != null && evaluator.answered().get(query.number())) {
+      registry.time().adopt(query.standing(), measured);
+    }
   }
 
   /** Returns whether some evaluator still waits to give answers for a beat. */

@@ -8,6 +8,7 @@ import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
+import io.leeway.coordinator.admission.TimeBudget.Measurement;
 import io.leeway.coordinator.alert.Alerts;
 import io.leeway.coordinator.alert.Links;
 import io.leeway.coordinator.alert.PageKeeper;
@@ -54,6 +55,7 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.WallClock;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -83,8 +85,10 @@ final class Evaluator implements StateMachine {
      * Says that no answer of a beat is waited for any longer.
      *
      * @param followed the alerts that must go on being answered, for the sake of their pages
+     * @param measured by query, the costs that have changed much since they were last told
      */
-    void onClosed(long beatUs, Set<String> followed, long busyUs);
+    void onClosed(
+        long beatUs, Set<String> followed, Map<String, Measurement> measured, long busyUs);
 
     /** Gives all its pages that have no rows, by query. */
     void onRowlessPages(Map<String, List<Page>> pages);
@@ -138,6 +142,7 @@ final class Evaluator implements StateMachine {
   private final Planner planner;
   private final EvidenceRouter evidence;
   private final QueryChangeRouter queryChanges;
+  private final Map<String, Measurement> toldMeasurements = new HashMap<>();
   private Outlook outlook = Outlook.NONE;
   private List<String> watched = List.of();
   private long closedBeatUs = Long.MIN_VALUE;
@@ -221,6 +226,7 @@ final class Evaluator implements StateMachine {
         .forEach(
             dropped -> {
               registry.time().forget(dropped.standing());
+              toldMeasurements.remove(dropped.standing().id());
               pages.forget(dropped.standing().id());
             });
     if (!added.isEmpty()) {
@@ -306,8 +312,21 @@ final class Evaluator implements StateMachine {
               .filter(pages::mustFollow)
               .map(StandingQuery::id)
               .collect(Collectors.toUnmodifiableSet());
-      front.onClosed(beatUs, followed, onWork());
+      front.onClosed(beatUs, followed, takeNewMeasurements(), onWork());
     }
+  }
+
+  private Map<String, Measurement> takeNewMeasurements() {
+    Map<String, Measurement> news = new HashMap<>();
+    for (LiveQuery query : queries(share.numbers()).toList()) {
+      String id = query.standing().id();
+      Measurement measured = registry.time().measurementOf(id);
+      if (measured.isFarFrom(toldMeasurements.getOrDefault(id, Measurement.NONE))) {
+        news.put(id, measured);
+      }
+    }
+    toldMeasurements.putAll(news);
+    return news;
   }
 
   private Stream<LiveQuery> queries(BitSet numbers) {
@@ -363,6 +382,7 @@ final class Evaluator implements StateMachine {
     @Override
     public void onDeleted(String query) {
       share.forgetDeleted();
+      toldMeasurements.remove(query);
     }
 
     @Override

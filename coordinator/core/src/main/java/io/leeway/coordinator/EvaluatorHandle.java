@@ -2,6 +2,7 @@ package io.leeway.coordinator;
 
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.Page;
+import io.leeway.coordinator.admission.TimeBudget.Measurement;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.frame.CoordinatorFrames;
 import io.leeway.coordinator.frame.Feedback;
@@ -34,6 +35,8 @@ final class EvaluatorHandle {
     void onAnswers(EvaluatorHandle from, List<Answer> answers);
 
     void onRowlessPages(Map<String, List<Page>> before, Map<String, List<Page>> now);
+
+    void onMeasured(EvaluatorHandle from, Map<String, Measurement> byQuery);
 
     void sendToZone(int zone, Frame frame);
 
@@ -232,11 +235,13 @@ final class EvaluatorHandle {
     }
 
     @Override
-    public void onClosed(long beatUs, Set<String> alerts, long totalUs) {
+    public void onClosed(
+        long beatUs, Set<String> alerts, Map<String, Measurement> measured, long totalUs) {
       toCoordinator(
           () -> {
             closedBeatUs = beatUs;
             followed = alerts;
+            listener.onMeasured(EvaluatorHandle.this, measured);
             busyUs = totalUs;
           });
     }

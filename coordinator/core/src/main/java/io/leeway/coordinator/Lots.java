@@ -114,7 +114,10 @@ final class Lots {
         replaced.set(number);
       }
       dealt[number] = query;
-      if (query != null && lots[number] != NONE && !query.isSuspended()) {
+      if (query != null
+          && lots[number] != NONE
+          && !query.isSuspended()
+          && !registry.isTooSlow(query)) {
         numbers[lots[number]].set(number);
       }
     }

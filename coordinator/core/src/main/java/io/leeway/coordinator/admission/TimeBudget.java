@@ -94,6 +94,28 @@ public final class TimeBudget {
     }
   }
 
+  /** What has been measured of one query, for the budget of another thread. */
+  public record Measurement(long steps, long extraFiringGroups) {
+    public static final Measurement NONE = new Measurement(0, 0);
+
+    /** Returns whether it differs from another by more than a measurement loses in one beat. */
+    public boolean isFarFrom(Measurement other) {
+      return Math.abs(steps - other.steps) > Math.max(ORDINARY_STEPS, other.steps / DECAY)
+          || extraFiringGroups != other.extraFiringGroups;
+    }
+  }
+
+  public Measurement measurementOf(String id) {
+    return new Measurement(stepsMeasured(id), extraFiringGroups.getOrDefault(id, 0L));
+  }
+
+  /** Takes in what the thread that evaluates a query has measured. */
+  public void adopt(StandingQuery standing, Measurement measurement) {
+    measured.put(standing.id(), measurement.steps());
+    extraFiringGroups.put(standing.id(), measurement.extraFiringGroups());
+    shares.update(standing, chargeOf(standing));
+  }
+
   /** About what it takes to evaluate a query once. It is zero until that has been tried. */
   public long stepsMeasured(String id) {
     return measured.getOrDefault(id, 0L);

@@ -549,6 +549,14 @@ layout.apply(
     AN_ALERT_IS_DECIDED_BEYOND_ITS_TOLERANCE(
         "TrueAlerts", new Patch("coordinator.answer.Condition", "&& coverage.tolerated()", "")),
 
+    /** An evaluator takes its copy of the catalog to be current without the coordinator's word. */
+    AN_EVALUATOR_CONFIRMS_FOR_ITSELF(
+        "CurrentRevision|Unconfirmed|Membership",
+        new Patch(
+            "coordinator.Evaluator",
+            "public void whenCurrent(Consumer<Boolean> done) {}",
+            "public void whenCurrent(Consumer<Boolean> done) { done.accept(true); }")),
+
     AN_UNCONFIRMED_ANSWER_KEEPS_ITS_ENDS(
         "Unconfirmed", new Patch("coordinator.answer.Result", "Range.ALL,", "range,")),
 
@@ -788,6 +796,8 @@ reports[source] = said = new SourceReport(
   private static Set<Hardship> hardshipsFor(Bug bug) {
     if (bug == Bug.A_DIGEST_COUNTS_WITHOUT_A_PROOF_OF_ITS_TIME) {
       return Set.of(Hardship.FROZEN_RELAYS);
+    } else if (bug == Bug.AN_EVALUATOR_CONFIRMS_FOR_ITSELF) {
+      return Set.of(Hardship.MANY_THREADS);
     } else if (bug.caughtBy.matches("TrueDeadHosts|TruePartialWindows|KeptPages")) {
       return Set.of(Hardship.CHURN, Hardship.RULES);
     }
@@ -815,6 +825,7 @@ reports[source] = said = new SourceReport(
         bug == Bug.A_SHRINK_COUNTS_BEFORE_IT_IS_CONFIRMED ? MAX_SEEDS_FOR_A_SHRINK : MAX_SEEDS;
     Inputs inputs =
         bug.caughtBy.matches("TrueSeries.*|TrueFormulas|KnownMetrics")
+                || bug == Bug.AN_EVALUATOR_CONFIRMS_FOR_ITSELF
             ? Inputs.GAUGES_AND_SERIES
             : Inputs.GAUGES;
     Set<Hardship> hardships = hardshipsFor(bug);
