@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.link.evidence.PartnersIdle;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -653,10 +654,14 @@ public final class Relay implements StateMachine, Link.Listener {
     if (continued != null) {
       return continued.checker().reassigned(next);
     }
+    Tenure.Values values = tenure.onNewSession(next.timetable(), clock.monotonicUs());
     DigestChecker checker =
         bequest == null
             ? new DigestChecker(next, budget)
-            : bequest.heir(next, budget, tenure.isUnbroken(next.timetable(), clock.monotonicUs()));
+            : bequest.heir(next, budget, values != Tenure.Values.ARE_LOST);
+    if (values == Tenure.Values.AWAIT_PARTNER) {
+      checker.withholdLastValues();
+    }
     bequest = checker.bequest();
     return checker;
   }
@@ -685,6 +690,13 @@ public final class Relay implements StateMachine, Link.Listener {
       }
     } else if (frame instanceof Refill refill) {
       current.checker().refill(refill);
+      if (tenure.onRefill(refill)) {
+        current.checker().releaseLastValues();
+      }
+    } else if (frame instanceof PartnersIdle partners) {
+      if (tenure.onPartners(partners, clock.monotonicUs())) {
+        current.checker().releaseLastValues();
+      }
     } else if (frame instanceof InMaintenance resting) {
       current.checker().setInMaintenance(resting.servers());
     } else if (frame instanceof SeriesAsked asked) {

@@ -73,6 +73,10 @@ final class Uplink {
   private long choresAtUs = Long.MIN_VALUE;
 
   private boolean knewTheTime;
+  /** A relay that has just started may have been active in its last run. */
+  private boolean wasActive = true;
+
+  private long idleSinceUs;
   private boolean hasClock;
   private Hearing hearing = Hearing.UNKNOWN;
 
@@ -226,6 +230,8 @@ final class Uplink {
     if (links.isAlive(links.successor()) || !links.isAlive(links.owner())) {
       successorSilentSinceUs = nowUs;
     }
+    idleSinceUs = wasActive ? nowUs : idleSinceUs;
+    wasActive = isActive();
     links.surplus().forEach(this::close);
     long nextUs = Math.min(links.dial(nowUs), pollBeat(now, nowUs));
     for (CoordinatorLink link : links.all()) {
@@ -239,7 +245,8 @@ final class Uplink {
                       unreachableFor(link, nowUs),
                       hearing,
                       heapBytes,
-                      hasClock),
+                      hasClock,
+                      isActive() ? 0 : idleSinceUs),
                   now == null,
                   nowUs));
       link.sendKeysIfNew(keys.get());
@@ -298,6 +305,7 @@ final class Uplink {
     link.setStandingBy(!next.active());
     assignedBy = link;
     assignment = next;
+    wasActive |= next.active();
     rosterHash = ShortAssignment.hashOf(next.sources());
     listener.onAssignment(next);
   }

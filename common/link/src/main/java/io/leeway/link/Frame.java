@@ -1,5 +1,6 @@
 package io.leeway.link;
 
+import io.leeway.link.evidence.PartnersIdle;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.InMaintenance;
 import io.leeway.link.evidence.Plan;
@@ -51,6 +52,7 @@ public interface Frame extends MessageCodec.Message {
         .with(127, ReplaysAsked.class, ReplaysAsked::read)
         .with(128, ReplaysTold.class, ReplaysTold::read)
         .with(129, Refill.class, Refill::read)
+        .with(133, PartnersIdle.class, PartnersIdle::read)
         .with(130, InMaintenance.class, InMaintenance::read)
         .with(150, SeriesAsked.class, SeriesAsked::read)
         .with(151, SeriesTold.class, SeriesTold::read)

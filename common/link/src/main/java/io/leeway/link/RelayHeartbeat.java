@@ -23,6 +23,7 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
    *     owner is told of the successor, and any other coordinator of the owner
    * @param heapBytes the size of its heap, or 0 until it has told
    * @param hasClock whether it knows the time by its own clock, and not only by round trips
+   * @param idleSinceUs when it started or was last active, on its monotonic clock, unless it is active
    */
   public record Status(
       boolean active,
@@ -30,8 +31,9 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
       String unreachable,
       Hearing hearing,
       long heapBytes,
-      boolean hasClock) {
-    public static final Status NEW = new Status(false, "", "", Hearing.UNKNOWN, 0, false);
+      boolean hasClock,
+      long idleSinceUs) {
+    public static final Status NEW = new Status(false, "", "", Hearing.UNKNOWN, 0, false, 0);
 
     public Status {
       if (Math.max(rosterHash.length(), unreachable.length()) > RelayHello.MAX_NAME_LENGTH) {
@@ -56,7 +58,7 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
   @Override
   public void write(WireWriter out) {
     out.signed(sentAtUs).flag(status.active).text(status.rosterHash).text(status.unreachable);
-    out.choice(status.hearing).unsigned(status.heapBytes).flag(status.hasClock);
+    out.choice(status.hearing).unsigned(status.heapBytes).flag(status.hasClock).signed(status.idleSinceUs);
     out.optional(roundTripUs, (us, o) -> o.unsigned(us));
   }
 
@@ -64,7 +66,7 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
     return new RelayHeartbeat(
         in.signed(),
         new Status(
-            in.flag(), in.text(), in.text(), in.choice(Hearing.values()), in.unsigned(), in.flag()),
+            in.flag(), in.text(), in.text(), in.choice(Hearing.values()), in.unsigned(), in.flag(), in.signed()),
         in.optional(i -> Math.max(0, Math.min(Timetable.LONGEST_ROUND_TRIP_US, i.unsigned()))));
   }
 }

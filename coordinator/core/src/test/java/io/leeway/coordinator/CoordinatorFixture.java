@@ -172,7 +172,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
             toRelay,
             new RelayHeartbeat(
                 nowUs,
-                new RelayHeartbeat.Status(true, "", "", RelayHeartbeat.Hearing.AGENTS, 0, false),
+                new RelayHeartbeat.Status(true, "", "", RelayHeartbeat.Hearing.AGENTS, 0, false, 0),
                 0L));
       }
       deliverLog();

@@ -206,6 +206,15 @@ public final class DigestChecker {
     lastValues.refill(refill.held());
   }
 
+  /** Tells none of the values that were heard before this session, until they are released. */
+  public void withholdLastValues() {
+    lastValues.withhold();
+  }
+
+  public void releaseLastValues() {
+    lastValues.release();
+  }
+
   public void setInMaintenance(List<String> servers) {
     lastValues.setInMaintenance(servers);
   }

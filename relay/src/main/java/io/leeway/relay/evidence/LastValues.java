@@ -314,6 +314,7 @@ final class LastValues {
 
   private long talliedBeatUs = NEVER;
   private long beats;
+  private long talliedUs = NEVER;
   private Map<String, Integer> positions = Map.of();
 
   /** By position. A vacant slot has a source too, which gives no value. */
@@ -392,16 +393,36 @@ final class LastValues {
     beatsOfGrace = BEATS_TO_PLAN;
   }
 
+  /** Withholds every value so far, since another relay may have heard later ones. */
+  void withhold() {
+    teller.withholdUntil(talliedUs);
+    for (int position = 0; position < sources.length; position++) {
+      if (sources[position].isNew && sources[position].firstValueUs == Long.MAX_VALUE) {
+        // It may have given its first values to the other relay.
+        forgetAllOf(position);
+      }
+    }
+  }
+
+  void release() {
+    teller.release();
+  }
+
   /** Forgets every value, since another relay may have heard later ones. */
   void clear() {
+    teller.onCleared();
     for (int position = 0; position < sources.length; position++) {
-      for (OfQuestion question : byQuestion.values()) {
-        question.clear(position);
-      }
-      teller.onLeft(position);
-      keepBetweenBeats(sources[position], null);
-      sources[position].isNew = false;
+      forgetAllOf(position);
     }
+  }
+
+  private void forgetAllOf(int position) {
+    for (OfQuestion question : byQuestion.values()) {
+      question.clear(position);
+    }
+    teller.onLeft(position);
+    keepBetweenBeats(sources[position], null);
+    sources[position].isNew = false;
   }
 
   /** Takes over the owner's reports, wherever this relay has no value of its own. */
@@ -471,6 +492,7 @@ final class LastValues {
    * read it.
    */
   void onTallied(InstantReports reports, boolean isBeat, Layout layout) {
+    talliedUs = Math.max(talliedUs, reports.instantUs());
     if (isBeat && reports.instantUs() != talliedBeatUs) {
       talliedBeatUs = reports.instantUs();
       beats++;

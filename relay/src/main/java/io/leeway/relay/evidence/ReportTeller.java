@@ -1,5 +1,6 @@
 package io.leeway.relay.evidence;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.LastReport;
@@ -65,6 +66,12 @@ final class ReportTeller {
   private @Nullable TokenBucket pace;
   private @Nullable TokenBucket paceOfNewcomers;
   private long toldWeight;
+
+  /** No value of this instant or an earlier one is told, since another relay may know better. */
+  private long withheldUntilUs = Long.MIN_VALUE;
+
+  /** The same for the values that were never released, and now cannot be. */
+  private long lostUntilUs = Long.MIN_VALUE;
 
   ReportTeller(Reader reader) {
     this.reader = reader;
@@ -139,6 +146,24 @@ final class ReportTeller {
     }
   }
 
+  void withholdUntil(long instantUs) {
+    lostUntilUs = withheldUntilUs;
+    withheldUntilUs = instantUs;
+  }
+
+  void release() {
+    if (withheldUntilUs != lostUntilUs) {
+      withheldUntilUs = lostUntilUs;
+      IntStream.range(0, sources.length).filter(at -> sources[at] != null).forEach(changed::set);
+    }
+  }
+
+  /** The relay has forgotten its own values, and so withholds none. */
+  void onCleared() {
+    withheldUntilUs = Long.MIN_VALUE;
+    lostUntilUs = Long.MIN_VALUE;
+  }
+
   /** Takes a report that the owner has. Its position is negative if the roster lacks its server. */
   void onRefilled(int position, LastReport report) {
     if (position < 0) {
@@ -202,7 +227,7 @@ final class ReportTeller {
   @SuppressWarnings("ReferenceEquality") // There is only one such marker.
   private void add(int position, long question, LastValue last, SortedMap<Long, LastValue> values) {
     LastValue value = last == UNREAD ? reader.read(position, question) : last;
-    if (value != null) {
+    if (value != null && (value.isNothing() || value.instantUs() > withheldUntilUs)) {
       values.put(question, value);
     }
   }

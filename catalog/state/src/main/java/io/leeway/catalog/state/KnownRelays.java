@@ -9,7 +9,7 @@ import java.util.TreeMap;
 
 /**
  * The relays that each zone is known to have had, up to a pair. They tell a zone that has lost a
- * relay from one that never had two. Nothing but the cluster's status depends on them.
+ * relay from one that never had two. They also say who must vouch for a relay's last values.
  */
 public final class KnownRelays {
   private static final int PAIR = 2;

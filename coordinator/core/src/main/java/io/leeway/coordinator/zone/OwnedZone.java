@@ -476,6 +476,13 @@ public final class OwnedZone {
     return isNews;
   }
 
+  /** Takes the ids of the relays that the catalog has for the zone. */
+  void vouchForPartners(List<String> known, long nowUs) {
+    if (active != null && relaySession != null) {
+      reports.vouch(active, relays(), known, nowUs);
+    }
+  }
+
   /** Sends the relays what has changed in the zone, and returns whether it has a new version. */
   private boolean reassign(RelaySession session, Zone zone, Supplier<RunRecords> records) {
     if (session.zone().version() == zone.version()) {

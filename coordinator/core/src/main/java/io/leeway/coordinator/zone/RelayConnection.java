@@ -27,6 +27,7 @@ final class RelayConnection {
   private final Supplier<@Nullable ClockStep> recentStep;
   private final long arrivedAtUs;
   private long heardAtUs;
+  private long heartbeatAtUs;
   private long stampedAtUs;
   private long unreachableSinceUs;
   private OptionalLong relayClockUs = OptionalLong.empty();
@@ -69,6 +70,14 @@ final class RelayConnection {
     return heartbeat == null ? Status.NEW : heartbeat.status();
   }
 
+  /** Returns for how long it is known not to have been active. */
+  long idleForUs(long nowUs) {
+    if (heartbeat == null || heartbeat.status().active()) {
+      return 0;
+    }
+    return Math.max(0, heartbeat.sentAtUs() - status().idleSinceUs()) + nowUs - heartbeatAtUs;
+  }
+
   /** Until the relay has told the size of its heap, that is taken to be small. */
   long heapBytes() {
     return status().heapBytes() > 0 ? status().heapBytes() : SMALL_HEAP_BYTES;
@@ -99,6 +108,7 @@ final class RelayConnection {
       unreachableSinceUs = nowUs;
     }
     heartbeat = next;
+    heartbeatAtUs = nowUs;
     onStamp(next.sentAtUs(), nowUs);
   }
 

@@ -329,6 +329,7 @@ public final class RelayManager {
   public void afterDeadline(long beatAtUs, TimeFix now) {
     ownedZones.values().forEach(ownedZone -> ownedZone.onDeadline(beatAtUs, now.monotonicUs()));
     ownedZones.values().forEach(ownedZone -> shareRecords(ownedZone, true));
+    ownedZones.values().forEach(ownedZone -> vouchForPartners(ownedZone, now.monotonicUs()));
     ownedZones.values().stream().filter(this::mayPropose).forEach(this::recordPins);
     if (health.mayWrite()) {
       mover.onQuiet(beatAtUs, now);
@@ -636,6 +637,7 @@ public final class RelayManager {
               roster.metrics(),
               catalog.settings().timetable(),
               nowUs);
+      vouchForPartners(ownedZone, nowUs);
       RelaySession relaySession = ownedZone.relaySession();
       if (relaySession == null) {
         relaySessions.remove(ownedZone.number());
@@ -644,6 +646,10 @@ public final class RelayManager {
         listener.onSession(relaySession);
       }
     }
+  }
+
+  private void vouchForPartners(OwnedZone ownedZone, long nowUs) {
+    ownedZone.vouchForPartners(replica.catalog().knownRelays().of(latest(ownedZone).name()), nowUs);
   }
 
   private void hangUp(RelayConnection connection) {

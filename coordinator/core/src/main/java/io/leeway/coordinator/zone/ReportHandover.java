@@ -1,5 +1,7 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.link.evidence.PartnersIdle;
+import java.util.ArrayList;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.link.evidence.InMaintenance;
 import io.leeway.link.evidence.LastReports;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ReportHandover {
   private LastReports reports = LastReports.NONE;
   private @Nullable String lastRelay;
+  private @Nullable List<String> toldPartners;
   private List<String> toldInMaintenance = List.of();
 
   void onDigest(RelaySession session) {
@@ -23,11 +26,35 @@ final class ReportHandover {
 
   void onNewSession(RelaySession session, RelayConnection relay) {
     boolean followsAnother = lastRelay != null && !lastRelay.equals(relay.hello().relay());
+    boolean followsItself = lastRelay != null && !followsAnother;
     lastRelay = relay.hello().relay();
     toldInMaintenance = List.of();
+    toldPartners = null;
     session.inherit(reports);
-    if (followsAnother || !reports.all().isEmpty()) {
-      relay.link().send(new Refill(List.copyOf(reports.all()), followsAnother));
+    if (followsAnother || followsItself || !reports.all().isEmpty()) {
+      relay.link().send(new Refill(List.copyOf(reports.all()), followsAnother, followsItself));
+    }
+  }
+
+  /**
+   * Tells the active relay for how long its partners have stood by, whenever others are connected.
+   * It needs that to trust the values that it heard before it lost its last owner.
+   *
+   * @param known the ids of the relays that the catalog has for the zone, which must all be here
+   */
+  void vouch(RelayConnection active, List<RelayConnection> relays, List<String> known, long nowUs) {
+    List<String> partners = new ArrayList<>();
+    long idleUs = PartnersIdle.ALWAYS_US;
+    for (RelayConnection relay : relays) {
+      if (relay.hasSentStatus() && !relay.hello().relay().equals(lastRelay)) {
+        partners.add(relay.hello().relay());
+        idleUs = Math.min(idleUs, relay.idleForUs(nowUs));
+      }
+    }
+    if (!partners.equals(toldPartners)) {
+      toldPartners = partners;
+      boolean areAllHere = known.stream().allMatch(id -> id.equals(lastRelay) || partners.contains(id));
+      active.link().send(new PartnersIdle(partners, areAllHere ? idleUs : 0));
     }
   }
 

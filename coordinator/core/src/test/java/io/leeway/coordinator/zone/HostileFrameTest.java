@@ -44,6 +44,6 @@ class HostileFrameTest {
         .isThrownBy(
             () ->
                 new RelayHeartbeat.Status(
-                    true, "", tooLong, RelayHeartbeat.Hearing.AGENTS, 0, false));
+                    true, "", tooLong, RelayHeartbeat.Hearing.AGENTS, 0, false, 0));
   }
 }

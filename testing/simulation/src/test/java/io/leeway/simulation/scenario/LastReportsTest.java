@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.simulation.world.Conditions;
@@ -67,6 +68,27 @@ class LastReportsTest {
     assertThat(pagesAfterRecovery()).isEqualTo(open);
   }
 
+  @ParameterizedTest
+  @CsvSource({"50, 0", "99, 1"})
+  void throughACutFromItsOwnerWhileItsPartnerIsDead(double last, int open) {
+    startIncident();
+    second.kill();
+    show(other, last);
+    fleet.runBeats(4);
+    Runnable mend =
+        fleet
+            .world
+            .network()
+            .impair((from, to) -> from instanceof CoordinatorHost && to == first, Conditions.CUT);
+    fleet.runBeats(1);
+    other.kill();
+    fleet.runBeats(1);
+    mend.run();
+    fleet.runBeats(5);
+
+    assertThat(pagesAfterRecovery()).isEqualTo(open);
+  }
+
   /** A coordinator begins its first beat under an empty roster, before it has read the catalog. */
   @Test
   void throughARestartOfEveryCoordinatorAtAnyPartOfABeat() {
@@ -95,9 +117,9 @@ class LastReportsTest {
     assertThat(pagesAfterRecovery()).isOne();
   }
 
-  @Test
-  @ExpectedToFail("Bug 3222: a relay cannot tell that its partner was active for a few agents")
-  void aRelaysOldValueEndsNoPageIfItsPartnerHeardOnlyThatServer() {
+  @ParameterizedTest
+  @ValueSource(strings = {"dies", "restarts", "lives"})
+  void aRelaysOldValueEndsNoPageIfItsPartnerHeardOnlyThatServer(String partner) {
     List<SourceHost> near = List.of(culprit, server("a", 50), server("b", 50));
     first.start();
     fleet.put("q", "max(temp) > 80 tolerate 3 missing");
@@ -119,7 +141,12 @@ class LastReportsTest {
     assertThat(fleet.latest("q").missingSources()).containsOnly("culprit", "a", "b");
 
     other.kill();
-    second.kill();
+    if (!partner.equals("lives")) {
+      second.kill();
+    }
+    if (partner.equals("restarts")) {
+      second.start();
+    }
     mend.run();
     fleet.world.coordinators().forEach(Host::kill);
     fleet.world.coordinators().forEach(Host::start);
