@@ -24,6 +24,7 @@ PAGING = ("--alertmanager", f"http://{ALERTMANAGER}")
 AGENTS = ("a1", "a2", "f1", "resting")
 WATCH_S = 30
 WRITERS = 4
+OLDEST_AGENT = 11
 MOST_WRITES = 4_000
 
 
@@ -102,6 +103,12 @@ def check_old_processes_are_refused(cluster: Cluster, old: Path) -> None:
     cluster.start_coordinator(NEW, "c2", *PAGING)
 
 
+def upgrade_agents(cluster: Cluster) -> None:
+    for name in AGENTS:
+        cluster.stop(name)
+        cluster.start_agent(NEW, name, *contents.SERVERS[name])
+
+
 def upgrade(cluster: Cluster, old: Path) -> bool:
     """Returns whether the protocol's version rose. If not, old and new processes may mix."""
     start_alertmanager(cluster)
@@ -115,20 +122,16 @@ def upgrade(cluster: Cluster, old: Path) -> bool:
 
     print("Backing up, and restarting the coordinators and the relays", flush=True)
     before = stored(cluster.get("backup"))
-    is_converted = cluster.get("backup")["format"] == 1
     old_protocol = protocol(cluster)
     began = time.monotonic()
     cluster.stop(*HTTP, *RELAYS)
     cluster.start_coordinators_and_relays(NEW, *PAGING)
+    if old_protocol < OLDEST_AGENT:
+        upgrade_agents(cluster)
     check_bounded(cluster, "gauge", "none")
-    print(f"The old agents' gauges are bounded after {time.monotonic() - began:.0f} s", flush=True)
+    print(f"The gauges are bounded after {time.monotonic() - began:.0f} s", flush=True)
     watch(cluster, pages)
-    series = cluster.answer("late-series")
-    if is_converted:
-        check("old agents are missing from series",
-              series.get("reason") == "agent_outdated", series)
-    else:
-        check_bounded(cluster, "series")
+    check_bounded(cluster, "series")
     check("a count of none is still 0", contents.is_firing(cluster, "late-none"), None)
 
     is_newer = protocol(cluster) > old_protocol
@@ -138,9 +141,7 @@ def upgrade(cluster: Cluster, old: Path) -> bool:
     print("Upgrading the catalog's member and the agents", flush=True)
     cluster.stop("member")
     cluster.start_member(NEW)
-    for name in AGENTS:
-        cluster.stop(name)
-        cluster.start_agent(NEW, name, *contents.SERVERS[name])
+    upgrade_agents(cluster)
     watch(cluster, pages)
     check_bounded(cluster, "gauge", "none", "series")
     after = stored(cluster.get("backup"))

@@ -102,13 +102,6 @@ final class ProfileCollector {
     }
   }
 
-  /** Notes an agent that has series and is too old to name them. */
-  void onHello(Hello hello) {
-    if (hello.hasInputs() && hello.version() < Versions.OLDEST_AGENT_WITH_NAMES) {
-      take(hello.source(), heardOf(hello.source(), hello.incarnation()), Profile.UNLISTED);
-    }
-  }
-
   /**
    * Follows a new roster.
    *

@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.evidence.PartnersIdle;
 import static java.util.Objects.requireNonNull;
 
@@ -265,7 +266,7 @@ public final class Relay implements StateMachine, Link.Listener {
     uplink.noteClock(time.believesWall());
     uplink.noteHearing(
         isActive()
-            ? standbyCheck.hearingWhileActive(sourceTable.roster().size())
+            ? Hearing.AGENTS
             : standbyCheck.hearing(nowUs));
     nextUs = Math.min(nextUs, uplink.poll(now, nowUs));
     if (now != null && assignment != null && assignment.active()) {
@@ -414,7 +415,6 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     sourceTable.locate(source, from, nowUs);
     source.onHeard(hello.sentAtUs(), nowUs);
-    profiles.onHello(hello);
     source.noteLeaving(hello.leaving());
     source.noteReady(runs.isReady(source.id(), hello.incarnation(), nowUs));
     source.await(nowUs, assigned.timetable());
@@ -455,7 +455,6 @@ public final class Relay implements StateMachine, Link.Listener {
         || incarnation.expressions().isOutdated(report)) {
       return;
     }
-    standbyCheck.onReport(report);
     ReadingsDecoder.Readings readings =
         report.expressions() == null || memory.admits(source, report.expressions(), nowUs)
             ? incarnation.expressions().accept(report)
@@ -727,9 +726,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (source == null || agent == null) {
       return;
     }
-    if (!agent.expressions().remembersBeats()) {
-      tell(Streak.unknown(request, agent.incarnation()));
-    } else if (source.limits().mayAskOfThePast(clock.monotonicUs())) {
+    if (source.limits().mayAskOfThePast(clock.monotonicUs())) {
       port.send(agent.address(), request);
     }
   }

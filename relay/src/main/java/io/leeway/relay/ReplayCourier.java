@@ -29,9 +29,7 @@ final class ReplayCourier {
     if (source == null || agent == null) {
       return;
     }
-    if (!agent.expressions().remembersBeats()) {
-      add(ReplayPiece.of(request, agent.incarnation(), new byte[0]));
-    } else if (source.limits().mayAskOfThePast(nowUs)) {
+    if (source.limits().mayAskOfThePast(nowUs)) {
       port.send(agent.address(), request);
     }
   }

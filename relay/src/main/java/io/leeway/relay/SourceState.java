@@ -480,6 +480,6 @@ final class SourceState {
         orderId(assignment),
         rules,
         twins.isTwinned(heardAtUs),
-        incarnation.expressions().version() < Versions.OLDEST_AGENT_WITH_STEPS ? List.of() : steps);
+        steps);
   }
 }

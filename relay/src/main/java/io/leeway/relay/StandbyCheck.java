@@ -53,11 +53,6 @@ final class StandbyCheck {
 
   private final Set<String> found = new LinkedHashSet<>();
 
-  /** Only agents of version 5 give no dating. */
-  private long undatedReportsInARow;
-
-  private long datedReportsInARow = Integer.MAX_VALUE;
-
   /** Whether it has just stopped being deaf, so that its misses say nothing of single agents. */
   private boolean hearsAgain;
 
@@ -72,19 +67,6 @@ final class StandbyCheck {
   Hearing hearing(long nowUs) {
     boolean isDeaf = nowUs >= deafAtUs || unansweredRounds > MISSES_UNTIL_DEAF;
     return isDeaf ? Hearing.NOBODY : Hearing.AGENTS;
-  }
-
-  /** Returns what to tell of the active relay of so many sources. */
-  Hearing hearingWhileActive(int sources) {
-    if (undatedReportsInARow > 2L * sources) {
-      return Hearing.UNKNOWN;
-    }
-    return datedReportsInARow > 2L * sources ? Hearing.AGENTS : Hearing.SOME_AGENTS;
-  }
-
-  void onReport(Report report) {
-    undatedReportsInARow = report.dating() == null ? undatedReportsInARow + 1 : 0;
-    datedReportsInARow = report.dating() == null ? 0 : datedReportsInARow + 1;
   }
 
   void onNewOwner() {

@@ -45,14 +45,12 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
 
   /** What a relay knows of whether a standby could take over its zone. */
   public enum Hearing {
-    /** The relay has not told yet, or its agents are of version 5, and so answer no standby. */
+    /** The relay has not told yet. */
     UNKNOWN,
     /** Agents answer this standby, or those of this active relay would answer one. */
     AGENTS,
     /** No agent answers this standby. */
-    NOBODY,
-    /** Some of this active relay's agents are of version 5, and would not answer a standby. */
-    SOME_AGENTS
+    NOBODY
   }
 
   @Override

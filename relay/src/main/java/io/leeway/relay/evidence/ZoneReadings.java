@@ -282,8 +282,6 @@ final class ZoneReadings {
       return ~Unknown.INPUT_FAILED.ordinal();
     } else if (said.isCutShort()) {
       return ~Unknown.TOO_MUCH_WORK.ordinal();
-    } else if (said == Readings.OF_OLD_AGENT) {
-      return ~Unknown.AGENT_OUTDATED.ordinal();
     }
     int screen = columns.screenOf(column);
     int at = FIELDS * (screen == Columns.NONE ? ReadingSlots.NONE : slots.of(source, screen));

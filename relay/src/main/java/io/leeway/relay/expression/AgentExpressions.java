@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What one run of an agent has reported of its server expressions. It outlasts sessions. */
 public final class AgentExpressions {
-  private static final int MOST_OF_EARLIER_VERSIONS = 256;
-
   private final ReadingsDecoder decoder = new ReadingsDecoder();
 
   private final TokenChanges tokenChanges = new TokenChanges();
@@ -41,26 +39,8 @@ public final class AgentExpressions {
     return version;
   }
 
-  /** Such an agent is given no expressions, and believed in none. */
-  boolean isOldAgent() {
-    return version < Versions.OLDEST_AGENT_WITH_SERIES;
-  }
-
-  /** Returns how many expressions the agent can hold. */
-  int capacity() {
-    return lacksSomeExpressions() ? MOST_OF_EARLIER_VERSIONS : EncodedReadings.MAX_EXPRESSIONS;
-  }
-
   boolean takesPieces() {
     return version >= Versions.OLDEST_AGENT_WITH_PIECES;
-  }
-
-  public boolean remembersBeats() {
-    return version >= Versions.OLDEST_AGENT_WITH_STREAKS;
-  }
-
-  private boolean lacksSomeExpressions() {
-    return version < Versions.OLDEST_AGENT_WITH_ALL_EXPRESSIONS;
   }
 
   /** Whether a later report has made this one unreadable. */
@@ -71,16 +51,10 @@ public final class AgentExpressions {
 
   /** Returns a report's readings, or null if they use names from a report that was lost. */
   public @Nullable Readings accept(Report report) {
-    if (isOldAgent()) {
-      return Readings.OF_OLD_AGENT;
-    }
     EncodedReadings encoded = report.expressions();
     Readings readings = encoded == null ? Readings.NONE : decoder.accept(encoded);
     if (encoded != null && readings != null && !withheldTokens.isEmpty()) {
       readings.markCutShort();
-    }
-    if (encoded != null && readings != null && lacksSomeExpressions()) {
-      readings.markOutdated();
     }
     if (encoded != null && readings != null && !takesPieces()) {
       readings.markWithoutPieces();

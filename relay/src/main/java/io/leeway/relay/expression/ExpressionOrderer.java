@@ -83,7 +83,7 @@ public final class ExpressionOrderer {
 
   private void recharge(int source) {
     RunningAgent agent = agents.apply(source);
-    if (columns != null && charges != null && agent != null && !agent.expressions().isOldAgent()) {
+    if (columns != null && charges != null && agent != null) {
       List<Long> due = agent.expressions().tokenChanges().takeDue(charges, source);
       if (!due.isEmpty()) {
         ExpressionOrders.promoting(agent, due, columns)
@@ -97,7 +97,6 @@ public final class ExpressionOrderer {
     RunningAgent agent = agents.apply(source);
     if (columns != null
         && agent != null
-        && !agent.expressions().isOldAgent()
         && (hasNews || agent.expressions().mayBeOrdered(nowUs))) {
       List<Long> ids = held.apply(agent.expressions());
       if (settled[source] == ids && ids.size() == columns.countOrderedOf(source)) {

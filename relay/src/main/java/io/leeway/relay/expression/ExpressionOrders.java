@@ -1,5 +1,6 @@
 package io.leeway.relay.expression;
 
+import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.ExpressionPiece;
@@ -40,7 +41,7 @@ final class ExpressionOrders {
   static List<Datagram> of(RunningAgent agent, List<Long> held, Columns plan) {
     ExpressionOrders batch = new ExpressionOrders(agent, plan);
     IntSet withheld = agent.expressions().withheldTokens();
-    int room = agent.expressions().capacity() - held.size();
+    int room = EncodedReadings.MAX_EXPRESSIONS - held.size();
     if (withheld.isEmpty()
         && held.size() == plan.countOrderedOf(agent.position())
         && held.stream().mapToLong(id -> id).sum() == plan.fingerprintOf(agent.position())) {

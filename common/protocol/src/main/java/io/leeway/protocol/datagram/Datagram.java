@@ -32,7 +32,7 @@ public sealed interface Datagram extends MessageCodec.Message
   int MAX_GAUGES = 32;
 
   MessageCodec<Datagram> WIRE =
-      new MessageCodec<Datagram>(Versions.OLDEST_AGENT)
+      new MessageCodec<Datagram>(Versions.DATAGRAM_LAYOUT, Versions.OLDEST_AGENT)
           .with(1, Hello.class, Hello::read)
           .with(2, Report.class, Report::read)
           .with(4, ReportRequest.class, ReportRequest::read)

@@ -13,9 +13,9 @@ import java.util.SortedMap;
  *     one id
  * @param leaving as in its reports, or a relay that first met it now would enrol it again
  * @param gauges metric names, in the order that its other messages use
- * @param hasInputs whether it has an input of series. One that does not say is taken to have one
+ * @param hasInputs whether it has an input of series
  * @param predecessor the incarnation that its own process has stopped for this one, or 0
- * @param version the agent's protocol version, or 0 if it is from before version 7 and does not say
+ * @param version the agent's protocol version
  * @param hadTwin whether its last order said that another agent has its id
  */
 public record Hello(
@@ -124,8 +124,8 @@ public record Hello(
         in.labels(),
         in.texts(),
         Limits.read(in),
-        in.hasRemaining() ? in.index() : 0,
-        !in.hasRemaining() || in.flag(),
+        in.index(),
+        in.flag(),
         in.hasRemaining() ? in.fixed64() : 0,
         in.hasRemaining() && in.flag());
   }

@@ -28,7 +28,7 @@ record Envelope(byte[] bytes) {
   private static final int TAG_BYTES = 32;
 
   static Envelope seal(int kind, Consumer<WireWriter> fields, SecretKey secret) {
-    return seal(kind, Versions.OLDEST_AGENT, fields, secret);
+    return seal(kind, Versions.DATAGRAM_LAYOUT, fields, secret);
   }
 
   static Envelope seal(int kind, int version, Consumer<WireWriter> fields, SecretKey secret) {
@@ -53,13 +53,9 @@ record Envelope(byte[] bytes) {
         covered(),
         in -> {
           require(in.octet() == kind, "it was not meant for this end");
-          in.requireVersion(Versions.OLDEST_AGENT, Versions.CURRENT);
+          in.requireVersion(kind == REQUEST ? Versions.OLDEST_AGENT : Versions.DATAGRAM_LAYOUT, Versions.CURRENT);
           return fields.apply(in);
         });
-  }
-
-  int version() {
-    return Byte.toUnsignedInt(bytes[1]);
   }
 
   boolean isSealedWith(SecretKey secret) {

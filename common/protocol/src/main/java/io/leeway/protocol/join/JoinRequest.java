@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param nonce makes each request's tag, which the reply repeats, differ from all others
  * @param token null if the request is authenticated with the source's own key
  * @param publicKey what to encrypt keys to, or null if none are wanted
- * @param salt that of the source's own key. It is left out if it is 0, as version 5 expects
+ * @param salt that of the source's own key. It is left out if it is 0
  * @param metrics they are left out if they are unknown
  */
 record JoinRequest(
@@ -39,7 +39,7 @@ record JoinRequest(
 
   Envelope seal(SecretKey secret) {
     return Envelope.seal(
-        Envelope.REQUEST, Versions.OLDEST_AGENT_THAT_ENCRYPTS, out -> write(out, secret), secret);
+        Envelope.REQUEST, Versions.OLDEST_AGENT, out -> write(out, secret), secret);
   }
 
   private void write(WireWriter out, SecretKey secret) {
@@ -60,26 +60,19 @@ record JoinRequest(
    * @param secret null to learn only which secret it claims. Encrypted labels are then left out
    */
   static JoinRequest open(Envelope envelope, @Nullable SecretKey secret) {
-    return envelope.read(Envelope.REQUEST, in -> read(in, envelope.version(), secret));
+    return envelope.read(Envelope.REQUEST, in -> read(in, secret));
   }
 
-  private static JoinRequest read(WireReader in, int version, @Nullable SecretKey secret) {
+  private static JoinRequest read(WireReader in, @Nullable SecretKey secret) {
     WireReader.require(in.bytes().length >= PADDING_BYTES, "it is not padded");
     String source = in.text();
-    SortedMap<String, String> labels;
-    long nonce;
-    if (version < Versions.OLDEST_AGENT_THAT_ENCRYPTS) {
-      labels = in.labels();
-      nonce = in.fixed64();
-    } else {
-      nonce = in.fixed64();
-      byte[] encrypted = in.bytes();
-      labels =
-          secret == null
-              ? new TreeMap<>()
-              : WireReader.decode(
-                  ByteBuffer.wrap(applyKeystream(encrypted, nonce, secret)), WireReader::labels);
-    }
+    long nonce = in.fixed64();
+    byte[] encrypted = in.bytes();
+    SortedMap<String, String> labels =
+        secret == null
+            ? new TreeMap<>()
+            : WireReader.decode(
+                ByteBuffer.wrap(applyKeystream(encrypted, nonce, secret)), WireReader::labels);
     return new JoinRequest(
         source,
         labels,

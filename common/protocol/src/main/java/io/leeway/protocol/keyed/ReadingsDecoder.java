@@ -75,9 +75,6 @@ public final class ReadingsDecoder {
     /** Stands for readings that the relay had no room to keep. */
     public static final Readings NO_ROOM = new Readings(Bytes.EMPTY, NONE.edition);
 
-    /** Stands for the readings of an agent whose version gave expressions another meaning. */
-    public static final Readings OF_OLD_AGENT = new Readings(Bytes.EMPTY, NONE.edition);
-
     /** The readings of an agent that has no expressions, and takes none in pieces. */
     public static final Readings NONE_WITHOUT_PIECES = new Readings(Bytes.EMPTY, NONE.edition);
 
@@ -94,7 +91,6 @@ public final class ReadingsDecoder {
     private char[] ends = NO_ENDS;
 
     private boolean isCutShort;
-    private boolean isOutdated;
     private boolean lacksPieces;
 
     private Readings(Bytes body, Edition edition) {
@@ -135,11 +131,6 @@ public final class ReadingsDecoder {
       isCutShort = true;
     }
 
-    /** Notes that the agent is of a version that will never evaluate some expressions. */
-    public void markOutdated() {
-      isOutdated = true;
-    }
-
     /** Notes that the agent is of a version that takes no expression in pieces. */
     public void markWithoutPieces() {
       lacksPieces = true;
@@ -148,7 +139,7 @@ public final class ReadingsDecoder {
     /** Returns the reason to give for an expression that the agent has not evaluated. */
     public Unknown whyNotEvaluated(EncodedExpression expression) {
       boolean takesOnlyWhole = lacksPieces || this == NONE_WITHOUT_PIECES;
-      return isOutdated || (takesOnlyWhole && expression.length() > ServerExpressionCodec.MAX_BYTES)
+      return takesOnlyWhole && expression.length() > ServerExpressionCodec.MAX_BYTES
           ? Unknown.AGENT_OUTDATED
           : Unknown.NOT_EVALUATED;
     }

@@ -69,7 +69,7 @@ final class AuthenticatedChannel implements PacketCodec {
       Socket socket) {
     this.clock = clock;
     this.side = side;
-    this.encryption = side == Side.SOURCE ? Encryption.KEY_PER_SOURCE : Encryption.NONE;
+    this.encryption = side == Side.SOURCE ? Encryption.KEY_PER_SOURCE : Encryption.KEY_PER_PACKET;
     this.source = source;
     this.keysBySalt = keysBySalt;
     this.expectedSalt = expectedSalt;

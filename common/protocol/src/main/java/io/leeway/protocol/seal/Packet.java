@@ -42,8 +42,6 @@ record Packet(
     short fingerprint) {
   /** How a packet is encrypted. A relay answers each agent in its own way. */
   enum Encryption {
-    /** Agents before version 11 know no other. */
-    NONE(0),
     /** Agents of versions 11 and 12 use a {@link Keystream}, which has a key for each packet. */
     KEY_PER_PACKET(0x04),
     /** Later agents use a {@link PacketCipher}, which has a key for each source. */
@@ -56,9 +54,10 @@ record Packet(
     }
 
     private static Encryption of(byte mark) {
-      return (mark & KEY_PER_SOURCE.bit) != 0
-          ? KEY_PER_SOURCE
-          : (mark & KEY_PER_PACKET.bit) != 0 ? KEY_PER_PACKET : NONE;
+      require(
+          (mark & (KEY_PER_SOURCE.bit | KEY_PER_PACKET.bit)) != 0,
+          "it is not encrypted, so its agent is older than protocol version 11; upgrade it");
+      return (mark & KEY_PER_SOURCE.bit) != 0 ? KEY_PER_SOURCE : KEY_PER_PACKET;
     }
   }
 
@@ -126,7 +125,7 @@ record Packet(
     int idEnd = lengthAt + 1 + Byte.toUnsignedInt(packet[lengthAt]);
     if (idEnd < bodyEnd && encryption == Encryption.KEY_PER_SOURCE) {
       cipher.apply(key.secret(), tag, packet, idEnd, bodyEnd);
-    } else if (idEnd < bodyEnd && encryption == Encryption.KEY_PER_PACKET) {
+    } else if (idEnd < bodyEnd) {
       Keystream.apply(key.secret(), tag, packet, idEnd, bodyEnd);
     }
   }

@@ -27,16 +27,18 @@ public final class MessageCodec<M extends MessageCodec.Message> {
   }
 
   private final int oldestVersion;
+  private final int oldestWriter;
   private final Map<Class<?>, Integer> tags = new HashMap<>();
   private final Map<Integer, Function<WireReader, ? extends M>> readers = new HashMap<>();
 
   /** Creates a family whose two ends must have the same version. */
   public MessageCodec() {
-    this(Versions.CURRENT);
+    this(Versions.CURRENT, Versions.CURRENT);
   }
 
-  /** Creates a family whose layout has stood since an earlier version. */
-  public MessageCodec(int oldestVersion) {
+  /** Creates a family whose layout has stood since an earlier version, and whose writers may be old. */
+  public MessageCodec(int oldestVersion, int oldestWriter) {
+    this.oldestWriter = oldestWriter;
     this.oldestVersion = oldestVersion;
   }
 
@@ -82,7 +84,12 @@ public final class MessageCodec<M extends MessageCodec.Message> {
         maxElements,
         in -> {
           in.requireVersion(oldestVersion, Versions.CURRENT);
-          in.octet();
+          int writer = in.octet();
+          if (writer < oldestWriter) {
+            throw new MalformedMessageException(
+                "its sender speaks protocol version %d, and the oldest that is read is %d; upgrade it"
+                    .formatted(writer, oldestWriter));
+          }
           return read(in);
         });
   }

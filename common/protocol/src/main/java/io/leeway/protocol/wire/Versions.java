@@ -23,32 +23,17 @@ public final class Versions {
   /** An earlier version let a new coordinator acknowledge writes before any other knew of it. */
   public static final int OLDEST_WITH_NEWCOMERS = 13;
 
-  /** An agent of an earlier version gave server expressions another meaning. */
-  public static final int OLDEST_AGENT_WITH_SERIES = 7;
-
-  /** An agent of an earlier version cannot read some expressions, and holds at most 256. */
-  public static final int OLDEST_AGENT_WITH_ALL_EXPRESSIONS = 9;
-
-  /** An agent of an earlier version sends its labels in the clear when it asks how it stands. */
-  public static final int OLDEST_AGENT_THAT_ENCRYPTS = 11;
-
-  /** An agent of an earlier version does not remember since when a condition has held. */
-  public static final int OLDEST_AGENT_WITH_STREAKS = 11;
-
-  /** An agent of an earlier version does not tell its relay the names of its metrics. */
-  public static final int OLDEST_AGENT_WITH_NAMES = 11;
-
-  /** An agent of an earlier version refuses an order that names steps of the cluster's time. */
-  public static final int OLDEST_AGENT_WITH_STEPS = 11;
+  /** A relay refuses an agent of an earlier version, which sends everything in the clear. */
+  public static final int OLDEST_AGENT = 11;
 
   /** An agent of an earlier version refuses the pieces of a long expression. */
   public static final int OLDEST_AGENT_WITH_PIECES = 12;
 
   /**
    * The version that datagrams and replies to joins are marked with. They have since only gained
-   * fields at their ends, so one reader serves every agent from this version on.
+   * fields at their ends, so one reader serves every agent.
    */
-  public static final int OLDEST_AGENT = 5;
+  public static final int DATAGRAM_LAYOUT = 5;
 
   private Versions() {}
 }

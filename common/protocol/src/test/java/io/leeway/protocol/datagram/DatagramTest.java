@@ -58,7 +58,7 @@ class DatagramTest {
           new WireWriter().text(hello.source()).fixed64(0).signed(hello.sentAtUs()).flag(false);
       hello.limits().write(first.labels(hello.labels()).texts(hello.gauges()));
       int end = MessageCodec.HEADER_BYTES + first.size();
-      return List.of(end, end + 1, end + 2);
+      return List.of(end + 2);
     }
     return datagram instanceof Order order && order.twinned() ? List.of(length - 1) : List.of();
   }
@@ -120,7 +120,7 @@ class DatagramTest {
   void aReportsBytesDoNotChange() {
     Reading spiked = new Reading(2, 2, 3, 1);
     Report report = new Report("s1", 7, -1, 64, 3, true, false, List.of(spiked, Reading.UNKNOWN));
-    String header = "05 0c 02 027331 0000000000000007 01 8001 03 01 00";
+    String header = "05 0d 02 027331 0000000000000007 01 8001 03 01 00";
     String readings = "02 0d 4000000000000000 40400000 3f800000 00";
     String noExpressionsOrDating = "00 00";
 
@@ -129,16 +129,14 @@ class DatagramTest {
   }
 
   @Example
-  void theHelloAndTheReportsOfOldAgentsAreRead() {
-    String hello = "05 06 01 027331 0000000000000007 01 00 00 010161 00";
-    String report = "02 027331 0000000000000007 01 8001 03 01 00 0100 00";
+  void onlyAgentsFromVersion11OnAreRead() {
+    String report = "02 027331 0000000000000007 01 8001 03 01 00 0100 00 00";
     Report expected = new Report("s1", 7, -1, 64, 3, true, false, List.of(Reading.UNKNOWN));
 
-    assertThat(decodeHex(hello))
-        .isEqualTo(
-            new Hello("s1", 7, -1, false, new TreeMap<>(), List.of("a"), Limits.NONE, 0, true, 0));
-    assertThat(decodeHex("05 05" + report)).isEqualTo(expected);
-    assertThat(decodeHex("06 06" + report + "00 01 09 0101")).isEqualTo(expected);
+    assertThat(decodeHex("05 0b" + report)).isEqualTo(expected);
+    assertThatExceptionOfType(MalformedMessageException.class)
+        .isThrownBy(() -> decodeHex("05 0a" + report))
+        .withMessageContaining("speaks protocol version 10");
   }
 
   /** An old agent refuses a datagram of another version, or with bytes left over. */
@@ -156,7 +154,7 @@ class DatagramTest {
             List.of());
 
     assertThat(HexFormat.of().formatHex(Datagram.WIRE.encode(order)))
-        .isEqualTo("05 0c 05 027331 0000000000000007 02020601 80897a 05 01 06 00".replace(" ", ""));
+        .isEqualTo("05 0d 05 027331 0000000000000007 02020601 80897a 05 01 06 00".replace(" ", ""));
   }
 
   @Example

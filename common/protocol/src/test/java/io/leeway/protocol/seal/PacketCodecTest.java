@@ -1,5 +1,6 @@
 package io.leeway.protocol.seal;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,24 +85,15 @@ class PacketCodecTest {
   }
 
   @Test
-  void anAgentThatDoesNotEncryptIsHeardAndIsAnsweredInTheClear() {
-    KeyRing key = zone.forSource("s1");
-    InetSocketAddress old = Site.address(20);
-    site.deliver(new Flight(old, relay.address, sealed(1, 0, 1, report(1), Encryption.NONE)));
-    Packet challenge =
-        Packet.open(
-            ByteBuffer.wrap(site.inFlight.remove().bytes()), Side.SOURCE, key, new PacketCipher());
+  void anAgentThatDoesNotEncryptIsRefused() {
+    byte[] clear = sealed(1, 0, 1, report(1), Encryption.KEY_PER_PACKET);
+    clear[0] = (byte) 0x80;
 
-    site.deliver(
-        new Flight(
-            old, relay.address, sealed(2, challenge.senderNonce(), 1, report(1), Encryption.NONE)));
-    relay.codec.send(old, ask(2));
-
-    assertThat(challenge.encryption()).isEqualTo(Encryption.NONE);
-    assertThat(relay.delivered).containsExactly(report(1));
-    assertThat(site.inFlight.remove().bytes())
-        .startsWith(0x81)
-        .containsSequence(Datagram.WIRE.encode(ask(2)));
+    assertThatThrownBy(
+            () ->
+                Packet.open(
+                    ByteBuffer.wrap(clear), Side.RELAY, zone.forSource("s1"), new PacketCipher()))
+        .hasMessageContaining("older than protocol version 11");
   }
 
   @Test

@@ -523,7 +523,7 @@ public final class OwnedZone {
       return Duty.STANDBY;
     } else if (relay.status().hearing() != Hearing.NOBODY) {
       StandbyReach reach = reaches.get(relay);
-      if (reach == null || !reach.missesAny() || active.status().hearing() != Hearing.AGENTS) {
+      if (reach == null || !reach.missesAny()) {
         return Duty.STANDBY;
       }
       return reach.keepsMissing(timetable.beatUs()) ? Duty.DEAF : Duty.STARTING;

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** One of two servers has an agent whose hello gives no version. */
+/** One of two servers has an agent of an earlier version. */
 class OldAgentTest {
   private final ExporterFleet fleet = new ExporterFleet(2);
   private final SourceHost old = fleet.addServer("old", "ams", config -> config.gauges("load"));
@@ -32,7 +32,7 @@ class OldAgentTest {
     fleet
         .world
         .network()
-        .corrupt(old, sent -> List.of(sent instanceof Hello hello ? ofVersion(0, hello) : sent));
+        .corrupt(old, sent -> List.of(sent instanceof Hello hello ? ofVersion(11, hello) : sent));
     for (SourceHost server : List.of(old, current)) {
       server.set(0, 10);
       fleet.show(server, "queue", "pool", Map.of("a", 3.0));
@@ -45,59 +45,11 @@ class OldAgentTest {
   }
 
   @Test
-  void itsGaugesCountAndItIsMissingFromQueriesOfSeries() {
-    assertThat(fleet.answers("gauges", 4))
-        .allSatisfy(
-            answer -> {
-              assertThat(answer.status()).isEqualTo(Status.BOUNDED);
-              assertHolds(answer, 20);
-            });
-    assertThat(fleet.answers("series", 4))
-        .allSatisfy(
-            answer -> {
-              assertThat(answer.reason()).isEqualTo(Reason.AGENT_OUTDATED);
-              assertThat(answer.missingSources()).containsExactly("old");
-            });
-  }
-
-  @Test
-  void itIsSentNoExpression() {
-    List<Object> sent = new ArrayList<>();
-    fleet
-        .world
-        .relaysOf("ams")
-        .forEach(
-            relay ->
-                fleet
-                    .world
-                    .network()
-                    .corrupt(
-                        relay,
-                        message -> {
-                          if (message instanceof ExpressionOrder order) {
-                            sent.add(order.source());
-                          }
-                          return List.of(message);
-                        }));
-
-    fleet.put("another", "max(queue * 2) within 1");
-    fleet.runBeats(4);
-
-    assertThat(sent).containsOnly("new");
-  }
-
-  @Test
-  void oneOfVersion8CountsInWhatItCanHoldAndIsOutdatedInTheRest() {
-    restartAsVersion(8);
-    for (int n = 0; n < 256; n++) {
-      fleet.put("q" + n, "sum(queue * %d) within 1".formatted(n));
-    }
-    fleet.runBeats(6);
-    fleet.put("last", "max(queue) within 1");
-    fleet.runBeats(4);
-
-    assertThat(fleet.latest("series").reason()).isNull();
-    assertThat(fleet.latest("last").reason()).isEqualTo(Reason.AGENT_OUTDATED);
+  void itsGaugesAndItsSeriesCount() {
+    assertThat(fleet.latest("gauges").status()).isEqualTo(Status.BOUNDED);
+    assertHolds(fleet.latest("gauges"), 20);
+    assertThat(fleet.latest("series").status()).isEqualTo(Status.BOUNDED);
+    assertHolds(fleet.latest("series"), 6);
   }
 
   @Test
@@ -126,30 +78,9 @@ class OldAgentTest {
   }
 
   private void putALongListBesideVersion11() {
-    restartAsVersion(11);
     String pools = IntStream.range(0, 500).mapToObj(n -> "|pool" + n).collect(joining());
     fleet.put("listed", "sum(queue{pool=~\"a%s\"}) within 1".formatted(pools));
     fleet.runBeats(6);
-  }
-
-  private void restartAsVersion(int version) {
-    old.kill();
-    fleet
-        .world
-        .network()
-        .corrupt(old, sent -> List.of(sent instanceof Hello it ? ofVersion(version, it) : sent));
-    old.start();
-  }
-
-  @Test
-  void itsSeriesCountOnceItIsUpgraded() {
-    old.kill();
-    fleet.world.network().corrupt(old, sent -> List.of(sent));
-    old.start();
-    fleet.runBeats(6);
-
-    assertThat(fleet.latest("series").status()).isEqualTo(Status.BOUNDED);
-    assertHolds(fleet.latest("series"), 6);
   }
 
   private static void assertHolds(Answer answer, double truth) {

@@ -120,23 +120,6 @@ class StandbyTest {
     assertThat(dutiesDuring(20)).doesNotContain(Duty.DEAF).endsWith(Duty.STANDBY);
   }
 
-  /** Relays are upgraded before agents, and each waits until its partner is ready. */
-  @Test
-  void agentsOfVersionFiveHoldUpNoRollingUpgrade() {
-    servers.forEach(server -> fleet.world.network().corrupt(server, StandbyTest::inVersionFive));
-    startStandby();
-    assertThat(dutiesDuring(10)).containsOnly(Duty.STANDBY);
-  }
-
-  @Test
-  void oneUpgradedAgentIsEnoughForAStandby() {
-    servers.stream()
-        .skip(1)
-        .forEach(server -> fleet.world.network().corrupt(server, StandbyTest::inVersionFive));
-    startStandby();
-    assertThat(dutiesDuring(20)).containsOnly(Duty.STANDBY);
-  }
-
   @Test
   void aStandbyThatHearsOnlyHalfOfItsZoneIsNotReady() {
     fleet
@@ -179,13 +162,6 @@ class StandbyTest {
       assertThat(dutiesDuring(1)).doesNotContain(Duty.DEAF);
     }
     assertThat(dutiesDuring(8)).doesNotContain(Duty.DEAF).endsWith(Duty.STANDBY);
-  }
-
-  private static List<Message> inVersionFive(Message message) {
-    if (message instanceof Report report) {
-      return List.of(report.withDating(null));
-    }
-    return message instanceof StandbyReply ? List.of() : List.of(message);
   }
 
   private Runnable cutServersFrom(RelayHost relay) {
