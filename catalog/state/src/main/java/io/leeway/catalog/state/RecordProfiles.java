@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.SortedMap;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.wire.WireReader;
@@ -37,14 +38,15 @@ public record RecordProfiles(List<Profile> profiles, List<Change> changes, boole
   }
 
   /** A {@link ProfileRecord} that gives only the key of each profile. */
-  public record ByKeys(long listed, List<Former> former, ProfileRecord.@Nullable Rest rest) {
+  public record ByKeys(long listed, List<Former> former, ProfileRecord.@Nullable Rest rest, @Nullable SortedMap<String, String> labelsIfRetired) {
     public record Former(long key, long untilUs) {}
 
     static ByKeys of(ProfileRecord record) {
       return new ByKeys(
           record.listed().key(),
           record.former().stream().map(it -> new Former(it.profile().key(), it.untilUs())).toList(),
-          record.rest());
+          record.rest(),
+          record.labelsIfRetired());
     }
 
     /** Returns null if a key is not known. Its writer then sends the profile with its next try. */
@@ -58,19 +60,19 @@ public record RecordProfiles(List<Profile> profiles, List<Change> changes, boole
         found.add(new ProfileRecord.Former(profile, old.untilUs()));
       }
       Profile profile = byKey.apply(listed);
-      return profile == null ? null : new ProfileRecord(profile, found, rest);
+      return profile == null ? null : new ProfileRecord(profile, found, rest, labelsIfRetired);
     }
 
     private void write(WireWriter out) {
       out.fixed64(listed).list(former, (old, o) -> o.fixed64(old.key()).signed(old.untilUs()));
-      out.optional(rest, ProfileRecord.Rest::write);
+      ProfileRecord.writeStanding(rest, labelsIfRetired, out);
     }
 
     private static ByKeys read(WireReader in) {
-      return new ByKeys(
-          in.fixed64(),
-          in.list(ProfileRecord.MAX_FORMER, i -> new Former(i.fixed64(), i.signed())),
-          in.optional(ProfileRecord.Rest::read));
+      long listed = in.fixed64();
+      List<Former> former = in.list(ProfileRecord.MAX_FORMER, i -> new Former(i.fixed64(), i.signed()));
+      ProfileRecord standing = ProfileRecord.readStanding(in);
+      return new ByKeys(listed, former, standing.rest(), standing.labelsIfRetired());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.model.profile;
 
+import java.util.SortedMap;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -15,12 +16,21 @@ import org.jspecify.annotations.Nullable;
  * @param listed the profile that its agent last sent
  * @param former its recent profiles that had names or values which that one lacks, oldest first
  * @param rest how its present maintenance began, or null if it is in service
+ * @param labelsIfRetired null unless the server has been retired. Such a record has only former
+ *     profiles, and shows that a server in maintenance was not the last to have their series
  */
-public record ProfileRecord(Profile listed, List<Former> former, @Nullable Rest rest) {
+public record ProfileRecord(
+    Profile listed,
+    List<Former> former,
+    @Nullable Rest rest,
+    @Nullable SortedMap<String, String> labelsIfRetired) {
   public static final long NEVER = Long.MAX_VALUE;
 
   /** Beyond this many, the two oldest are joined. */
   public static final int MAX_FORMER = 4;
+
+  /** This byte stands where 0 and 1 say whether a server is in maintenance. */
+  private static final int RETIRED = 2;
 
   /** A profile, and a time just after the first beat for which its server had another. */
   public record Former(Profile profile, long untilUs) {}
@@ -38,6 +48,10 @@ public record ProfileRecord(Profile listed, List<Former> former, @Nullable Rest 
 
   public ProfileRecord {
     former = List.copyOf(former);
+  }
+
+  public ProfileRecord(Profile listed, List<Former> former, @Nullable Rest rest) {
+    this(listed, former, rest, null);
   }
 
   public static ProfileRecord of(Profile listed) {
@@ -75,7 +89,12 @@ public record ProfileRecord(Profile listed, List<Former> former, @Nullable Rest 
   }
 
   public ProfileRecord forgetting(Predicate<Former> isOld) {
-    return new ProfileRecord(listed, former.stream().filter(isOld.negate()).toList(), rest);
+    return new ProfileRecord(listed, former.stream().filter(isOld.negate()).toList(), rest, labelsIfRetired);
+  }
+
+  /** Returns the record of a retired server, which was last heard just before some time. */
+  public ProfileRecord retired(SortedMap<String, String> labels, long atUs) {
+    return new ProfileRecord(Profile.EMPTY, listing(Profile.EMPTY, atUs).former, null, labels);
   }
 
   public ProfileRecord with(@Nullable Rest next) {
@@ -99,14 +118,33 @@ public record ProfileRecord(Profile listed, List<Former> former, @Nullable Rest 
   /** Writes each profile only once in a message. */
   public void write(WireWriter out) {
     out.shared(listed, Profile::write)
-        .list(former, (old, o) -> o.shared(old.profile(), Profile::write).signed(old.untilUs()))
-        .optional(rest, Rest::write);
+        .list(former, (old, o) -> o.shared(old.profile(), Profile::write).signed(old.untilUs()));
+    writeStanding(rest, labelsIfRetired, out);
+  }
+
+  /** Writes whether a server is in service, in maintenance or retired. */
+  public static void writeStanding(
+      @Nullable Rest rest, @Nullable SortedMap<String, String> labelsIfRetired, WireWriter out) {
+    if (labelsIfRetired == null) {
+      out.optional(rest, Rest::write);
+    } else {
+      out.octet(RETIRED).labels(labelsIfRetired);
+    }
+  }
+
+  /** Reads that, as a record with no profiles. */
+  public static ProfileRecord readStanding(WireReader in) {
+    int standing = in.octet();
+    return standing == RETIRED
+        ? new ProfileRecord(Profile.EMPTY, List.of(), null, in.labels())
+        : of(Profile.EMPTY).with(standing == 0 ? null : Rest.read(in));
   }
 
   public static ProfileRecord read(WireReader in) {
-    return new ProfileRecord(
-        in.shared(Profile.class, Profile::read),
-        in.list(MAX_FORMER, i -> new Former(i.shared(Profile.class, Profile::read), i.signed())),
-        in.optional(Rest::read));
+    Profile listed = in.shared(Profile.class, Profile::read);
+    List<Former> former =
+        in.list(MAX_FORMER, i -> new Former(i.shared(Profile.class, Profile::read), i.signed()));
+    ProfileRecord standing = readStanding(in);
+    return new ProfileRecord(listed, former, standing.rest, standing.labelsIfRetired);
   }
 }

@@ -96,7 +96,8 @@ public final class ProfileTable {
         record.former().stream()
             .map(old -> new ProfileRecord.Former(add(old.profile()), old.untilUs()))
             .toList(),
-        record.rest());
+        record.rest(),
+        record.labelsIfRetired());
   }
 
   /** Undoes the adding of a record. It does nothing for null. */

@@ -1,5 +1,7 @@
 package io.leeway.model.profile;
 
+import java.util.Map;
+import static java.util.Objects.requireNonNull;
 import io.leeway.model.profile.ProfileRecord.Rest;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
@@ -74,6 +76,12 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
     long latestUs = Long.MIN_VALUE;
     for (Zone zone : roster.zones()) {
       ZoneProfiles profiles = view.of(zone);
+      for (Map.Entry<String, ProfileRecord> gone : profiles.retired().entrySet()) {
+        Member member = Member.unheard(gone.getKey(), requireNonNull(gone.getValue().labelsIfRetired()));
+        if (member.isSelectedBy(term.selector())) {
+          latestUs = Math.max(latestUs, listedUntilUs(sought, member, gone.getValue()));
+        }
+      }
       Holding holding = profiles.holdersOf(sought, zone);
       if (holding.holders().isEmpty() && holding.former().isEmpty()) {
         continue;

@@ -19,6 +19,8 @@ public final class ZoneProfiles {
   private final Map<String, ProfileRecord> byServer;
   private final Deque<HolderIndex> indexes = new ArrayDeque<>(VERSIONS_INDEXED);
 
+  private volatile @Nullable Map<String, ProfileRecord> retired;
+
   private ZoneProfiles(Map<String, ProfileRecord> byServer) {
     this.byServer = byServer;
   }
@@ -33,6 +35,18 @@ public final class ZoneProfiles {
 
   public Map<String, ProfileRecord> byServer() {
     return Collections.unmodifiableMap(byServer);
+  }
+
+  /** Returns the records that outlast their servers, by id. */
+  public Map<String, ProfileRecord> retired() {
+    Map<String, ProfileRecord> found = retired;
+    if (found == null) {
+      found = new HashMap<>(byServer);
+      found.values().removeIf(record -> record.labelsIfRetired() == null);
+      found = Map.copyOf(found);
+      retired = found;
+    }
+    return found;
   }
 
   /** Returns the profiles after some changes, in which null removes a server's. */

@@ -59,6 +59,12 @@ public final class NameList {
             && IntStream.of(other.hashes).allMatch(it -> Arrays.binarySearch(hashes, it) >= 0));
   }
 
+  /** Returns those of its whole names that another list lacks. */
+  NameList without(NameList other) {
+    return new NameList(
+        IntStream.of(hashes).filter(it -> Arrays.binarySearch(other.hashes, it) < 0), Stream.empty());
+  }
+
   boolean sharesAnyWith(NameList other) {
     return IntStream.of(other.hashes).anyMatch(it -> Arrays.binarySearch(hashes, it) >= 0);
   }

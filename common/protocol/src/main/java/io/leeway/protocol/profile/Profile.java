@@ -111,6 +111,21 @@ public final class Profile {
                 jobs.stream().anyMatch(job -> hasSameLabels(job, old) && job.lacksValuesOf(old)));
   }
 
+  /** Returns whether it has a name that another server has lost between two of its profiles. */
+  public boolean hasNameLostBetween(Profile before, Profile after) {
+    for (Job old : before.jobs) {
+      NameList lost =
+          after.jobs.stream()
+              .filter(job -> hasSameLabels(job, old))
+              .map(Job::names)
+              .reduce(old.names(), NameList::without);
+      if (jobs.stream().anyMatch(job -> job.names().sharesAnyWith(lost))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public Profile union(Profile other) {
     if (includesAll(other)) {
       return this;

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.profile;
 
+import java.util.Arrays;
+import java.util.BitSet;
+import static java.util.Objects.requireNonNull;
 import io.leeway.link.HeardProfiles;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.ProfileRecord.Rest;
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The profiles of one zone that this coordinator owns: the catalog's, with the changes that are yet
  * to be written. A name counts as soon as it is heard. It is forgotten once its server has been
- * heard in service without it for {@link CatalogTimes#FORGOTTEN_NAME_US}.
+ * heard in service without it for {@link CatalogTimes#FORGOTTEN_NAME_US}, and no server
+ * that has it has been in maintenance since before then.
  */
 final class KeptZone {
   /** A start or a deploy changes profiles for several beats, and others should know of it soon. */
@@ -34,6 +38,9 @@ final class KeptZone {
   private static final long ROOM_BYTES = 512_000;
 
   private static final long ROOM_BYTES_PER_SERVER = 1_000;
+
+  /** A zone keeps the records of at most so many retired servers. */
+  private static final int MOST_RETIRED = 100;
 
   /** One of a server's former profiles, by the time at which it ended. */
   private record Loss(String server, long untilUs) {}
@@ -62,6 +69,10 @@ final class KeptZone {
   private ProfileTable table = new ProfileTable();
 
   private long followedVersion = -1;
+  private @Nullable Zone followed;
+
+  /** By position in that version, the last beat at which each was heard while any was resting. */
+  private long[] heardAtUs = {};
 
   KeptZone(long nowUs) {
     this.writes = new TokenBucket(WRITES_AT_ONCE, 1e6 / CatalogTimes.PROFILE_WRITE_US, nowUs);
@@ -108,7 +119,7 @@ final class KeptZone {
    *
    * @param counting the version of the zone for a beat, which may be behind the latest
    */
-  void followRoster(Zone latest, Zone counting, long beatUs, Predicate<String> isHeard) {
+  void followRoster(Zone latest, Zone counting, long beatUs, Predicate<String> isHeard, RestingProfiles resting) {
     if (counting.version() == followedVersion) {
       return;
     }
@@ -124,6 +135,14 @@ final class KeptZone {
       String server = entry.getKey();
       ProfileRecord record = entry.getValue();
       int position = latest.positionOf(server);
+      if (position < 0 && counting.positionOf(server) < 0) {
+        heard.remove(server);
+        change(server, record.labelsIfRetired() == null ? retired(server, record, latest, isHeard, resting) : record);
+        continue;
+      } else if (record.labelsIfRetired() != null) {
+        // Its id has enrolled again.
+        record = ProfileRecord.of(Profile.UNLISTED);
+      }
       if (position < 0) {
         heard.remove(server);
       } else if (hasOnlyGauges(latest.member(position))) {
@@ -138,8 +157,52 @@ final class KeptZone {
       } else if (!latest.maintenance().containsKey(server)) {
         record = record.with(null);
       }
-      change(server, position < 0 && counting.positionOf(server) < 0 ? null : record);
+      change(server, record);
     }
+    if (followed != null) {
+      counting.positionsUnlike(followed).stream()
+          .filter(position -> position < heardAtUs.length)
+          .forEach(position -> heardAtUs[position] = 0);
+    }
+    followed = counting;
+  }
+
+  /** Notes who in service was heard at a beat. It must follow the roster of that beat first. */
+  void noteHeard(BitSet present, long beatUs) {
+    Zone zone = requireNonNull(followed);
+    heardAtUs = heardAtUs.length < zone.slots() ? Arrays.copyOf(heardAtUs, zone.slots()) : heardAtUs;
+    present.stream().filter(at -> at < heardAtUs.length).forEach(at -> heardAtUs[at] = beatUs);
+  }
+
+  /**
+   * Returns what is left of a retired server's record. That is nothing, unless it outlasted a server
+   * in maintenance, and no server that is like it can show as much.
+   */
+  private @Nullable ProfileRecord retired(
+      String server, ProfileRecord record, Zone latest, Predicate<String> isHeard, RestingProfiles resting) {
+    int position = followed == null ? -1 : followed.positionOf(server);
+    if (position < 0 || position >= heardAtUs.length || resting.isEmpty()) {
+      return null;
+    }
+    Member member = requireNonNull(followed).member(position);
+    long untilUs = Math.min(heardAtUs[position] + 1, record.rest() == null ? Long.MAX_VALUE : record.rest().sinceUs());
+    ProfileRecord left =
+        record
+            .retired(member.labels(), untilUs)
+            .forgetting(old -> !resting.wereOutlastedBy(old, Profile.EMPTY));
+    if (left.former().isEmpty() || current().retired().size() >= MOST_RETIRED) {
+      return null;
+    }
+    for (Member other : latest.members()) {
+      ProfileRecord its = other.labels().equals(member.labels()) ? recordOf(other.id()) : null;
+      if (its != null
+          && record.profiles().allMatch(it -> its.listed().includesAll(it) && !its.listed().lacksValuesOf(it))
+          && !latest.maintenance().containsKey(other.id())
+          && isHeard.test(other.id())) {
+        return null;
+      }
+    }
+    return left;
   }
 
   private static boolean hasOnlyGauges(Member member) {
@@ -147,19 +210,22 @@ final class KeptZone {
   }
 
   /** Lets time pass for the former profiles of the servers that are heard, and are in service. */
-  void age(long elapsedUs, Predicate<String> isHealthy) {
+  void age(long elapsedUs, Predicate<String> isHealthy, RestingProfiles resting) {
     for (Loss loss : List.copyOf(waitedUs.keySet())) {
       ProfileRecord record = recordOf(loss.server());
       Predicate<ProfileRecord.Former> isOfLoss = old -> old.untilUs() == loss.untilUs();
       if (record == null || record.former().stream().noneMatch(isOfLoss)) {
         waitedUs.remove(loss);
-      } else if (isHealthy.test(loss.server())
+      } else if ((record.labelsIfRetired() != null || isHealthy.test(loss.server()))
           && waitedUs.merge(loss, elapsedUs, Long::sum) >= CatalogTimes.FORGOTTEN_NAME_US) {
         waitedUs.put(loss, 0L);
         // An input that has not been read since its agent restarted may still have its names.
-        change(
-            loss.server(),
-            record.forgetting(isOfLoss.and(old -> !record.listed().hasUnreadJobOf(old.profile()))));
+        ProfileRecord left =
+            record.forgetting(
+                isOfLoss
+                    .and(old -> !record.listed().hasUnreadJobOf(old.profile()))
+                    .and(old -> !resting.wereOutlastedBy(old, record.listed())));
+        change(loss.server(), left.labelsIfRetired() != null && left.former().isEmpty() ? null : left);
       }
     }
   }
@@ -197,7 +263,7 @@ final class KeptZone {
     ProfileRecord old = recordOf(server);
     change(
         server,
-        old == null
+        old == null || old.labelsIfRetired() != null
             ? ProfileRecord.of(latest.profile())
             : old.listing(latest.profile(), latest.atUs()));
   }

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.profile;
 
+import java.util.BitSet;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.AsOwner;
@@ -67,21 +69,26 @@ public final class ProfileKeeper implements ProfileView {
    * Lets a beat pass, and writes the changes that are due.
    *
    * @param wasHeard tests whether a server of a zone reported for that beat
+   * @param present gives the positions of all that did
    */
-  public void onBeatClosed(long beatUs, BiPredicate<Zone, String> wasHeard, long nowUs) {
+  public void onBeatClosed(long beatUs, BiPredicate<Zone, String> wasHeard, Function<Zone, BitSet> present, long nowUs) {
     Catalog catalog = replica.catalog();
     Roster counting = catalog.rosters().settledAt(beatUs);
     if (counting == null) {
       return;
     }
     byZone.keySet().removeIf(zone -> !catalog.placement().owns(self, zone));
+    RestingProfiles resting = new RestingProfiles(counting, this);
     for (Zone zone : ownedZones()) {
       KeptZone kept = keep(zone, nowUs);
       kept.followRoster(
-          zone, counting.versionOf(zone), beatUs, server -> wasHeard.test(zone, server));
+          zone, counting.versionOf(zone), beatUs, server -> wasHeard.test(zone, server), resting);
+      if (!resting.isEmpty()) {
+        kept.noteHeard(present.apply(zone), beatUs);
+      }
       kept.age(
           catalog.settings().timetable().beatUs(),
-          server -> !zone.maintenance().containsKey(server) && wasHeard.test(zone, server));
+          server -> !zone.maintenance().containsKey(server) && wasHeard.test(zone, server), resting);
     }
     write(ownedZones(), zone -> isDue(zone, keep(zone, nowUs), nowUs) || gainsARecordedName(zone));
   }

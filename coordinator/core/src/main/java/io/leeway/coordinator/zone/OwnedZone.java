@@ -244,6 +244,10 @@ public final class OwnedZone {
     withRecords.clear();
   }
 
+  BitSet present() {
+    return relaySession == null ? new BitSet() : lastPresent;
+  }
+
   boolean isPresent(String source) {
     int position = relaySession == null ? -1 : relaySession.zone().positionOf(source);
     return position >= 0 && lastPresent.get(position);

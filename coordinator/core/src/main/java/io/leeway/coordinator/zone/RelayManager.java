@@ -1,5 +1,6 @@
 package io.leeway.coordinator.zone;
 
+import java.util.BitSet;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -174,6 +175,12 @@ public final class RelayManager {
   public boolean isPresent(Zone zone, String source) {
     OwnedZone ownedZone = ownedZones.get(zone.name());
     return ownedZone != null && ownedZone.isPresent(source);
+  }
+
+  /** Returns the positions of the sources in a zone's last digest. They must not be changed. */
+  public BitSet presentIn(Zone zone) {
+    OwnedZone ownedZone = ownedZones.get(zone.name());
+    return ownedZone == null ? new BitSet() : ownedZone.present();
   }
 
   /** Returns what the relays of a zone say of the failing inputs of its own members. */
