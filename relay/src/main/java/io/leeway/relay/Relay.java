@@ -1,7 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.link.RelayHeartbeat.Hearing;
-import io.leeway.link.evidence.PartnersIdle;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -13,11 +11,13 @@ import io.leeway.link.Link;
 import io.leeway.link.OverheardRuns;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
+import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RunRecords;
 import io.leeway.link.SoughtSources;
 import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.InMaintenance;
+import io.leeway.link.evidence.PartnersIdle;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Refill;
 import io.leeway.link.evidence.ReplaysAsked;
@@ -264,10 +264,7 @@ public final class Relay implements StateMachine, Link.Listener {
       nextUs = standbyCheck.poll(sourceTable.roster(), nowUs, assignment.timetable(), uplink::send);
     }
     uplink.noteClock(time.believesWall());
-    uplink.noteHearing(
-        isActive()
-            ? Hearing.AGENTS
-            : standbyCheck.hearing(nowUs));
+    uplink.noteHearing(isActive() ? Hearing.AGENTS : standbyCheck.hearing(nowUs));
     nextUs = Math.min(nextUs, uplink.poll(now, nowUs));
     if (now != null && assignment != null && assignment.active()) {
       nextUs = Math.min(nextUs, collectors.poll(now, this::sendDigest));

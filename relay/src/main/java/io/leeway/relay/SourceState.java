@@ -19,7 +19,6 @@ import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.relay.estimate.TrackedSource;
 import io.leeway.relay.evidence.LastHeard;
 import io.leeway.relay.evidence.Lease;

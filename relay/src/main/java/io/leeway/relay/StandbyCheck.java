@@ -5,7 +5,6 @@ import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.SoughtSources;
 import io.leeway.link.Unanswering;
 import io.leeway.protocol.datagram.DatagramPort;
-import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.Timetable;
 import java.net.InetSocketAddress;

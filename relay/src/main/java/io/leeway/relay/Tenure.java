@@ -1,9 +1,9 @@
 package io.leeway.relay;
 
-import io.leeway.link.evidence.Refill;
-import java.util.List;
 import io.leeway.link.evidence.PartnersIdle;
+import io.leeway.link.evidence.Refill;
 import io.leeway.protocol.time.Timetable;
+import java.util.List;
 
 /**
  * Decides whether an active relay's last values still count in its next session, which they do

@@ -73,6 +73,7 @@ final class Uplink {
   private long choresAtUs = Long.MIN_VALUE;
 
   private boolean knewTheTime;
+
   /** A relay that has just started may have been active in its last run. */
   private boolean wasActive = true;
 

@@ -23,7 +23,8 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
    *     owner is told of the successor, and any other coordinator of the owner
    * @param heapBytes the size of its heap, or 0 until it has told
    * @param hasClock whether it knows the time by its own clock, and not only by round trips
-   * @param idleSinceUs when it started or was last active, on its monotonic clock, unless it is active
+   * @param idleSinceUs when it started or was last active, on its monotonic clock, unless it is
+   *     active
    */
   public record Status(
       boolean active,
@@ -56,7 +57,10 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
   @Override
   public void write(WireWriter out) {
     out.signed(sentAtUs).flag(status.active).text(status.rosterHash).text(status.unreachable);
-    out.choice(status.hearing).unsigned(status.heapBytes).flag(status.hasClock).signed(status.idleSinceUs);
+    out.choice(status.hearing)
+        .unsigned(status.heapBytes)
+        .flag(status.hasClock)
+        .signed(status.idleSinceUs);
     out.optional(roundTripUs, (us, o) -> o.unsigned(us));
   }
 
@@ -64,7 +68,13 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
     return new RelayHeartbeat(
         in.signed(),
         new Status(
-            in.flag(), in.text(), in.text(), in.choice(Hearing.values()), in.unsigned(), in.flag(), in.signed()),
+            in.flag(),
+            in.text(),
+            in.text(),
+            in.choice(Hearing.values()),
+            in.unsigned(),
+            in.flag(),
+            in.signed()),
         in.optional(i -> Math.max(0, Math.min(Timetable.LONGEST_ROUND_TRIP_US, i.unsigned()))));
   }
 }

@@ -1,6 +1,5 @@
 package io.leeway.relay.evidence;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.LastReport;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -95,9 +95,7 @@ public final class ExpressionOrderer {
   private void order(
       int source, Function<AgentExpressions, List<Long>> held, boolean hasNews, long nowUs) {
     RunningAgent agent = agents.apply(source);
-    if (columns != null
-        && agent != null
-        && (hasNews || agent.expressions().mayBeOrdered(nowUs))) {
+    if (columns != null && agent != null && (hasNews || agent.expressions().mayBeOrdered(nowUs))) {
       List<Long> ids = held.apply(agent.expressions());
       if (settled[source] == ids && ids.size() == columns.countOrderedOf(source)) {
         return;

@@ -1,11 +1,11 @@
 package io.leeway.relay.expression;
 
-import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.relay.evidence.Columns;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;

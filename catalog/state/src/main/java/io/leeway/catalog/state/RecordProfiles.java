@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.SortedMap;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.wire.WireReader;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,11 @@ public record RecordProfiles(List<Profile> profiles, List<Change> changes, boole
   }
 
   /** A {@link ProfileRecord} that gives only the key of each profile. */
-  public record ByKeys(long listed, List<Former> former, ProfileRecord.@Nullable Rest rest, @Nullable SortedMap<String, String> labelsIfRetired) {
+  public record ByKeys(
+      long listed,
+      List<Former> former,
+      ProfileRecord.@Nullable Rest rest,
+      @Nullable SortedMap<String, String> labelsIfRetired) {
     public record Former(long key, long untilUs) {}
 
     static ByKeys of(ProfileRecord record) {
@@ -70,7 +74,8 @@ public record RecordProfiles(List<Profile> profiles, List<Change> changes, boole
 
     private static ByKeys read(WireReader in) {
       long listed = in.fixed64();
-      List<Former> former = in.list(ProfileRecord.MAX_FORMER, i -> new Former(i.fixed64(), i.signed()));
+      List<Former> former =
+          in.list(ProfileRecord.MAX_FORMER, i -> new Former(i.fixed64(), i.signed()));
       ProfileRecord standing = ProfileRecord.readStanding(in);
       return new ByKeys(listed, former, standing.rest(), standing.labelsIfRetired());
     }

@@ -11,7 +11,8 @@ import java.util.List;
  * @param followsAnother whether another relay had the session before, and may have heard more
  * @param followsItself whether this relay had this owner's session before, so that no other had one
  */
-public record Refill(List<LastReport> held, boolean followsAnother, boolean followsItself) implements Frame {
+public record Refill(List<LastReport> held, boolean followsAnother, boolean followsItself)
+    implements Frame {
   @Override
   public void write(WireWriter out) {
     out.list(held, LastReport::write).flag(followsAnother).flag(followsItself);

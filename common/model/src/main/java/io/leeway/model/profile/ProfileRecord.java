@@ -1,11 +1,11 @@
 package io.leeway.model.profile;
 
-import java.util.SortedMap;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +89,8 @@ public record ProfileRecord(
   }
 
   public ProfileRecord forgetting(Predicate<Former> isOld) {
-    return new ProfileRecord(listed, former.stream().filter(isOld.negate()).toList(), rest, labelsIfRetired);
+    return new ProfileRecord(
+        listed, former.stream().filter(isOld.negate()).toList(), rest, labelsIfRetired);
   }
 
   /** Returns the record of a retired server, which was last heard just before some time. */

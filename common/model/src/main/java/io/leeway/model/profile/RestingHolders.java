@@ -1,7 +1,7 @@
 package io.leeway.model.profile;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
+
 import io.leeway.model.profile.ProfileRecord.Rest;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
@@ -11,6 +11,7 @@ import io.leeway.protocol.profile.Profile;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +78,8 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
     for (Zone zone : roster.zones()) {
       ZoneProfiles profiles = view.of(zone);
       for (Map.Entry<String, ProfileRecord> gone : profiles.retired().entrySet()) {
-        Member member = Member.unheard(gone.getKey(), requireNonNull(gone.getValue().labelsIfRetired()));
+        Member member =
+            Member.unheard(gone.getKey(), requireNonNull(gone.getValue().labelsIfRetired()));
         if (member.isSelectedBy(term.selector())) {
           latestUs = Math.max(latestUs, listedUntilUs(sought, member, gone.getValue()));
         }

@@ -53,7 +53,8 @@ record Envelope(byte[] bytes) {
         covered(),
         in -> {
           require(in.octet() == kind, "it was not meant for this end");
-          in.requireVersion(kind == REQUEST ? Versions.OLDEST_AGENT : Versions.DATAGRAM_LAYOUT, Versions.CURRENT);
+          in.requireVersion(
+              kind == REQUEST ? Versions.OLDEST_AGENT : Versions.DATAGRAM_LAYOUT, Versions.CURRENT);
           return fields.apply(in);
         });
   }

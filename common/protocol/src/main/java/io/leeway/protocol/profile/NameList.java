@@ -62,7 +62,8 @@ public final class NameList {
   /** Returns those of its whole names that another list lacks. */
   NameList without(NameList other) {
     return new NameList(
-        IntStream.of(hashes).filter(it -> Arrays.binarySearch(other.hashes, it) < 0), Stream.empty());
+        IntStream.of(hashes).filter(it -> Arrays.binarySearch(other.hashes, it) < 0),
+        Stream.empty());
   }
 
   boolean sharesAnyWith(NameList other) {

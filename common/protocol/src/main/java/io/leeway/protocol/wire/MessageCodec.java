@@ -36,7 +36,9 @@ public final class MessageCodec<M extends MessageCodec.Message> {
     this(Versions.CURRENT, Versions.CURRENT);
   }
 
-  /** Creates a family whose layout has stood since an earlier version, and whose writers may be old. */
+  /**
+   * Creates a family whose layout has stood since an earlier version, and whose writers may be old.
+   */
   public MessageCodec(int oldestVersion, int oldestWriter) {
     this.oldestWriter = oldestWriter;
     this.oldestVersion = oldestVersion;

@@ -1,8 +1,8 @@
 package io.leeway.protocol.seal;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Report;

@@ -253,6 +253,29 @@ public final class Evaluation {
     return new Evaluation(better, gone, rest, termsWithData, silence);
   }
 
+  /**
+   * Returns the same evaluation of an alert, whose condition holds wherever it does in two others.
+   */
+  public Evaluation firingAsInBoth(Evaluation tolerant, Evaluation other) {
+    Map<Labels, Value> others = other.byLabels();
+    Map<Labels, Value> holding = tolerant.byLabels();
+    holding
+        .values()
+        .removeIf(
+            value ->
+                !value.holds()
+                    || !others.containsKey(value.labels())
+                    || !others.get(value.labels()).holds());
+    List<Value> better = new ArrayList<>(values);
+    better.replaceAll(
+        value ->
+            value.holds() || !holding.containsKey(value.labels())
+                ? value
+                : new Value(
+                    value.labels(), value.result(), holding.get(value.labels()).condition()));
+    return new Evaluation(better, gone, rest, termsWithData, silence);
+  }
+
   private Map<Labels, Value> byLabels() {
     Map<Labels, Value> all = new TreeMap<>();
     values.forEach(value -> all.put(value.labels(), value));

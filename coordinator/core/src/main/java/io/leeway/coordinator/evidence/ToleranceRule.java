@@ -8,6 +8,7 @@ import io.leeway.model.formula.GroupAggregate;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Leaders;
 import io.leeway.model.formula.SetOperation;
+import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a query's tolerance to one group of members at one instant, and remembers nothing. {@link
@@ -103,6 +105,13 @@ final class ToleranceRule {
       evaluation =
           evaluation.toleratedAsIn(
               Evaluation.supposing(query, withShortTermsOpen(results), members, termsAgree));
+      List<TermResult> last = query.alert() == null ? null : withShortTermsAsLastReported(results);
+      if (last != null) {
+        evaluation =
+            evaluation.firingAsInBoth(
+                Evaluation.supposing(query, results, members, termsAgree),
+                Evaluation.supposing(query, last, members, termsAgree));
+      }
     }
     if (!shortGroups.isEmpty() && !(expression.formula() instanceof Formula.Leaf)) {
       for (List<TermResult> supposed :
@@ -227,6 +236,25 @@ final class ToleranceRule {
     shortTerms.stream()
         .forEach(term -> open.set(term, open.get(term).withReported(open.get(term).overAll())));
     return open;
+  }
+
+  /** Returns null unless the short terms are fallbacks, whose missing all left last reports. */
+  private @Nullable List<TermResult> withShortTermsAsLastReported(List<TermResult> results) {
+    List<TermResult> supposed = new ArrayList<>(results);
+    for (int index : shortTerms.stream().toArray()) {
+      TermResult term = results.get(index);
+      if (!isFallback(index)
+          || term.isBlank()
+          || term.lastReported().pending() > 0
+          || !term.lastReported().withoutReport().isEmpty()) {
+        return null;
+      }
+      Combiner all = new Combiner(expression.terms().get(index).reduction().combination());
+      all.add(term.overReported());
+      all.add(term.lastReported().values());
+      supposed.set(index, term.withReported(all.uncut()));
+    }
+    return supposed;
   }
 
   /** Returns the same list if no term is changed. */

@@ -1,8 +1,7 @@
 package io.leeway.coordinator.profile;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
+
 import io.leeway.link.HeardProfiles;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.ProfileRecord.Rest;
@@ -13,6 +12,8 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.TokenBucket;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The profiles of one zone that this coordinator owns: the catalog's, with the changes that are yet
  * to be written. A name counts as soon as it is heard. It is forgotten once its server has been
- * heard in service without it for {@link CatalogTimes#FORGOTTEN_NAME_US}, and no server
- * that has it has been in maintenance since before then.
+ * heard in service without it for {@link CatalogTimes#FORGOTTEN_NAME_US}, and no server that has it
+ * has been in maintenance since before then.
  */
 final class KeptZone {
   /** A start or a deploy changes profiles for several beats, and others should know of it soon. */
@@ -119,7 +120,8 @@ final class KeptZone {
    *
    * @param counting the version of the zone for a beat, which may be behind the latest
    */
-  void followRoster(Zone latest, Zone counting, long beatUs, Predicate<String> isHeard, RestingProfiles resting) {
+  void followRoster(
+      Zone latest, Zone counting, long beatUs, Predicate<String> isHeard, RestingProfiles resting) {
     if (counting.version() == followedVersion) {
       return;
     }
@@ -137,7 +139,11 @@ final class KeptZone {
       int position = latest.positionOf(server);
       if (position < 0 && counting.positionOf(server) < 0) {
         heard.remove(server);
-        change(server, record.labelsIfRetired() == null ? retired(server, record, latest, isHeard, resting) : record);
+        change(
+            server,
+            record.labelsIfRetired() == null
+                ? retired(server, record, latest, isHeard, resting)
+                : record);
         continue;
       } else if (record.labelsIfRetired() != null) {
         // Its id has enrolled again.
@@ -170,22 +176,30 @@ final class KeptZone {
   /** Notes who in service was heard at a beat. It must follow the roster of that beat first. */
   void noteHeard(BitSet present, long beatUs) {
     Zone zone = requireNonNull(followed);
-    heardAtUs = heardAtUs.length < zone.slots() ? Arrays.copyOf(heardAtUs, zone.slots()) : heardAtUs;
+    heardAtUs =
+        heardAtUs.length < zone.slots() ? Arrays.copyOf(heardAtUs, zone.slots()) : heardAtUs;
     present.stream().filter(at -> at < heardAtUs.length).forEach(at -> heardAtUs[at] = beatUs);
   }
 
   /**
-   * Returns what is left of a retired server's record. That is nothing, unless it outlasted a server
-   * in maintenance, and no server that is like it can show as much.
+   * Returns what is left of a retired server's record. That is nothing, unless it outlasted a
+   * server in maintenance, and no server that is like it can show as much.
    */
   private @Nullable ProfileRecord retired(
-      String server, ProfileRecord record, Zone latest, Predicate<String> isHeard, RestingProfiles resting) {
+      String server,
+      ProfileRecord record,
+      Zone latest,
+      Predicate<String> isHeard,
+      RestingProfiles resting) {
     int position = followed == null ? -1 : followed.positionOf(server);
     if (position < 0 || position >= heardAtUs.length || resting.isEmpty()) {
       return null;
     }
     Member member = requireNonNull(followed).member(position);
-    long untilUs = Math.min(heardAtUs[position] + 1, record.rest() == null ? Long.MAX_VALUE : record.rest().sinceUs());
+    long untilUs =
+        Math.min(
+            heardAtUs[position] + 1,
+            record.rest() == null ? Long.MAX_VALUE : record.rest().sinceUs());
     ProfileRecord left =
         record
             .retired(member.labels(), untilUs)
@@ -196,7 +210,9 @@ final class KeptZone {
     for (Member other : latest.members()) {
       ProfileRecord its = other.labels().equals(member.labels()) ? recordOf(other.id()) : null;
       if (its != null
-          && record.profiles().allMatch(it -> its.listed().includesAll(it) && !its.listed().lacksValuesOf(it))
+          && record
+              .profiles()
+              .allMatch(it -> its.listed().includesAll(it) && !its.listed().lacksValuesOf(it))
           && !latest.maintenance().containsKey(other.id())
           && isHeard.test(other.id())) {
         return null;
@@ -225,7 +241,8 @@ final class KeptZone {
                 isOfLoss
                     .and(old -> !record.listed().hasUnreadJobOf(old.profile()))
                     .and(old -> !resting.wereOutlastedBy(old, record.listed())));
-        change(loss.server(), left.labelsIfRetired() != null && left.former().isEmpty() ? null : left);
+        change(
+            loss.server(), left.labelsIfRetired() != null && left.former().isEmpty() ? null : left);
       }
     }
   }

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.profile;
 
-import java.util.BitSet;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.AsOwner;
@@ -16,10 +14,12 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -71,7 +71,8 @@ public final class ProfileKeeper implements ProfileView {
    * @param wasHeard tests whether a server of a zone reported for that beat
    * @param present gives the positions of all that did
    */
-  public void onBeatClosed(long beatUs, BiPredicate<Zone, String> wasHeard, Function<Zone, BitSet> present, long nowUs) {
+  public void onBeatClosed(
+      long beatUs, BiPredicate<Zone, String> wasHeard, Function<Zone, BitSet> present, long nowUs) {
     Catalog catalog = replica.catalog();
     Roster counting = catalog.rosters().settledAt(beatUs);
     if (counting == null) {
@@ -88,7 +89,8 @@ public final class ProfileKeeper implements ProfileView {
       }
       kept.age(
           catalog.settings().timetable().beatUs(),
-          server -> !zone.maintenance().containsKey(server) && wasHeard.test(zone, server), resting);
+          server -> !zone.maintenance().containsKey(server) && wasHeard.test(zone, server),
+          resting);
     }
     write(ownedZones(), zone -> isDue(zone, keep(zone, nowUs), nowUs) || gainsARecordedName(zone));
   }

@@ -28,7 +28,9 @@ final class RestingProfiles {
     return roster.zonesWithMaintenance().isEmpty();
   }
 
-  /** Returns whether a server that was resting by a former profile's end has a name that it lost. */
+  /**
+   * Returns whether a server that was resting by a former profile's end has a name that it lost.
+   */
   boolean wereOutlastedBy(ProfileRecord.Former former, Profile listed) {
     if (sinceUs.isEmpty()) {
       roster.zonesWithMaintenance().forEach(this::add);

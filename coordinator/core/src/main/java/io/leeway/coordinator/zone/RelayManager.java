@@ -1,6 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import java.util.BitSet;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -54,6 +53,7 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;

@@ -1,12 +1,12 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.link.evidence.PartnersIdle;
-import java.util.ArrayList;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.link.evidence.InMaintenance;
 import io.leeway.link.evidence.LastReports;
+import io.leeway.link.evidence.PartnersIdle;
 import io.leeway.link.evidence.Refill;
 import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,8 @@ final class ReportHandover {
     }
     if (!partners.equals(toldPartners)) {
       toldPartners = partners;
-      boolean areAllHere = known.stream().allMatch(id -> id.equals(lastRelay) || partners.contains(id));
+      boolean areAllHere =
+          known.stream().allMatch(id -> id.equals(lastRelay) || partners.contains(id));
       active.link().send(new PartnersIdle(partners, areAllHere ? idleUs : 0));
     }
   }

@@ -8,7 +8,6 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Metric;
-import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.number.Range;

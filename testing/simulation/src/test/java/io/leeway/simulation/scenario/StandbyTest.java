@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.frame.SurveyReply.Duty;
-import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.datagram.StandbyReply;
-import io.leeway.protocol.wire.MessageCodec.Message;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.RelayHost;

@@ -832,7 +832,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2760: a retired server's dates go with its profile")
   void anAbsentFiresAfterARestartThoughItsLastHolderWasRetired() {
     assertAbsentFiresBesideARestingHolder(
         "query db absent(db_up) for 15s\ncut b\nretire b\nbeat 3\nrestart\nbeat 10");
@@ -947,7 +946,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2461: the last holder of a term may add any value to a sum")
   void aSumOfARecordFiresWithoutTheOnlyServerThatGaveItsName() {
     run(
         "dead giver in a sum",

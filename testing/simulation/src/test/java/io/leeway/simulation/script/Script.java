@@ -54,7 +54,8 @@ final class Script {
       case "rest" ->
           cluster.submit(new FleetChange.StartMaintenance("rest", arguments, null, REST_US, ""));
       case "rest-long" ->
-          cluster.submit(new FleetChange.StartMaintenance("rest", arguments, null, 60 * REST_US, ""));
+          cluster.submit(
+              new FleetChange.StartMaintenance("rest", arguments, null, 60 * REST_US, ""));
       case "mend" -> arguments.forEach(cluster::mend);
       case "restore" -> arguments.forEach(cluster::restore);
       case "converted" -> arguments.forEach(cluster::convertPage);
