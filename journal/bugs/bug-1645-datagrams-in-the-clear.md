@@ -15,7 +15,7 @@ operator could not prevent that. Nodes now take the ACL of the chroot. Leeway ca
 identity the ensemble knows the coordinators.
 
 **Test.** `PacketCodecTest.aPacketDoesNotShowItsDatagram` and `JoinServerTest.aRequestDoesNotShowItsLabels`.
-`PacketCodecTest.anAgentThatDoesNotEncryptIsHeardAndIsAnsweredInTheClear` shows that older agents count.
+`PacketCodecTest.anAgentThatDoesNotEncryptIsRefused` shows that older agents are now refused.
 `ExternalZooKeeperTest.everyNodeHasTheAccessRulesOfTheChroot` has the ACLs.
 
 **Cost.** No byte in a datagram. One more HMAC and one AES key for each packet at each end. A relay of an earlier version cannot read a new

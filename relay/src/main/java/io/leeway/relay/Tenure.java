@@ -91,6 +91,6 @@ final class Tenure {
   /** Returns whether the values that are waiting now count. */
   boolean onPartners(PartnersIdle told, long nowUs) {
     partners = told.partners().isEmpty() ? partners : told.partners();
-    return told.partners().containsAll(partnersToVouch) && nowUs - told.forUs() <= unvouchedSinceUs;
+    return told.partners().containsAll(partnersToVouch) && told.forUs() >= nowUs - unvouchedSinceUs;
   }
 }

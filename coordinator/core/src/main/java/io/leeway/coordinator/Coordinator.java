@@ -497,7 +497,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     briefing.onBeatClosed(beatUs, isPlanned, latestAnswers::watchedQueries);
     sharing.onBeatClosed(beatUs, replica.catalog(), now);
     if (health.mayWrite()) {
-      profiles.onBeatClosed(beatUs, relayManager::isPresent, relayManager::presentIn, now.monotonicUs());
+      profiles.onBeatClosed(
+          beatUs, relayManager::isPresent, relayManager::presentIn, now.monotonicUs());
     }
     silenceRetirer.observe(rounds.silentSources(), now.monotonicUs());
 

@@ -12,6 +12,7 @@ import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.profile.Job;
+import io.leeway.protocol.profile.LabelValues;
 import io.leeway.protocol.profile.NameList;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.time.CatalogTimes;
@@ -76,14 +77,19 @@ public final class RandomCommands {
     RecordProfiles.Builder command = new RecordProfiles.Builder(any -> random.nextInt(4) == 0);
     for (String source : sources()) {
       ProfileRecord record = ProfileRecord.of(profile()).listing(profile(), instantUs());
+      record = random.nextInt(4) == 0 ? record.retired(labels(), instantUs()) : record;
       command.add(zone(), source, random.nextInt(4) == 0 ? null : record);
     }
     return command.build(random.nextBoolean());
   }
 
   private Profile profile() {
-    return Profile.of(
-        List.of(new Job(labels(), NameList.of(some(() -> name("m"))), random.nextBoolean())));
+    NameList names = NameList.of(some(() -> name("m")));
+    List<LabelValues> values =
+        random.nextBoolean()
+            ? null
+            : some(() -> LabelValues.of(name("l"), some(() -> name("v")), names));
+    return Profile.of(List.of(new Job(labels(), names, random.nextBoolean(), values)));
   }
 
   private List<Supplier<Command>> usersKinds() {

@@ -44,7 +44,7 @@ final class ReportHandover {
    */
   void vouch(RelayConnection active, List<RelayConnection> relays, List<String> known, long nowUs) {
     List<String> partners = new ArrayList<>();
-    long idleUs = PartnersIdle.ALWAYS_US;
+    long idleUs = Long.MAX_VALUE;
     for (RelayConnection relay : relays) {
       if (relay.hasSentStatus() && !relay.hello().relay().equals(lastRelay)) {
         partners.add(relay.hello().relay());

@@ -92,6 +92,46 @@ class ProfilesTest {
   }
 
   @Test
+  void unlessItOutlastedAServerInMaintenanceAndOnlyWhileThatLasts() {
+    fleet.show(db, "lag", "job", Map.of("db", 1.0));
+    fleet.show(web, "lag", "job", Map.of("db", 1.0));
+    fleet.runBeats(8);
+    fleet.submit(new FleetChange.StartMaintenance("w", List.of("web"), null, 1_200_000_000L, ""));
+    fleet.runBeats(4);
+    db.kill();
+    fleet.submit(new Command.Retire(List.of("db")));
+
+    fleet.runBeats(BEATS_IN_15_MINUTES + 20);
+    assertThat(catalog().profiles().of(zone()).retired()).containsOnlyKeys("db");
+    fleet.runBeats(BEATS_IN_15_MINUTES);
+    assertThat(catalog().profiles().of(zone()).byServer()).containsOnlyKeys("web");
+  }
+
+  @Test
+  void valuesOfLabelsThatKeepChangingAreSentOnceInAHundredBeats() {
+    List<ProfilePart> sent = new ArrayList<>();
+    fleet.show(db, "lag", "queue", Map.of("first", 1.0));
+    fleet.runBeats(8);
+    fleet
+        .world
+        .network()
+        .corrupt(
+            db,
+            message -> {
+              if (message instanceof ProfilePart part) {
+                sent.add(part);
+              }
+              return List.of(message);
+            });
+    for (int beat = 0; beat < 150; beat++) {
+      fleet.show(db, "lag", "queue", Map.of("q" + beat, 1.0));
+      fleet.runBeats(1);
+    }
+
+    assertThat(sent).hasSize(2);
+  }
+
+  @Test
   void aLongListArrivesThoughDatagramsAreLostAndThenNothingIsSent() {
     List<ProfilePart> sent = new ArrayList<>();
     fleet
