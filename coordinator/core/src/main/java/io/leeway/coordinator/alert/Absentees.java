@@ -1,5 +1,7 @@
 package io.leeway.coordinator.alert;
 
+import java.util.IdentityHashMap;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.Catalog;
@@ -21,39 +23,77 @@ import org.jspecify.annotations.Nullable;
  * Says what the missing members of one alert count for, when it is asked whether a page may end.
  */
 final class Absentees {
-  private final LostServers lost = new LostServers();
-  private boolean isFollowing;
+  /**
+   * The losses after some answer, which never change.
+   *
+   * @param roster that of the answer
+   */
+  private record Followed(LostServers lost, Roster roster) {}
 
-  /** The roster of the last answer that was followed. */
-  private Roster before = Roster.EMPTY;
+  /**
+   * The steps that alerts have taken at the latest instant. Hundreds may read one shared term, and
+   * so lack the very same members beat after beat. Only the first of them need follow those.
+   */
+  static final class Steps {
+    private record Step(@Nullable Followed from, Followed to) {}
+
+    private final Map<MissingMembers, Step> byMissing = new IdentityHashMap<>();
+    private long instantUs;
+  }
+
+  private final Steps steps;
+
+  /** It is null unless the alert has pages, and may go further back than they do. */
+  private @Nullable Followed followed;
+
+  /** The number of the first answer that this alert followed. It knows nothing from before. */
+  private long firstAnswer;
+
+  Absentees(Steps steps) {
+    this.steps = steps;
+  }
 
   /** Takes each answer while the alert has pages. */
   void follow(Answer answer, Catalog catalog) {
     if (answer.members() == 0) {
       return;
+    } else if (steps.instantUs != answer.timestampUs()) {
+      steps.instantUs = answer.timestampUs();
+      steps.byMissing.clear();
     }
+    MissingMembers missing = answer.result().coverage().missing();
+    Roster roster = catalog.rosters().inForceAt(answer.timestampUs());
+    Steps.Step step = steps.byMissing.get(missing);
+    boolean isTaken =
+        step != null
+            && step.to().roster() == roster
+            && (followed == null || followed == step.from() || followed == step.to());
+    Followed next = isTaken ? requireNonNull(step).to() : after(missing, roster);
+    if (step == null && missing.count() > 0) {
+      steps.byMissing.put(missing, new Steps.Step(followed, next));
+    }
+    firstAnswer = followed == null ? next.lost().answers() : firstAnswer;
+    followed = next;
+  }
+
+  private Followed after(MissingMembers members, @Nullable Roster roster) {
     Map<Zone, BitSet> missing = new LinkedHashMap<>();
-    for (MissingMembers.Part part : answer.result().coverage().missing().parts()) {
+    for (MissingMembers.Part part : members.parts()) {
       if (!part.zone().isOfUnenrolled()) {
         part.sources().addTo(missing.computeIfAbsent(part.zone(), first -> new BitSet()));
       }
     }
-    Roster roster = catalog.rosters().inForceAt(answer.timestampUs());
-    lost.follow(missing, requireNonNullElse(roster, Roster.EMPTY)::zone, this::asItWas);
-    isFollowing = true;
-    before = requireNonNullElse(roster, before);
-  }
-
-  private @Nullable Zone asItWas(Zone zone) {
-    return isFollowing ? requireNonNullElse(before.zone(zone.number()), zone) : null;
+    LostServers lost = followed == null ? new LostServers() : followed.lost().copy();
+    Roster before = followed == null ? Roster.EMPTY : followed.roster();
+    lost.follow(
+        missing,
+        requireNonNullElse(roster, Roster.EMPTY)::zone,
+        zone -> requireNonNullElse(before.zone(zone.number()), zone));
+    return new Followed(lost, requireNonNullElse(roster, before));
   }
 
   void stopFollowing() {
-    if (isFollowing) {
-      isFollowing = false;
-      lost.clear();
-      before = Roster.EMPTY;
-    }
+    followed = null;
   }
 
   /**
@@ -68,12 +108,12 @@ final class Absentees {
     }
     Zone home = zoneOf(server, roster, catalog);
     if (home == null || home.isOfUnenrolled()) {
-      return !isFollowing || lost.find(server, null) != null ? null : LastValue.NOTHING;
+      return followed == null || followed.lost().find(server, null) != null ? null : LastValue.NOTHING;
     }
     Function<Zone, Question> question = origin.question();
     long key = question.apply(home).key();
-    LostServers.Loss known = lost.find(server, home);
-    Zone then = known == null ? null : known.before();
+    LostServers.Loss known = followed == null ? null : followed.lost().find(server, home);
+    Zone then = known == null || known.answer() <= firstAnswer ? null : known.before();
     boolean mayHaveMoved = then == null || then.number() != home.number();
     if (!mayHaveMoved && then != home && question.apply(then).key() != key) {
       // The relay's question follows the labels of the zone's members, and its values went with it.

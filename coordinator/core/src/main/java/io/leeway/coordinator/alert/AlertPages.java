@@ -49,7 +49,7 @@ final class AlertPages {
   private record Unwritten(
       SortedMap<String, String> group, Sighting firing, @Nullable Range value) {}
 
-  private final Absentees absentees = new Absentees();
+  private final Absentees absentees;
   private final SilentTargets silentTargets;
   private final @Nullable UnlistedSeries unlistedSeries;
   private final UnlistedWaits unlistedWaits;
@@ -78,7 +78,9 @@ final class AlertPages {
       LastReportStore lastReports,
       SeriesTurns turns,
       GapInquiries agents,
-      ForgottenSenders senders) {
+      ForgottenSenders senders,
+      Absentees absentees) {
+    this.absentees = absentees;
     this.senders = senders;
     this.unlistedSeries = UnlistedSeries.of(query, turns);
     this.unlistedWaits = new UnlistedWaits(agents);

@@ -24,8 +24,13 @@ final class LostServers {
    * A loss is some servers of one zone that went missing together.
    *
    * @param before their zone as it was until then, if that is known
+   * @param answer the number of the first answer that lacked them
    */
-  record Loss(Zone zone, BitSet positions, @Nullable Zone before) {
+  record Loss(Zone zone, BitSet positions, @Nullable Zone before, long answer) {
+    Loss at(Zone version, BitSet slots) {
+      return new Loss(version, slots, before, answer);
+    }
+
     boolean includes(String server) {
       int position = zone.positionOf(server);
       return position >= 0 && positions.get(position);
@@ -33,6 +38,20 @@ final class LostServers {
   }
 
   private Map<Integer, List<Loss>> byZone = new HashMap<>();
+  private long answers;
+
+  /** Returns one that goes on from here by itself. */
+  LostServers copy() {
+    LostServers copy = new LostServers();
+    copy.byZone = byZone;
+    copy.answers = answers;
+    return copy;
+  }
+
+  /** Returns the number of the last answer that it has followed. */
+  long answers() {
+    return answers;
+  }
 
   /**
    * Moves on to the next answer.
@@ -52,22 +71,24 @@ final class LostServers {
     }
     Map<Integer, List<Loss>> earlier = byZone;
     byZone = new HashMap<>();
+    answers++;
     Map<String, Loss> displaced = new HashMap<>();
     earlier.forEach(
         (number, losses) -> {
           Zone zone = listed.containsKey(number) ? listed.get(number) : versions.apply(number);
           BitSet unplaced = missing.get(zone);
-          for (Loss loss : losses) {
+          for (Loss shared : losses) {
+            Loss loss = shared.at(shared.zone(), (BitSet) shared.positions().clone());
             takeDisplaced(loss, zone, displaced);
             if (zone != null && unplaced != null) {
-              carryOver(new Loss(zone, loss.positions(), loss.before()), unplaced);
+              carryOver(loss.at(zone, loss.positions()), unplaced);
             }
           }
         });
     missing.forEach(
         (zone, unplaced) -> {
           placeDisplaced(displaced, zone, unplaced);
-          add(new Loss(zone, unplaced, before.apply(zone)));
+          add(new Loss(zone, unplaced, before.apply(zone), answers));
         });
   }
 
@@ -79,10 +100,6 @@ final class LostServers {
         .filter(loss -> loss.includes(server))
         .findFirst()
         .orElse(null);
-  }
-
-  void clear() {
-    byZone.clear();
   }
 
   /**
@@ -118,7 +135,7 @@ final class LostServers {
       if (origin != null) {
         BitSet position = new BitSet();
         position.set(at);
-        carryOver(new Loss(zone, position, origin.before()), unplaced);
+        carryOver(origin.at(zone, position), unplaced);
       }
     }
   }

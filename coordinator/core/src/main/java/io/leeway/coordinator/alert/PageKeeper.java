@@ -70,6 +70,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   private final LongSupplier latestTimeUs;
   private final FailureListener failures;
   private final Map<String, Followed> byQuery = new HashMap<>();
+  private final Absentees.Steps absenteesSteps = new Absentees.Steps();
 
   /** The queries whose rows have changed since they were reviewed. */
   private final Set<String> stale = new LinkedHashSet<>();
@@ -124,7 +125,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       followed =
           new Followed(
               query.sinceUs(),
-              new AlertPages(query.query(), lastReports, turns, gaps, sendersOf(query.id())),
+              new AlertPages(query.query(), lastReports, turns, gaps, sendersOf(query.id()), new Absentees(absenteesSteps)),
               answer);
       byQuery.put(query.id(), followed);
     } else if (answer.timestampUs() < followed.latest.timestampUs()) {

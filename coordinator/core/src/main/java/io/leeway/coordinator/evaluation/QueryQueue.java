@@ -31,6 +31,9 @@ final class QueryQueue {
    */
   private static final int COST_OF_A_TERM = 5;
 
+  /** The queries that read one key of a shared term have most of a turn's work in common. */
+  private static final int COST_OF_A_PICK = 1;
+
   private final BitSet waiting = new BitSet();
   private final BitSet watched = new BitSet();
   private final BitSet tooWide = new BitSet();
@@ -175,6 +178,9 @@ final class QueryQueue {
     Expression expression = query.standing().query().expression();
     boolean isPlain =
         expression.formula() instanceof Formula.Leaf && !expression.terms().get(0).hasKeys();
+    if (!expression.picks().isEmpty()) {
+      return COST_OF_A_PICK;
+    }
     return isPlain ? 1 : COST_OF_A_TERM * query.terms().size();
   }
 

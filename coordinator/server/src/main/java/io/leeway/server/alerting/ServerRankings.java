@@ -60,6 +60,8 @@ final class ServerRankings {
   /** A ranking that was put for one revision of its alert. */
   private record Put(String id, long revision) {}
 
+  private record Look(AlertSnapshot.Entry alert, AlertSnapshot.@Nullable Entry ranking) {}
+
   private final Map<String, Instant> neededAt = new HashMap<>();
   private final Map<Put, Instant> putAt = new HashMap<>();
 
@@ -67,6 +69,9 @@ final class ServerRankings {
    * By alert, the answer by which servers were last named. Coordinators may differ until the next.
    */
   private final Map<String, Long> namedAtUs = new HashMap<>();
+
+  /** By alert, what it and its ranking were when it last had no servers to name. */
+  private final Map<String, Look> namedInFull = new HashMap<>();
 
   /** Returns the results of an alert's count of its servers, by group, if it has one. */
   static Map<Labels, Result> countsOf(StandingQuery alert, AlertSnapshot snapshot) {
@@ -104,6 +109,7 @@ final class ServerRankings {
     putAt.values().removeIf(at -> at.plus(PAUSE).isBefore(now));
     neededAt.keySet().retainAll(snapshot.rankings().keySet());
     namedAtUs.keySet().retainAll(snapshot.alerts().keySet());
+    namedInFull.keySet().retainAll(snapshot.alerts().keySet());
     if (snapshot.problem() != null) {
       return List.of();
     }
@@ -119,6 +125,8 @@ final class ServerRankings {
               .ifPresent(changes::add);
         }
         name(alert, snapshot).ifPresent(changes::add);
+      } else {
+        namedInFull.remove(query.id());
       }
     }
     for (String alert : snapshot.pagingElsewhere()) {
@@ -135,7 +143,9 @@ final class ServerRankings {
 
   private Optional<Command> name(AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
     StandingQuery query = alert.query();
-    if (Objects.equals(namedAtUs.get(query.id()), alert.answer().timestampUs())) {
+    Look look = new Look(alert, snapshot.rankings().get(idOf(query.id())));
+    if (Objects.equals(namedAtUs.get(query.id()), alert.answer().timestampUs())
+        || look.equals(namedInFull.get(query.id()))) {
       return Optional.empty();
     }
     Map<Labels, Result> results = alert.results();
@@ -160,7 +170,9 @@ final class ServerRankings {
         }
       }
     }
-    if (!rows.isEmpty() && rows.size() < MAX_ROWS_PER_WRITE) {
+    if (rows.isEmpty()) {
+      namedInFull.put(query.id(), look);
+    } else if (rows.size() < MAX_ROWS_PER_WRITE) {
       namedAtUs.put(query.id(), alert.answer().timestampUs());
     }
     return rows.isEmpty() ? Optional.empty() : Optional.of(new PageChange.NameServers(rows));
@@ -210,10 +222,9 @@ final class ServerRankings {
     if (registered == null) {
       return Map.of();
     }
-    String text = registered.query().query().toString();
     boolean isCurrent =
         registered.query().revision() > alert.revision()
-            || derive.apply(alert.query()).map(Query::toString).filter(text::equals).isPresent();
+            || derive.apply(alert.query()).map(Query::toString).equals(Optional.of(registered.query().query().toString()));
     return isCurrent ? registered.results() : Map.of();
   }
 
