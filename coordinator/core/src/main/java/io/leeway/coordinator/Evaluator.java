@@ -25,6 +25,7 @@ import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RecordedOutliers;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.SummaryParcel;
 import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.load.BusyTime;
@@ -126,6 +127,7 @@ final class Evaluator implements StateMachine {
   private final Front front;
   private final Progress steps;
   private final BusyTime busy = new BusyTime();
+  private final SummaryParcel.Unpacker unpacker = new SummaryParcel.Unpacker();
   private final CatalogReplica replica;
   private final RecordedOutliers recordedOutliers;
   private final OutlierRegistry outliers;
@@ -234,8 +236,8 @@ final class Evaluator implements StateMachine {
     }
   }
 
-  void onPartial(String sender, Partial partial) {
-    rounds.onPartial(sender, partial, wallClock.read());
+  void onPartial(String sender, Partial withoutRows, SummaryParcel rows) {
+    rounds.onPartial(sender, withoutRows.with(unpacker.unpack(rows)), wallClock.read());
   }
 
   void onEvidence(String sender, Frame frame, boolean sharesHistory) {

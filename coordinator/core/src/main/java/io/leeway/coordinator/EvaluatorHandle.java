@@ -4,6 +4,7 @@ import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.admission.TimeBudget.Measurement;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.evidence.SummaryParcel;
 import io.leeway.coordinator.frame.CoordinatorFrames;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -53,6 +54,7 @@ final class EvaluatorHandle {
   private final Listener listener;
   private final Mailbox own;
   private final int lot;
+  private final SummaryParcel.Packer packer = new SummaryParcel.Packer();
   private final EvaluatorThread thread;
 
   private Duties duties = Duties.NONE;
@@ -80,6 +82,10 @@ final class EvaluatorHandle {
     this.listener = listener;
     Evaluator.Front front = new ToCoordinator();
     thread.begin(steps -> maker.apply(front, steps));
+  }
+
+  SummaryParcel.Packer packer() {
+    return packer;
   }
 
   int lot() {

@@ -9,6 +9,7 @@ import io.leeway.catalog.state.HistoryId;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.Summaries;
+import io.leeway.coordinator.evidence.SummaryParcel;
 import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.thread.Threads;
 import io.leeway.link.Frame;
@@ -21,10 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,9 +148,12 @@ final class Evaluators {
     byte[] zones = encode(partial.with(new Summaries()));
     for (EvaluatorHandle reader : running) {
       int bit = 1 << reader.lot();
-      Summaries rows = summaries.detach(row -> (lots[row] & bit) != 0);
-      if (partial.first() || !partial.zones().isEmpty() || rows.size() > 0) {
-        reader.post(evaluator -> evaluator.onPartial(sender, ((Partial) decode(zones)).with(rows)));
+      IntPredicate isOfLot = row -> (lots[row] & bit) != 0;
+      if (partial.first()
+          || !partial.zones().isEmpty()
+          || IntStream.range(0, lots.length).anyMatch(isOfLot)) {
+        SummaryParcel rows = reader.packer().pack(sender, summaries, isOfLot);
+        reader.post(evaluator -> evaluator.onPartial(sender, (Partial) decode(zones), rows));
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.alert;
 
-import java.util.IdentityHashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,6 +12,7 @@ import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -108,7 +108,9 @@ final class Absentees {
     }
     Zone home = zoneOf(server, roster, catalog);
     if (home == null || home.isOfUnenrolled()) {
-      return followed == null || followed.lost().find(server, null) != null ? null : LastValue.NOTHING;
+      return followed == null || followed.lost().find(server, null) != null
+          ? null
+          : LastValue.NOTHING;
     }
     Function<Zone, Question> question = origin.question();
     long key = question.apply(home).key();

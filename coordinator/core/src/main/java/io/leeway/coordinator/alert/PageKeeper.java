@@ -125,7 +125,13 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       followed =
           new Followed(
               query.sinceUs(),
-              new AlertPages(query.query(), lastReports, turns, gaps, sendersOf(query.id()), new Absentees(absenteesSteps)),
+              new AlertPages(
+                  query.query(),
+                  lastReports,
+                  turns,
+                  gaps,
+                  sendersOf(query.id()),
+                  new Absentees(absenteesSteps)),
               answer);
       byQuery.put(query.id(), followed);
     } else if (answer.timestampUs() < followed.latest.timestampUs()) {

@@ -224,7 +224,10 @@ final class ServerRankings {
     }
     boolean isCurrent =
         registered.query().revision() > alert.revision()
-            || derive.apply(alert.query()).map(Query::toString).equals(Optional.of(registered.query().query().toString()));
+            || derive
+                .apply(alert.query())
+                .map(Query::toString)
+                .equals(Optional.of(registered.query().query().toString()));
     return isCurrent ? registered.results() : Map.of();
   }
 
