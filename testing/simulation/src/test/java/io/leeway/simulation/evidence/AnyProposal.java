@@ -41,6 +41,7 @@ import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.InstantReports;
 import io.leeway.relay.evidence.TrueTallies;
@@ -215,7 +216,11 @@ public final class AnyProposal implements Runnable {
     TrueTallies truth = relay.tally(reports, listings);
     Presence presence = reports.presence(new BitSet(), random.nextBoolean());
     Digest digest = relay.digest(truth, presence, new WildProposal(random, truth, layout), 0);
-    instant.evidence().add(coordinator.apply((Digest) overWire(digest)));
+    try {
+      instant.evidence().add(coordinator.apply((Digest) overWire(digest)));
+    } catch (MalformedMessageException e) {
+      throw new Violation(this, "a checked digest is refused: " + e.getMessage());
+    }
     count(digest, truth.numbers());
     instants.forEach(this::check);
   }
