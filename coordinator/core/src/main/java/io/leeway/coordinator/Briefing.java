@@ -67,10 +67,10 @@ final class Briefing {
   }
 
   /** Has them do what follows a beat, and renews the waits that their next round begins with. */
-  void onBeatClosed(long beatUs, boolean isPlanned, Supplier<Stream<String>> watched) {
+  void onBeatClosed(long beatUs, Supplier<Stream<String>> watched) {
     if (!evaluators.running().isEmpty()) {
       List<String> ids = watched.get().toList();
-      evaluators.post(evaluator -> evaluator.onBeatClosed(beatUs, isPlanned, ids));
+      evaluators.post(evaluator -> evaluator.onBeatClosed(beatUs, ids));
       timedBeatUs = Long.MIN_VALUE;
     }
   }

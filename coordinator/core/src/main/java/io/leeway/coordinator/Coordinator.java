@@ -489,12 +489,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
     maintainedBeatUs = beatUs;
 
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
-    boolean isPlanned = !shedding.isBehind() || PlanningTimes.isFullyPlanned(beatUs, timetable());
-    if (isPlanned) {
-      planner.onBeatClosed(beatUs);
-    }
+    planner.onBeatClosed(beatUs);
     lastReports.onBeatClosed(beatUs, replica.catalog().placement());
-    briefing.onBeatClosed(beatUs, isPlanned, latestAnswers::watchedQueries);
+    briefing.onBeatClosed(beatUs, latestAnswers::watchedQueries);
     sharing.onBeatClosed(beatUs, replica.catalog(), now);
     if (health.mayWrite()) {
       profiles.onBeatClosed(

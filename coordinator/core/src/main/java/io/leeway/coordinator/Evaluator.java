@@ -261,12 +261,10 @@ final class Evaluator implements StateMachine {
   }
 
   /** Follows the coordinator, which has closed a beat and names the queries that clients watch. */
-  void onBeatClosed(long beatUs, boolean isPlanned, List<String> nowWatched) {
+  void onBeatClosed(long beatUs, List<String> nowWatched) {
     watched = nowWatched;
     registry.time().onBeatClosed(beatUs / timetable().beatUs());
-    if (isPlanned) {
-      planner.onBeatClosed(beatUs);
-    }
+    planner.onBeatClosed(beatUs);
     lastReports.onBeatClosed(beatUs, replica.catalog().placement());
   }
 

@@ -31,14 +31,24 @@ public final class PlanningTimes {
   /** In a cell's noise, the weight of a move falls by a factor of e in this time. */
   public static final long NOISE_MEMORY_US = 90_000_000;
 
+  /** A term that is no sum is planned, and a layout is swept, at least once in so many beats. */
+  public static final int BEATS_PER_REVIEW = 6;
+
   /** Sums are most of the work, and their noise changes slowly. */
-  public static final int BEATS_PER_FULL_PLAN = 6;
+  public static final int BEATS_PER_TURN = 6;
 
   private PlanningTimes() {}
 
-  /** Returns whether every coordinator plans all its sums after a beat. */
-  public static boolean isFullyPlanned(long beatUs, Timetable timetable) {
-    return Math.floorDiv(beatUs, timetable.beatUs()) % BEATS_PER_FULL_PLAN == 0;
+  /**
+   * Returns whether some sums have a <i>turn</i>, at which every coordinator plans them, after one
+   * beat and by another.
+   *
+   * @param hash is any number that these sums share, and spreads the turns over the beats
+   */
+  public static boolean hasTurnBetween(long afterUs, long byUs, long hash, Timetable timetable) {
+    int phase = Math.floorMod(hash, BEATS_PER_TURN);
+    return Math.floorDiv(Math.floorDiv(afterUs, timetable.beatUs()) + phase, BEATS_PER_TURN)
+        != Math.floorDiv(Math.floorDiv(byUs, timetable.beatUs()) + phase, BEATS_PER_TURN);
   }
 
   static void check(long beatUs) {

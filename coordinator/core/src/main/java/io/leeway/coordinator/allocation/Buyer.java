@@ -40,8 +40,8 @@ public final class Buyer {
   /** Its place in the arrays of the last market that it entered. */
   int place;
 
-  /** How much the rest of its group lowered the worth of its slack, in the last full plan. */
-  float crowding;
+  /** What it adds to its group's {@linkplain ReportedGroup#restlessness restlessness}. */
+  float restlessness;
 
   double noise;
   double slack;
@@ -68,7 +68,6 @@ public final class Buyer {
   /** Returns one that goes on from here for another subject. */
   Buyer copy() {
     Buyer copy = new Buyer(reportedAtUs);
-    copy.crowding = crowding;
     copy.noise = noise;
     copy.slack = slack;
     copy.magnitude = magnitude;

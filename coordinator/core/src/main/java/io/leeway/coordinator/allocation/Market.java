@@ -34,9 +34,11 @@ final class Market {
   private static final double LOWEST_PRICE_SHARE = 1e-3;
 
   private final List<Buyer> buyers = new ArrayList<>();
-  private final Long2IntOpenHashMap groupNumbers = new Long2IntOpenHashMap();
-  private boolean hasEveryBuyer;
+
+  // By group. Some of a group's restlessness is that of buyers which are not in this plan.
+  private final List<ReportedGroup> reportedGroups = new ArrayList<>();
   private double[] restlessnessOfGroups = {};
+  private double[] restlessnessOfAbsent = {};
 
   // By buyer.
   private int[] groups = {};
@@ -44,7 +46,6 @@ final class Market {
   private double[] noises = {};
   private double[] caps = {};
   private double[] restlessness = {};
-  private double[] leastCrowding = {};
   private double[] scratch = {};
 
   // By budget.
@@ -60,11 +61,10 @@ final class Market {
   private int[] stakeBudgets = {};
   private double[] widths = {};
 
-  /** Begins a plan, which is of all sums or of only some. */
-  void clear(boolean isOfAllSums) {
-    hasEveryBuyer = isOfAllSums;
+  /** Begins a plan of some sums. */
+  void clear() {
     buyers.clear();
-    groupNumbers.clear();
+    reportedGroups.clear();
     budgets = 0;
     stakes = 0;
   }
@@ -85,18 +85,22 @@ final class Market {
     return buyer.place < buyers.size() && buyers.get(buyer.place) == buyer;
   }
 
-  /**
-   * Adds a buyer whose noise is known.
-   *
-   * @param group the same number for the subjects that are reported together
-   */
-  void add(Buyer buyer, long group, double mostSlack) {
+  /** Adds a buyer whose noise is known. */
+  void add(Buyer buyer, ReportedGroup group, double mostSlack) {
     buyer.place = buyers.size();
     buyers.add(buyer);
     groups = IntArrays.grow(groups, buyers.size());
     caps = DoubleArrays.grow(caps, buyers.size());
-    groupNumbers.putIfAbsent(group, groupNumbers.size());
-    groups[buyer.place] = groupNumbers.get(group);
+    if (group.place >= reportedGroups.size() || reportedGroups.get(group.place) != group) {
+      group.place = reportedGroups.size();
+      reportedGroups.add(group);
+      restlessnessOfAbsent = DoubleArrays.grow(restlessnessOfAbsent, reportedGroups.size());
+    }
+    group.withdraw(buyer);
+    restlessnessOfAbsent[group.place] = group.restlessness();
+    groups[buyer.place] = group.place;
+    noises = DoubleArrays.grow(noises, buyers.size());
+    noises[buyer.place] = buyer.noise;
     caps[buyer.place] = mostSlack;
   }
 
@@ -121,10 +125,8 @@ final class Market {
 
   /** Sets each price to about what it would be if the budget's buyers were in no other. */
   void open() {
-    noises = DoubleArrays.grow(noises, buyers.size());
     restlessness = DoubleArrays.grow(restlessness, buyers.size());
-    leastCrowding = DoubleArrays.grow(leastCrowding, buyers.size());
-    restlessnessOfGroups = DoubleArrays.grow(restlessnessOfGroups, groupNumbers.size());
+    restlessnessOfGroups = DoubleArrays.grow(restlessnessOfGroups, reportedGroups.size());
     prices = DoubleArrays.grow(prices, budgets);
     lowestPrices = DoubleArrays.grow(lowestPrices, budgets);
     double[] budgetsOfBuyers = scratch;
@@ -135,8 +137,7 @@ final class Market {
       budgetsOfBuyers[buyer]++;
     }
     for (int buyer = 0; buyer < buyers.size(); buyer++) {
-      noises[buyer] = Math.max(buyers.get(buyer).noise, LEAST_NOISE_SHARE * caps[buyer]);
-      leastCrowding[buyer] = hasEveryBuyer ? 0 : buyers.get(buyer).crowding;
+      noises[buyer] = Math.max(noises[buyer], LEAST_NOISE_SHARE * caps[buyer]);
     }
     measureRestlessness();
     Arrays.fill(prices, 0, budgets, 0);
@@ -174,8 +175,8 @@ final class Market {
   void close() {
     fit(1);
     fit(LARGEST_STEP);
-    for (int buyer = 0; buyer < buyers.size() && hasEveryBuyer; buyer++) {
-      buyers.get(buyer).crowding = (float) crowdingOf(buyer);
+    for (int buyer = 0; buyer < buyers.size(); buyer++) {
+      reportedGroups.get(groups[buyer]).deposit(buyers.get(buyer), (float) restlessness[buyer]);
     }
   }
 
@@ -207,7 +208,7 @@ final class Market {
   }
 
   private void measureRestlessness() {
-    Arrays.fill(restlessnessOfGroups, 0, groupNumbers.size(), 0);
+    System.arraycopy(restlessnessOfAbsent, 0, restlessnessOfGroups, 0, reportedGroups.size());
     for (int buyer = 0; buyer < buyers.size(); buyer++) {
       restlessness[buyer] = orZero(MarginalSavings.restlessness(slacks[buyer], noises[buyer]));
       restlessnessOfGroups[groups[buyer]] += restlessness[buyer];
@@ -216,7 +217,7 @@ final class Market {
 
   private double crowdingOf(int buyer) {
     double others = restlessnessOfGroups[groups[buyer]] - restlessness[buyer];
-    return Math.max(leastCrowding[buyer], others);
+    return Math.max(0, others);
   }
 
   private double savingOf(int buyer) {

@@ -52,7 +52,7 @@ public final class PlannedSubject {
   private boolean hasNewShape;
   private Subject subject;
   private int members;
-  private long group;
+  private ReportedGroup group;
   private @Nullable Buyer buyer;
   private Rule sent = EXACT;
   private @Nullable Target sentTarget;
@@ -61,7 +61,9 @@ public final class PlannedSubject {
     this.metric = metric;
     this.zone = zone;
     this.number = number;
-    regroup(subject);
+    this.subject = subject;
+    this.members = subject.sources().size();
+    this.group = zone.join(subject.sources());
   }
 
   ZonePlan zone() {
@@ -85,7 +87,7 @@ public final class PlannedSubject {
     return metric;
   }
 
-  public Collection<LiveTerm> terms() {
+  public List<LiveTerm> terms() {
     return terms;
   }
 
@@ -128,6 +130,9 @@ public final class PlannedSubject {
   }
 
   private void setBuyer(@Nullable Buyer next) {
+    if (buyer != null && buyer != next) {
+      group.withdraw(buyer);
+    }
     buyer = next;
     zone.setBuyer(this, next);
     if (next != null && shape != null) {
@@ -141,8 +146,7 @@ public final class PlannedSubject {
     return Buyer.reachPerSlack(slack, growth, leastWeight, centre);
   }
 
-  /** Returns a number that the subjects of its group share, and others seldom have. */
-  long group() {
+  ReportedGroup group() {
     return group;
   }
 
@@ -183,13 +187,22 @@ public final class PlannedSubject {
     }
   }
 
+  /** Takes it out of its group, as it leaves the layout. */
+  void leaveGroup() {
+    if (buyer != null) {
+      group.withdraw(buyer);
+    }
+    zone.leave(subject.sources());
+  }
+
   void regroup(Subject next) {
+    leaveGroup();
     subject = next;
     if (zone.isUntrusted() && shape != null) {
       onShapeChanged();
     }
     members = next.sources().size();
-    group = (long) next.sources().hashCode() << Integer.SIZE | zone.zone().number();
+    group = zone.join(next.sources());
   }
 
   void release(LiveTerm term) {
@@ -199,6 +212,7 @@ public final class PlannedSubject {
       System.arraycopy(rules, index + 1, rules, index, terms.size() - index);
       rules = Arrays.copyOf(rules, terms.size());
       zone.onDemandChanged(this);
+      zone.onQueriesLost(this);
       onTargetChanged();
       onShapeChanged();
     }

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.allocation;
 
+import java.util.function.Predicate;
+import io.leeway.protocol.time.Timetable;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Settings;
@@ -22,7 +25,7 @@ import java.util.List;
  * changed.
  */
 public final class Planner {
-  /** After a zone has come without rules, so many plans in a row are full ones. */
+  /** After a zone has come without rules, so many plans in a row are of all sums. */
   private static final int FULL_PLANS_AT_FIRST = 3;
 
   static final int TERMS_PER_TASK = 200;
@@ -76,48 +79,53 @@ public final class Planner {
     plans.noteEndedSessions();
     plansSinceGain = plans.zonesGained() == zonesGained ? plansSinceGain + 1 : 0;
     zonesGained = plans.zonesGained();
-    boolean isFull =
-        plansSinceGain < FULL_PLANS_AT_FIRST
-            || PlanningTimes.isFullyPlanned(plannedBeatUs, settings.timetable());
+    boolean isFull = plansSinceGain < FULL_PLANS_AT_FIRST;
+    boolean isReview = plansSinceGain % PlanningTimes.BEATS_PER_REVIEW == 0;
+    Timetable timetable = settings.timetable();
+    Predicate<LiveTerm> hasTurn =
+        term -> isFull || term.hasTurnBetween(term.statistics().plannedUs(), plannedBeatUs, timetable);
     if (registry.index().removals() != sweptRemovals) {
       sweptRemovals = registry.index().removals();
       tasks.then(plans.ofTerms()::releaseUnused);
     }
-    if (isFull || registry.version() != sweptVersion) {
+    for (LiveTerm term : registry.takeNewlyLeft()) {
+      plans.ofTerms().of(term).forEach(subject -> subject.zone().onQueriesLost(subject));
+    }
+    if (isReview || registry.version() != sweptVersion) {
       sweptVersion = registry.version();
-      tasks.forEach(plans.all(), ZONES_PER_TASK, zone -> sweep(zone, isFull));
+      tasks.forEach(plans.all(), ZONES_PER_TASK, zone -> sweep(zone, isReview));
     }
     List<SumRules> sums = new ArrayList<>();
     tasks.forEach(
         List.copyOf(registry.terms()),
         TERMS_PER_TASK,
         term -> {
-          if (isDue(term, isFull)) {
+          if (isDue(term, hasTurn)) {
             plan(term, roster, sums);
           }
         });
-    tasks.then(() -> share(sums, isFull, settings.timetable().beatUs()));
+    tasks.then(() -> share(sums, timetable.beatUs()));
     moves.plan(tasks, roster, settings);
     tasks.forEach(plans.all(), ZONES_PER_TASK, plans::send);
   }
 
-  private void sweep(ZonePlan zone, boolean isFull) {
+  private void sweep(ZonePlan zone, boolean isReview) {
     plans.send(zone);
     zone.dropUnused();
-    if (isFull) {
+    if (isReview) {
       zone.recharge();
     }
     plans.send(zone);
   }
 
-  private static boolean isDue(LiveTerm term, boolean isFull) {
+  private static boolean isDue(LiveTerm term, Predicate<LiveTerm> hasTurn) {
     TermStatistics statistics = term.statistics();
     if (statistics.latest() == null || term.isUnused() || term.isShed()) {
       return false;
     }
     return statistics.needsPlan()
         || (term.combination() == Combination.SUM
-            ? isFull || term.hasUnwatchedLeader()
+            ? hasTurn.test(term) || term.hasUnwatchedLeader()
             : statistics.hasUnplannedNews());
   }
 
@@ -149,10 +157,10 @@ public final class Planner {
     }
   }
 
-  private void share(List<SumRules> sums, boolean isFull, long beatUs) {
-    market.clear(isFull);
+  private void share(List<SumRules> sums, long beatUs) {
+    market.clear();
     tasks.forEach(
-        sums, TERMS_PER_TASK, sum -> sum.enter(market, index, isFull, plannedBeatUs, beatUs));
+        sums, TERMS_PER_TASK, sum -> sum.enter(market, index, plannedBeatUs, beatUs));
     tasks.then(market::shareEqually);
     if (allocator == Allocator.PRICED) {
       tasks.then(market::open);

@@ -96,7 +96,7 @@ final class SumRules {
   }
 
   /** Adds its budgets to a market, and the stakes that its subjects have in them. */
-  void enter(Market market, RowIndex index, boolean isFull, long nowUs, long beatUs) {
+  void enter(Market market, RowIndex index, long nowUs, long beatUs) {
     findBudgets();
     if (allowed.isEmpty()) {
       return;
@@ -113,7 +113,7 @@ final class SumRules {
           market.add(
               buyer,
               subject.group(),
-              isFull ? Double.MAX_VALUE : mostSlackOf(subject, buyer, nowUs));
+              mostSlackOf(subject, buyer, nowUs));
         }
         if (!isRelative) {
           buyer.forbidRelativeSlack();
@@ -136,11 +136,16 @@ final class SumRules {
     }
   }
 
-  /** A subject may not grow while a sum that shares it is not there to keep its own budgets. */
+  /** A subject may not grow while a sum that shares it has budgets, and is not there to keep them. */
   private static double mostSlackOf(PlannedSubject subject, Buyer buyer, long nowUs) {
-    boolean areAllThere =
-        subject.terms().stream().allMatch(term -> term.statistics().plannedUs() == nowUs);
-    return areAllThere || buyer.slack == 0 ? Double.MAX_VALUE : buyer.slack;
+    List<LiveTerm> sharers = subject.terms();
+    for (int index = 0; index < sharers.size() && buyer.slack > 0; index++) {
+      TermStatistics other = sharers.get(index).statistics();
+      if (other.plannedUs() != nowUs && other.latest() != null && !sharers.get(index).isShed()) {
+        return buyer.slack;
+      }
+    }
+    return Double.MAX_VALUE;
   }
 
   private Rule commonShape() {

@@ -61,6 +61,7 @@ public final class ZonePlan {
   private final Map<LiveTerm, PlannedSubject> byTerm = new HashMap<>();
   private final List<@Nullable PlannedSubject> byNumber = new ArrayList<>();
   private final BitSet numbers = new BitSet();
+  private final Map<Positions, ReportedGroup> groups = new HashMap<>();
 
   /** By number, the buyers of the subjects that have them, which each digest reaches directly. */
   private @Nullable Buyer[] buyers = {};
@@ -87,6 +88,9 @@ public final class ZonePlan {
 
   /** The numbers of the subjects that are charged to questions. */
   private final BitSet ofQuestions = new BitSet();
+
+  /** The numbers of the subjects that may be charged to a token which no longer needs them. */
+  private final BitSet toRecharge = new BitSet();
 
   private final Map<String, Long> membersByOwner = new HashMap<>();
 
@@ -241,6 +245,8 @@ public final class ZonePlan {
       addedSinceUs = Math.min(addedSinceUs, term.sinceUs());
     } else if (planned != null) {
       promote(planned, term);
+      // The term may only be polled, and so never be taken off the subject.
+      toRecharge.set(planned.number());
     }
     return planned;
   }
@@ -280,9 +286,12 @@ public final class ZonePlan {
     }
   }
 
-  /** Charges each subject to the tokens that need it now. */
+  /** Charges each subject that has lost a query to the tokens that need it now. */
   void recharge() {
-    for (PlannedSubject planned : byNumber) {
+    int[] stale = toRecharge.stream().toArray();
+    toRecharge.clear();
+    for (int number : stale) {
+      PlannedSubject planned = byNumber.get(number);
       if (planned != null) {
         String heir = heirOf(planned);
         if (heir != null) {
@@ -403,6 +412,7 @@ public final class ZonePlan {
     if (planned.metric() >= 0) {
       unindex(planned);
     }
+    planned.leaveGroup();
     setBuyer(planned, null);
     byNumber.set(planned.number(), null);
     numbers.clear(planned.number());
@@ -466,6 +476,20 @@ public final class ZonePlan {
   /** Adds to the next plan any change in what the servers in maintenance are to evaluate. */
   void planWarmups(Supplier<Set<Expression>> queriesLookingBack) {
     warmups.follow(zone, queriesLookingBack);
+  }
+
+  ReportedGroup join(Positions sources) {
+    ReportedGroup group = groups.computeIfAbsent(sources, first -> new ReportedGroup());
+    group.subjects++;
+    return group;
+  }
+
+  void leave(Positions sources) {
+    groups.computeIfPresent(sources, (same, group) -> --group.subjects == 0 ? null : group);
+  }
+
+  void onQueriesLost(PlannedSubject subject) {
+    toRecharge.set(subject.number());
   }
 
   void setBuyer(PlannedSubject subject, @Nullable Buyer buyer) {

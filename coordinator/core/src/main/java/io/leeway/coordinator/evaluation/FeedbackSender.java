@@ -123,14 +123,14 @@ final class FeedbackSender {
   }
 
   /**
-   * A sum's feedback goes a beat ahead of a full plan, which a peer may begin before any more
+   * A sum's feedback goes a beat ahead of its turn, which a peer may begin before any more
    * comes.
    */
   private boolean canWait(LiveTerm term, int peers) {
     Timetable timetable = context.catalog().settings().timetable();
     boolean isDue =
         term.combination() == Combination.SUM
-            ? PlanningTimes.isFullyPlanned(instantUs + timetable.beatUs(), timetable)
+            ? term.hasTurnBetween(instantUs, instantUs + timetable.beatUs(), timetable)
                 || term.hasUnwatchedLeader()
             : term.statistics().hasNewsOf(instantUs);
     return !isDue

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.protocol.time.PlanningTimes;
+import io.leeway.protocol.time.Timetable;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Assumption;
@@ -57,6 +60,7 @@ public class ResolvedTerm {
   private final String name;
   private final Subjects subjects;
   private final Question question;
+  private final long questionKey;
   private final KeyValidator keys;
   private final List<String> metricNames;
   private final boolean ranksGauge;
@@ -105,6 +109,7 @@ public class ResolvedTerm {
     this.membership = membership;
     this.subjects = new Subjects(term);
     this.question = subjects.question();
+    this.questionKey = question.key();
     this.ofSeries =
         term.isOfGauge() ? requireNonNull(Specialiser.of(term, List.of())) : term.expression();
     this.keys = new KeyValidator(ofSeries);
@@ -176,6 +181,14 @@ public class ResolvedTerm {
   /** Returns what relays are asked of the members that have all that it names. */
   public final Question question() {
     return question;
+  }
+
+  /**
+   * Returns whether it is a sum's turn to be planned after one beat and by another. Sums that may
+   * share subjects ask the same question, and so have their turns together.
+   */
+  public final boolean hasTurnBetween(long afterUs, long byUs, Timetable timetable) {
+    return PlanningTimes.hasTurnBetween(afterUs, byUs, questionKey, timetable);
   }
 
   /** Returns what a zone's relay is asked about some of its members. */

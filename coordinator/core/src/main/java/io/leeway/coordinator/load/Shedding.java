@@ -91,11 +91,6 @@ public final class Shedding {
     return registry.isShedding();
   }
 
-  /** Returns whether queries are shed and time is still short, so that other work should wait. */
-  public boolean isBehind() {
-    return registry.isShedding() && own.isStrained();
-  }
-
   /** Returns what a peer on a new link must be told. */
   public Stream<Frame> greeting() {
     return ranks.own().equals(WatchedQueries.NONE) ? Stream.empty() : Stream.of(ranks.own());

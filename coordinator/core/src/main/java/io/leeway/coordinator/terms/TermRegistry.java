@@ -47,6 +47,7 @@ public final class TermRegistry {
   private final BitSet shed = new BitSet();
   private final TermIndex<LiveTerm> index;
   private final Set<LiveTerm> newlyShared = new LinkedHashSet<>();
+  private final Set<LiveTerm> newlyLeft = new LinkedHashSet<>();
   private final Set<LiveTerm> shedOrResumed = new LinkedHashSet<>();
   private final Set<LiveQuery> grouped = new LinkedHashSet<>();
   private final SortedMap<String, StandingQuery> frequent = new TreeMap<>();
@@ -241,6 +242,7 @@ public final class TermRegistry {
     LiveQuery query = queries.get(standing.id());
     if (query != null && query.standing().query().asksTheSameAs(standing.query())) {
       query.revise(standing);
+      newlyLeft.addAll(query.terms());
       followBudget(query);
     } else {
       LiveQuery old = query;
@@ -308,9 +310,20 @@ public final class TermRegistry {
     return taken;
   }
 
+  /**
+   * Returns the terms in use that a query has given up since the last call, or whose query has been
+   * revised and so may be another token's.
+   */
+  public List<LiveTerm> takeNewlyLeft() {
+    List<LiveTerm> taken = List.copyOf(newlyLeft);
+    newlyLeft.clear();
+    return taken;
+  }
+
   void release(LiveTerm term, LiveGroup user) {
     groupChanges++;
     term.leave(user);
+    newlyLeft.add(term);
     reviewShedding(term);
     closeIfUnused(term);
   }
@@ -339,6 +352,8 @@ public final class TermRegistry {
       terms.remove(term.term());
       byKey.remove(term.key());
       newlyShared.remove(term);
+      newlyLeft.remove(term);
+      shedOrResumed.remove(term);
       index.remove(term);
       scanner.release(term.membership());
       version++;

@@ -69,7 +69,7 @@ public final class TermStatistics {
 
   /* These are of the last result that was news, and of the middles of the pivots until then. */
   private long newsUs = Long.MIN_VALUE;
-  private int beatsSinceNews = PlanningTimes.BEATS_PER_FULL_PLAN;
+  private int beatsSinceNews = PlanningTimes.BEATS_PER_REVIEW;
   private double lowestKnown;
   private double highestKnown;
 
@@ -168,7 +168,7 @@ public final class TermStatistics {
    * Returns whether the last news is old, or had a pivot where there is none now or the reverse.
    */
   boolean isNewsOutOfDate() {
-    return beatsSinceNews >= PlanningTimes.BEATS_PER_FULL_PLAN
+    return beatsSinceNews >= PlanningTimes.BEATS_PER_REVIEW
         || (beats == 0) != (lowestKnown > highestKnown);
   }
 
@@ -272,7 +272,7 @@ public final class TermStatistics {
   }
 
   /**
-   * Returns whether it cannot wait for the next full plan, because it is new, revised or was too
+   * Returns whether it cannot wait for its next turn, because it is new, revised or was too
    * wide.
    */
   public boolean needsPlan() {
@@ -325,7 +325,7 @@ public final class TermStatistics {
   public void onWidth(long beatUs, boolean fitted, double shareOfAllowed) {
     if (beatUs > measuredUs) {
       boolean wasTold = toldUs == measuredUs;
-      untoldBeats = wasTold ? 0 : Math.min(untoldBeats + 1, PlanningTimes.BEATS_PER_FULL_PLAN);
+      untoldBeats = wasTold ? 0 : Math.min(untoldBeats + 1, PlanningTimes.BEATS_PER_TURN);
       untoldWidest = wasTold ? 0 : (float) Math.max(untoldWidest, latestWidth.shareOfAllowed());
       measuredUs = beatUs;
       latestWidth = new Width(fitted, shareOfAllowed);

@@ -85,11 +85,30 @@ class MarketTest {
   @Test
   void slackGoesToTheGroupThatItCanKeepSilent() {
     Buyer alone = cell(1);
-    Buyer crowded = cellOfGroup(-1, 1);
+    ReportedGroup group = new ReportedGroup();
+    Buyer crowded = cellOfGroup(group, 1);
     budget(4, alone, crowded);
     for (int other = 0; other < 3; other++) {
-      budget(0.1, cellOfGroup(-1, 1));
+      budget(0.1, cellOfGroup(group, 1));
     }
+
+    share();
+
+    assertThat(alone.slack).isGreaterThan(1.5 * crowded.slack);
+  }
+
+  @Test
+  void aGroupIsCrowdedBySumsThatHadTheirTurnEarlier() {
+    ReportedGroup group = new ReportedGroup();
+    for (int other = 0; other < 3; other++) {
+      budget(0.1, cellOfGroup(group, 1));
+    }
+    share();
+    market.clear();
+    cells.clear();
+    Buyer alone = cell(1);
+    Buyer crowded = cellOfGroup(group, 1);
+    budget(4, alone, crowded);
 
     share();
 
@@ -115,10 +134,10 @@ class MarketTest {
   }
 
   private Buyer cell(double noise) {
-    return cellOfGroup(cells.size(), noise);
+    return cellOfGroup(new ReportedGroup(), noise);
   }
 
-  private Buyer cellOfGroup(long group, double noise) {
+  private Buyer cellOfGroup(ReportedGroup group, double noise) {
     Buyer cell = new Buyer(0);
     cell.noise = noise;
     cells.add(cell);

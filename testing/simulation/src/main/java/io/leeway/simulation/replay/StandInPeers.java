@@ -264,15 +264,13 @@ final class StandInPeers {
       BitSet realZones = zonesOf(real);
       BitSet all = new BitSet();
       all.set(0, roster.zones().size());
-      boolean areSumsDue =
-          PlanningTimes.isFullyPlanned(beatUs + Timetable.DEFAULT.beatUs(), Timetable.DEFAULT);
       Summaries results = new Summaries();
       for (ResolvedTerm term : atHome) {
         MemberSet members = term.resolveMembers(roster);
         int there = members.membersIn(realZones);
         boolean isDue =
             term.combination() == Combination.SUM
-                ? areSumsDue
+                ? term.hasTurnBetween(beatUs, beatUs + Timetable.DEFAULT.beatUs(), Timetable.DEFAULT)
                 : random.nextInt(BEATS_PER_NEWS) == 0;
         if (there > 0 && there < members.members() && (told.add(term) || isDue)) {
           results.add(term.key(), rest.summarise(term.term(), members.members(), all), Float.NaN);

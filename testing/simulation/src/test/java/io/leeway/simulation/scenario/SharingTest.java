@@ -90,7 +90,7 @@ class SharingTest {
     idle.request(api -> api.keepAnswering(Set.of("all")));
     scene.run(3 * BEAT_US);
 
-    List<Told> told = scene.run(2 * PlanningTimes.BEATS_PER_FULL_PLAN * BEAT_US);
+    List<Told> told = scene.run(2 * PlanningTimes.BEATS_PER_TURN * BEAT_US);
     assertThat(answerers(told, "all")).containsExactly(idle);
     assertThat(answersTo("all", told)).allMatch(answer -> answer.status() == Status.BOUNDED);
     assertThat(idle.coordinatorApi().queriesAtHome()).isEmpty();
@@ -231,7 +231,7 @@ class SharingTest {
               }
             });
 
-    scene.run(3 * PlanningTimes.BEATS_PER_FULL_PLAN * BEAT_US);
+    scene.run(3 * PlanningTimes.BEATS_PER_TURN * BEAT_US);
 
     assertThat(instants).hasSize(3);
   }
