@@ -274,7 +274,7 @@ public final class Catalog {
         return "the regular expressions cost too much for a label with so many values; shorten them, list the values as a|b|c, or give those sources a label";
       }
     }
-    if (expression.isGrouped() && new Grouping(expression, scanner).findGroups(roster).isEmpty()) {
+    if (expression.isGrouped() && new Grouping(expression, scanner).areTooManyIn(roster)) {
       return "by (%s) makes more than %d groups; select fewer members, or use topk"
           .formatted(String.join(", ", expression.by()), Grouping.MAX_GROUPS);
     }

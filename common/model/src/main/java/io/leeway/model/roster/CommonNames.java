@@ -1,5 +1,7 @@
 package io.leeway.model.roster;
 
+import io.leeway.model.query.Matcher;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.query.Term;
@@ -18,11 +20,13 @@ public final class CommonNames {
   private boolean hasServers;
   private boolean hasOpenServers;
   private boolean hasInputs;
+  private boolean lacksInputs;
 
   static CommonNames of(Member member) {
     CommonNames names = new CommonNames();
     names.hasServers = true;
     names.hasInputs = member.metrics().inputs();
+    names.lacksInputs = !names.hasInputs;
     names.hasOpenServers = member.metrics().open();
     names.gauges.addAll(member.metrics().names());
     names.gaugesOfAny.addAll(names.gauges);
@@ -48,6 +52,12 @@ public final class CommonNames {
         || (hasServers && metric.equals(MemberMetrics.SERIES));
   }
 
+  /** Returns whether each of the servers would pass a test, if it lacked the test's label. */
+  boolean allPassWithout(Matcher matcher) {
+    return (!hasInputs || matcher.acceptsAbsent(true))
+        && (!lacksInputs || matcher.acceptsAbsent(false));
+  }
+
   boolean anyDeclares(String gauge) {
     return gaugesOfAny.contains(gauge);
   }
@@ -62,6 +72,7 @@ public final class CommonNames {
 
   private void narrowTo(CommonNames other) {
     hasInputs |= other.hasInputs;
+    lacksInputs |= other.lacksInputs;
     hasOpenServers |= other.hasOpenServers;
     gaugesOfAny.addAll(other.gaugesOfAny);
     if (hasServers) {

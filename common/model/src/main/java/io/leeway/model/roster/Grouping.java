@@ -55,6 +55,20 @@ public final class Grouping {
     return Optional.ofNullable(counts).map(all -> all.keySet().stream().sorted(BY_VALUES).toList());
   }
 
+  /** Returns whether there are too many groups. It looks at no member if there cannot be. */
+  public boolean areTooManyIn(Roster roster) {
+    long members = 0;
+    for (Term term : termsToCount()) {
+      members += scanner.findMembers(term, roster).members();
+    }
+    long most = 1;
+    for (String label : members > MAX_GROUPS ? expression.by() : List.<String>of()) {
+      // Members that lack the label may be in two groups, of which only one has it.
+      most = Math.min(members, most * (1 + scanner.mostValuesOf(label, roster)));
+    }
+    return most > MAX_GROUPS && findGroups(roster).isEmpty();
+  }
+
   /** Stops once there are too many groups. */
   private Map<SortedMap<String, String>, Integer> count(Roster roster) {
     Map<SortedMap<String, String>, Integer> found = new HashMap<>();

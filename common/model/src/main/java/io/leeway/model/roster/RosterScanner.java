@@ -208,7 +208,7 @@ public final class RosterScanner {
             : searched;
     List<Holders> indexed = new ArrayList<>();
     int[] zones = findCandidateZones(selector, indexed);
-    if (!indexed.isEmpty() && indexed.size() == selector.matchers().size()) {
+    if (indexed.size() == selector.matchers().stream().filter(this::mayFailAServer).count()) {
       progress.onStep();
       return new MemberSet(countInAll(selector, zones, indexed), searched);
     }
@@ -224,6 +224,20 @@ public final class RosterScanner {
       progress.onStep();
     }
     return new MemberSet(census.trimmed(), searched);
+  }
+
+  /** A test of a label that no source has is left to their series. */
+  private boolean mayFailAServer(Matcher matcher) {
+    return !(isLeftToSeries(matcher, searched) && searched.commonNames().allPassWithout(matcher));
+  }
+
+  /** Returns at least as many as the values that a label has in a roster, the empty one included. */
+  int mostValuesOf(String label, Roster roster) {
+    if (roster.lacksLabel(label)) {
+      return 1;
+    }
+    searched = roster.version() >= searched.version() ? roster : searched;
+    return searched == roster ? indexOf(label).values() : roster.sources();
   }
 
   private MemberSet move(Selector selector, MemberSet known, Roster roster) {

@@ -1,5 +1,7 @@
 package io.leeway.model.roster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.metric.Metric;
@@ -245,6 +247,10 @@ public final class Zone {
                   counting.set(change.position(), change.joins() && change.countsFor(metric)));
           next.countingByMetric.put(metric, counting);
         });
+    if (changes.size() <= size() / SHARE_THAT_IS_FEW) {
+      byLabel.forEach((label, known) -> next.byLabel.put(label, indexAfter(known, label, changes)));
+      next.byLabel.remove(ABSENT_LABEL);
+    }
     BitSet staying = occupied();
     changes.forEach(change -> staying.clear(change.position()));
     if (changes.stream()
@@ -256,6 +262,20 @@ public final class Zone {
       next.labelNames = labelNames;
       next.commonNames = commonNames;
     }
+  }
+
+  private static Map<String, Positions> indexAfter(
+      Map<String, Positions> before, String label, List<SlotChange> changes) {
+    Map<String, Positions> after = new HashMap<>(before);
+    for (SlotChange change : changes) {
+      after.compute(
+          change.member().label(label),
+          (value, known) -> {
+            Positions now = requireNonNullElse(known, Positions.NONE).after(List.of(change));
+            return now.size() == 0 ? null : now;
+          });
+    }
+    return after;
   }
 
   /** Returns whether another version is known to have the same names of labels and metrics. */
@@ -543,7 +563,7 @@ public final class Zone {
   private boolean isLeftToSeries(Matcher matcher) {
     return matcher.passesAbsent()
         && !labelNames().contains(matcher.label())
-        && matcher.acceptsAbsent(false);
+        && commonNames().allPassWithout(matcher);
   }
 
   private @Nullable Positions passingEquality(Matcher matcher, String value) {

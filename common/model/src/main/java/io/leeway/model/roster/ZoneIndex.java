@@ -101,6 +101,10 @@ final class ZoneIndex {
     return byValue.getOrDefault(value, Holders.NONE);
   }
 
+  int values() {
+    return byValue.size();
+  }
+
   boolean hasOnlyEmptyValue() {
     return byValue.isEmpty() || (byValue.size() == 1 && byValue.containsKey(""));
   }

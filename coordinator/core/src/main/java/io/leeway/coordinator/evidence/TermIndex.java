@@ -1,5 +1,10 @@
 package io.leeway.coordinator.evidence;
 
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
@@ -19,6 +24,13 @@ import org.jspecify.annotations.Nullable;
  * without looking at the others.
  */
 public final class TermIndex<T extends ResolvedTerm> {
+  /** By zone, the numbers of the terms that have members there, as of some roster and terms. */
+  private record ByZone(long rosterVersion, long serial, long removals, List<IntList> numbers) {
+    boolean isOf(Roster roster, long lastSerial, long allRemovals) {
+      return roster.version() == rosterVersion && lastSerial == serial && allRemovals == removals;
+    }
+  }
+
   private final RosterScanner scanner;
   private final Long2ObjectSortedMap<T> bySerial = new Long2ObjectRBTreeMap<>();
   private final List<@Nullable T> byNumber = new ArrayList<>();
@@ -27,6 +39,7 @@ public final class TermIndex<T extends ResolvedTerm> {
   private long lastSerial;
   private long resolvedSerial;
   private long removals;
+  private @Nullable ByZone byZone;
 
   /** How many parts the last beat had, which the next makes room for. */
   int lastParts;
@@ -81,13 +94,28 @@ public final class TermIndex<T extends ResolvedTerm> {
     if (before.occupied().isEmpty() && roster.zone(after.number()) == after) {
       // Routing a whole zone through every selector takes seconds, for which a coordinator would
       // lose the zone that it has just been given.
-      return new ArrayList<>(bySerial.values());
+      return withMembersIn(after, roster);
     }
     List<T> changed = new ArrayList<>();
     for (MemberSetCache membership : scanner.touchedBetween(before, after)) {
       changed.addAll(byMembership.getOrDefault(membership, List.of()));
     }
     return changed;
+  }
+
+  /** Zones come several at a time, so one pass over the terms serves all those of a roster. */
+  private List<T> withMembersIn(Zone zone, Roster roster) {
+    if (byZone == null || !byZone.isOf(roster, lastSerial, removals)) {
+      IntList[] numbersByZone = new IntList[roster.zones().size()];
+      Arrays.setAll(numbersByZone, number -> new IntArrayList());
+      for (T term : bySerial.values()) {
+        term.resolveMembers(roster).zoneNumbers().forEach((int number) -> numbersByZone[number].add(term.number));
+      }
+      byZone = new ByZone(roster.version(), lastSerial, removals, List.of(numbersByZone));
+    }
+    List<T> found = new ArrayList<>();
+    byZone.numbers().get(zone.number()).forEach((int number) -> found.add(requireNonNull(byNumber.get(number))));
+    return found;
   }
 
   /** Returns null if no term has the number, which may have been another's before. */
