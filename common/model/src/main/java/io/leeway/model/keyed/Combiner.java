@@ -45,6 +45,26 @@ public final class Combiner {
   }
 
   /**
+   * Says, before any value is added, that the result will be written with a listing. The keys of a
+   * sum that are below its window may then be bounded together at once.
+   *
+   * @return the numbers of the keys that the listing wants, or null if they were not needed
+   */
+  public int @Nullable [] expect(Listing listing) {
+    if (combination != Combination.SUM || !(listing.window().lo() > 0)) {
+      return null;
+    }
+    totals.setFloor(listing.window().lo());
+    int[] wanted = new int[listing.wanted().size()];
+    int count = 0;
+    for (Key key : listing.wanted()) {
+      wanted[count] = totals.keys().numberOf(key);
+      totals.slotOf(wanted[count++]);
+    }
+    return wanted;
+  }
+
+  /**
    * Adds all of one server's values.
    *
    * @param server the number of the key that is its id, which only a ranking needs

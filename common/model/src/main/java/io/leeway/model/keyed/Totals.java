@@ -47,6 +47,10 @@ final class Totals {
   private double[] listedHi = {0};
   private long[] listedHolders = {0};
 
+  /** If this is above zero, a key that has no slot yet needs none while it stays below it. */
+  private double floor;
+
+  private final Excesses excesses = new Excesses();
   private int rowsAdded;
   private int size;
 
@@ -60,9 +64,16 @@ final class Totals {
     rowsAdded = 0;
     putOffHi = 0;
     putOffHolders = 0;
+    floor = 0;
+    excesses.clear();
     lo[REST] = 0;
     hi[REST] = 0;
     possibly[REST] = 0;
+  }
+
+  /** Lets the rest stand for keys that have only ceilings, and whose totals are below a value. */
+  void setFloor(double value) {
+    floor = value;
   }
 
   KeyTable keys() {
@@ -141,9 +152,17 @@ final class Totals {
     boolean isPutOff = rest != Rows.ABSENT && rows.lo(rest) == 0 && mayPutOff(restHi);
     rowsAdded++;
     KeyTable from = rows.keys();
+    boolean takesExcesses = isPutOff && floor > 0 && from == keys;
+    if (takesExcesses) {
+      excesses.expect(keys.size());
+    }
     for (int cell = rows.start(row), end = rows.end(row); cell < end; cell++) {
-      int slot = slotOf(from == keys ? rows.key(cell) : keys.numberOf(from, rows.key(cell)));
       int most = Math.max(rows.surely(cell), Math.min(servers, rows.possibly(cell)));
+      if (takesExcesses && most == restHolders && hasOnlyCeilingAbove(rows, cell, restHi)) {
+        excesses.add(rows.key(cell), rows.hi(cell), restHi);
+        continue;
+      }
+      int slot = slotOf(from == keys ? rows.key(cell) : keys.numberOf(from, rows.key(cell)));
       fold(slot, rows.lo(cell), rows.hi(cell), rows.surely(cell), most);
       if (isPutOff && lastListedBy[slot] != rowsAdded) {
         listedHi[slot] = Range.sumAtMost(listedHi[slot], restHi);
@@ -157,6 +176,10 @@ final class Totals {
     } else if (rest != Rows.ABSENT) {
       addToUnlisted(rows.lo(rest), restHi, restHolders);
     }
+  }
+
+  private static boolean hasOnlyCeilingAbove(Rows rows, int cell, double restHi) {
+    return rows.surely(cell) == 0 && rows.lo(cell) == 0 && rows.hi(cell) > restHi;
   }
 
   /** The rounding of a rest that dwarfs the others would widen the keys that it does not bound. */
@@ -182,6 +205,26 @@ final class Totals {
     }
     putOffHi = 0;
     putOffHolders = 0;
+    if (excesses.size() > 0) {
+      addExcesses();
+    }
+  }
+
+  /** Each of these keys has been given the rests of the rows that gave it an excess. */
+  private void addExcesses() {
+    double mostInRest = 0;
+    for (int index = 0; index < excesses.size(); index++) {
+      int key = excesses.key(index);
+      double excess = excesses.of(key);
+      if (hi[REST] + excess >= floor || find(key) != REST) {
+        int slot = slotOf(key);
+        hi[slot] = Range.sumAtLeast(hi[slot], excess);
+      } else {
+        mostInRest = Math.max(mostInRest, excess);
+      }
+    }
+    hi[REST] = Range.sumAtLeast(hi[REST], mostInRest);
+    excesses.clear();
   }
 
   /** Adds the rest of the row that was added last to each key that the row did not list. */

@@ -1,5 +1,9 @@
 package io.leeway.model.keyed;
 
+import java.util.Set;
+import java.util.stream.IntStream;
+import io.leeway.protocol.number.Range;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,6 +52,37 @@ class ShortcutsTest {
   }
 
   @Test
+  void keysThatAreBoundedTogetherAtOnceGiveTheSameListing() {
+    for (int trial = 0; trial < 2_000; trial++) {
+      Range window = new Range(1 + random.nextInt(40), Range.ALL.hi());
+      Listing listing = Listing.of(Integer.MAX_VALUE, Set.of(Key.of("k0")), window);
+      Combiner early = new Combiner(Combination.SUM);
+      Combiner late = new Combiner(Combination.SUM);
+      early.expect(listing);
+      for (int rows = random.nextInt(8); rows >= 0; rows--) {
+        KeyedSummary row = random.nextInt(4) == 0 ? anyRow() : rowOfCeilings();
+        early.add(row);
+        late.add(row);
+      }
+
+      KeyedSummary expected = late.summary(listing);
+      KeyedSummary actual = early.summary(listing);
+      assertThat(actual.listed()).containsExactlyInAnyOrderElementsOf(expected.listed());
+      assertThat(actual.unlisted()).isEqualTo(expected.unlisted());
+    }
+  }
+
+  @Test
+  void aVastRestDoesNotWidenTheKeyThatItsRowLists() {
+    Combiner sum = new Combiner(Combination.SUM);
+    KeyedValue listed = KeyedValue.of(Key.of("k"), 1, 1);
+    sum.add(new KeyedSummary(List.of(listed), new KeyedValue(Key.NONE, 0, 1e30, 0, 1)));
+    sum.add(new KeyedSummary(List.of(), new KeyedValue(Key.NONE, 0, 2, 0, 1)));
+
+    assertThat(sum.uncut().listed()).containsExactly(new KeyedValue(Key.of("k"), 1, 3, 1, 2));
+  }
+
+  @Test
   void aQuantileIsTheSameOnceTheOtherBinsAreJoined() {
     for (int trial = 0; trial < 1_000; trial++) {
       Combiner counts = new Combiner(Combination.DISTRIBUTION);
@@ -60,6 +95,16 @@ class ShortcutsTest {
       assertThat(fewer.size()).isLessThanOrEqualTo(5);
       assertThat(new Distribution(fewer).quantile(q)).isEqualTo(quantile);
     }
+  }
+
+  private KeyedSummary rowOfCeilings() {
+    int holders = 1 + random.nextInt(3);
+    List<KeyedValue> listed =
+        IntStream.range(0, 8)
+            .filter(key -> random.nextBoolean())
+            .mapToObj(key -> new KeyedValue(Key.of("k" + key), 0, random.nextInt(12), 0, holders))
+            .toList();
+    return new KeyedSummary(listed, new KeyedValue(Key.NONE, 0, random.nextInt(4), 0, holders));
   }
 
   private KeyedSummary anyRow() {

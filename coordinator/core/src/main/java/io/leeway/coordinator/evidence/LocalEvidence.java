@@ -323,7 +323,7 @@ public final class LocalEvidence {
     if (isFolded(term)) {
       sharpened.clear(term.number);
     }
-    summariser.begin(term.combination());
+    summariser.begin(term, request.listing());
     boolean hasTotal = isFolded(term) && requireNonNull(parts).addTotal(term.number, summariser);
     forEachPart(
         term,

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import org.jspecify.annotations.Nullable;
+
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.evidence.Summaries.Remarks;
 import io.leeway.link.evidence.Tallies;
@@ -33,6 +35,7 @@ public final class Summariser {
   private final Combiner combiner = new Combiner();
   private final List<Absence> absences = new ArrayList<>();
   private Combination combination = Combination.SUM;
+  private int @Nullable [] wantedKeys;
   private int reporting;
   private long extraSeries;
   private double peak;
@@ -66,6 +69,7 @@ public final class Summariser {
   void begin(Combination how) {
     combination = how;
     combiner.begin(keys, how, Listing.ALL);
+    wantedKeys = null;
     absences.clear();
     reporting = 0;
     extraSeries = 0;
@@ -74,6 +78,14 @@ public final class Summariser {
     sharpWidth = 0;
     reach = Double.NEGATIVE_INFINITY;
     cellsAdded = 0;
+  }
+
+  /** Begins a term that will be {@linkplain #finish finished} with a listing, or else given up. */
+  void begin(ResolvedTerm term, Listing listing) {
+    begin(term.combination());
+    if (term.hasKeys() && !(term.reduction() instanceof HistogramSum)) {
+      wantedKeys = combiner.expect(listing);
+    }
   }
 
   void addAbsent(List<Absence> some) {
@@ -137,7 +149,7 @@ public final class Summariser {
       combiner.write(Listing.ALL, KeyedSummary.MAX_WEIGHT, values, row);
     } else {
       fitBins(listing.window());
-      combiner.write(listing, KeyedSummary.MAX_WEIGHT, values, row);
+      combiner.write(listing, wantedKeys, KeyedSummary.MAX_WEIGHT, values, row);
     }
     // A sharp width is not worth sending if it is under a quarter of the whole width.
     boolean isWorthSending =
