@@ -35,6 +35,10 @@ class Filterer {
     return rule;
   }
 
+  final int countMembers() {
+    return members;
+  }
+
   final boolean namesKeys() {
     return namesKeys;
   }

@@ -46,6 +46,9 @@ public final class Layout {
      * @param index finds the cells of those centres, and must not be turned to another row
      */
     void onRecentred(int number, Rows centres, RowIndex index, Rows values);
+
+    /** Called before a digest of most of the subjects. */
+    default void preload() {}
   }
 
   private final class Entry extends Filterer {
@@ -161,6 +164,9 @@ public final class Layout {
   private long plans;
   private int cells;
   private long steps;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the reads of preload from being left out.
+  private int preloaded;
 
   /** Starts empty, for a zone that has so many slots and sources in them. */
   public Layout(int slots, int sources) {
@@ -342,6 +348,20 @@ public final class Layout {
     return digestsOfTable == 0;
   }
 
+  /** {@linkplain Rows#preload() Preloads} what a digest of most of the subjects will read. */
+  public void preload() {
+    int read = centres.preload() + keys.preload();
+    for (int number = 0; number < size; number++) {
+      Entry entry = entries[number];
+      read += entry == null ? 0 : entry.countMembers() + entry.cells + (entry.wanted == null ? 0 : 1);
+    }
+    for (int number = 0; number < size; number++) {
+      Entry entry = entries[number];
+      read += entry == null || entry.named == null ? 0 : entry.named.preload();
+    }
+    preloaded = read;
+  }
+
   /** Has the relay's next digest start a new dictionary. */
   public void forgetNames() {
     names.forget();
@@ -493,7 +513,7 @@ public final class Layout {
     for (int update = 0; update < updates.size(); update++) {
       Entry entry = entry(updates.number(update));
       told.set(entry.groupNumber);
-      addsZone &= entry.members.size() != sources;
+      addsZone &= entry.countMembers() != sources;
     }
     return told.cardinality() + (addsZone ? 1 : 0);
   }

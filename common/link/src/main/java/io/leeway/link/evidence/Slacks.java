@@ -17,6 +17,10 @@ public final class Slacks {
     private final int[] keys;
     private final Slack[] slacks;
 
+    int preload() {
+      return keys.length + slacks.length;
+    }
+
     Named(Map<Key, Slack> named, KeyTable table) {
       keys = new int[named.size()];
       slacks = new Slack[named.size()];

@@ -66,6 +66,13 @@ public final class Tallies {
     return number >= 0 && number < size ? subjects[number] : null;
   }
 
+  /** {@linkplain Rows#preload() Preloads} a tally, as far as its first cell. */
+  public int preloadFirst(int number) {
+    return number < size
+        ? flags[number] + (subjects[number] == null ? 0 : 1) + values.preloadFirst(number)
+        : 0;
+  }
+
   /** Returns the present sources that have no value, and are left out. */
   public List<UnknownSources> unknown(int number) {
     return odditiesOf(number).unknown;

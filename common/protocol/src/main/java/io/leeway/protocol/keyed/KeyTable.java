@@ -61,6 +61,15 @@ public final class KeyTable {
     return lengths[number];
   }
 
+  /** {@linkplain Rows#preload() Preloads} what translating and weighing its keys will read. */
+  public int preload() {
+    int read = 0;
+    for (int number = 0; number < size; number += 16) {
+      read += hints[number] + lengths[number] + (keys[number] == null ? 0 : 1);
+    }
+    return read;
+  }
+
   int shapeOf(int number) {
     return shapes[number];
   }

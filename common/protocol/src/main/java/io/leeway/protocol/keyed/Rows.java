@@ -22,6 +22,9 @@ public final class Rows {
   /** Compacting gives back the arrays' room if it is more than so many times the cells. */
   private static final long MOST_ROOM_PER_CELL = 4;
 
+  /** So many doubles fill a line of the processor's cache, and twice as many ints. */
+  private static final int DOUBLES_PER_LINE = 8;
+
   private KeyTable keys;
 
   /** For each cell: its lower end and its upper end. */
@@ -111,6 +114,42 @@ public final class Rows {
 
   public int possibly(int cell) {
     return counts[3 * cell + 2];
+  }
+
+  /**
+   * Brings all the rows into the processor's cache. A loop that does nothing but read has many
+   * misses under way at once, where one that works on each cell waits for them in turn.
+   *
+   * @return a number that means nothing, which the caller must keep or the reads may be left out
+   */
+  public int preload() {
+    int read = preload(0, nextCell);
+    for (int at = 0; at < 3 * rows; at += 2 * DOUBLES_PER_LINE) {
+      read += spans[at];
+    }
+    return read;
+  }
+
+  /** Does the same for one row. */
+  public int preload(int row) {
+    return preload(start(row), end(row) + (rest(row) == ABSENT ? 0 : 1));
+  }
+
+  /** Does the same for a row's first cell, with no branch that depends on what is read. */
+  public int preloadFirst(int row) {
+    int cell = Math.min(start(row), nextCell - 1);
+    return key(cell) + (int) lo(cell);
+  }
+
+  private int preload(int from, int until) {
+    long read = 0;
+    for (int at = 2 * from; at < 2 * until; at += DOUBLES_PER_LINE) {
+      read += Double.doubleToRawLongBits(ends[at]);
+    }
+    for (int at = 3 * from; at < 3 * until; at += 2 * DOUBLES_PER_LINE) {
+      read += counts[at];
+    }
+    return (int) read;
   }
 
   /** Returns the sum of the {@linkplain Key#length lengths} of a row's keys. */

@@ -102,6 +102,11 @@ public final class Buyer {
     weighsKeys = !shape.named().isEmpty();
   }
 
+  /** {@linkplain Rows#preload() Preloads} it, by reading its first, middle and last fields. */
+  int preload() {
+    return place + (int) reportedAtUs + (growth == Growth.FIXED ? 0 : 1);
+  }
+
   boolean weighsKeys() {
     return weighsKeys;
   }

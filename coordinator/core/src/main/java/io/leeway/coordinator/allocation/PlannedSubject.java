@@ -111,6 +111,11 @@ public final class PlannedSubject {
     return zone.session().centres();
   }
 
+  /** {@linkplain Rows#preload() Preloads} what entering a market will read. */
+  int preload() {
+    return group.place + terms.size() + zoneCentres().preloadFirst(number) + (buyer == null ? 0 : buyer.preload());
+  }
+
   /** Returns null unless it has been in a budget, which only the subjects of sums are. */
   public @Nullable Buyer buyer() {
     return buyer;

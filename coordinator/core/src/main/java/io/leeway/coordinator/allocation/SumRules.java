@@ -71,6 +71,9 @@ final class SumRules {
 
   private double demand;
 
+  @SuppressWarnings("UnusedVariable") // It keeps preloading reads from being left out.
+  private int preloaded;
+
   SumRules(LiveTerm term, List<PlannedSubject> subjects, MemberSet members, KeyedSummary latest) {
     this.term = term;
     this.subjects = subjects;
@@ -104,6 +107,9 @@ final class SumRules {
     int first = market.addBudgets(allowed.size());
     boolean isRelative = !term.term().hasKeys() && allowance.isRelative();
     double[] stakes = new double[allowed.size()];
+    for (PlannedSubject subject : subjects) {
+      preloaded += subject.preload();
+    }
     for (PlannedSubject subject : subjects) {
       double size = findStakes(subject, index, stakes);
       if (size >= 0) {
@@ -210,6 +216,7 @@ final class SumRules {
     Rows centres = subject.zoneCentres();
     if (!isOfHistogram && centres.size(row) > stakes.length) {
       // Few of a ranking's cells have budgets.
+      preloaded = centres.preload(row);
       index.index(centres, row);
       for (int budget = 0; budget < stakes.length; budget++) {
         int cell = index.find(centres.keys().find(budgetKeys.get(budget)));

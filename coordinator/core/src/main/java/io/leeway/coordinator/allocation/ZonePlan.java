@@ -62,9 +62,7 @@ public final class ZonePlan {
   private final List<@Nullable PlannedSubject> byNumber = new ArrayList<>();
   private final BitSet numbers = new BitSet();
   private final Map<Positions, ReportedGroup> groups = new HashMap<>();
-
-  /** By number, the buyers of the subjects that have them, which each digest reaches directly. */
-  private @Nullable Buyer[] buyers = {};
+  private final Buyers buyers;
 
   /** The numbers of the subjects that may have no term. */
   private final BitSet doubtful = new BitSet();
@@ -126,7 +124,8 @@ public final class ZonePlan {
     this.session = session;
     this.zone = session.zone();
     addSlots();
-    session.listen(this::onRecentred);
+    this.buyers = new Buyers(session);
+    session.listen(buyers);
   }
 
   /** Returns the version of the zone that the subjects are of, which follows the session's. */
@@ -493,12 +492,9 @@ public final class ZonePlan {
   }
 
   void setBuyer(PlannedSubject subject, @Nullable Buyer buyer) {
-    if (subject.number() >= buyers.length) {
-      buyers = Arrays.copyOf(buyers, byNumber.size() + byNumber.size() / 2);
-    }
     // A plan that is under way may still hold a subject that has been removed.
     if (byNumber.get(subject.number()) == subject) {
-      buyers[subject.number()] = buyer;
+      buyers.set(subject.number(), buyer);
     }
   }
 
@@ -631,11 +627,4 @@ public final class ZonePlan {
     return metric;
   }
 
-  private void onRecentred(int number, Rows centres, RowIndex index, Rows values) {
-    Buyer buyer = number < buyers.length ? buyers[number] : null;
-    if (buyer != null) {
-      Slacks slacks = buyer.weighsKeys() ? session.slacks(number) : null;
-      buyer.onRecentred(centres, index, values, number, slacks, session.instantUs());
-    }
-  }
 }

@@ -56,6 +56,8 @@ public final class LocalEvidence {
    */
   private static final int MAX_EXTRA_KEYS = 2_000_000;
 
+  private static final int TERMS_PRELOADED = 32;
+
   private final long instantUs;
   private final Roster roster;
   private final @Nullable ZoneEvidence[] byZone;
@@ -253,7 +255,11 @@ public final class LocalEvidence {
     int cells = requests.stream().mapToInt(request -> request.term().lastCells).sum();
     Summaries fresh = new Summaries(summariser.keys(), requests.size(), cells + cells / 8);
     extraKeys = 0;
-    for (Request request : requests) {
+    for (int place = 0; place < requests.size(); place++) {
+      if (place % TERMS_PRELOADED == 0) {
+        preload(requests.subList(place, Math.min(requests.size(), place + TERMS_PRELOADED)));
+      }
+      Request request = requests.get(place);
       int entry = summaries.entryOf(request.term());
       summariseOrGiveUp(request, fresh, failures);
       summaries.offerLast(entry, fresh);
@@ -265,6 +271,14 @@ public final class LocalEvidence {
       summaries.offerLast(summaries.entryOf(term), fresh);
     }
     return overflow.isEmpty() ? fresh : fresh.only(row -> summaries.isLatest(fresh, row));
+  }
+
+  private void preload(List<Request> some) {
+    int read = 0;
+    for (Request request : some) {
+      read += isFolded(request.term()) ? requireNonNull(parts).preload(request.term().number, byZone) : 0;
+    }
+    summariser.keep(read);
   }
 
   /** Returns the descriptions that are new or have changed. */

@@ -46,6 +46,9 @@ public final class RelaySession {
   /** Each byte of a last report is sent on to every peer, so it counts as work too. */
   private static final int BYTES_PER_STEP = 4;
 
+  /** The whole layout is preloaded for a digest that covers one of so many parts of it. */
+  private static final int PARTS_WORTH_PRELOADING = 4;
+
   private final long session;
 
   private final List<Metric> metrics;
@@ -258,6 +261,10 @@ public final class RelaySession {
     lastReports = lastReports.with(digest.lastReports(), LastReports.roomFor(digestedZone.slots()));
     instantUs = digest.instantUs();
     firstInstantUs = Math.min(firstInstantUs, instantUs);
+    if (digest.covered().cardinality() > layout.size() / PARTS_WORTH_PRELOADING) {
+      layout.preload();
+      listener.preload();
+    }
     layout.scale(digest.changes().factors());
     layout.renewKeys(MAX_SPARE_KEY_BYTES);
     Tallies claims = layout.roomFor(digest.covered());

@@ -44,6 +44,10 @@ public final class Summariser {
   private double reach;
   private int cellsAdded;
   private int beats;
+
+  @SuppressWarnings("UnusedVariable") // It keeps preloading reads from being left out.
+  private int preloaded;
+
   private long neededKeyBytes;
 
   /** Returns this one, or a new one if most of its keys are likely to be dead. */
@@ -86,6 +90,11 @@ public final class Summariser {
     if (term.hasKeys() && !(term.reduction() instanceof HistogramSum)) {
       wantedKeys = combiner.expect(listing);
     }
+  }
+
+  /** Keeps the result of {@linkplain Rows#preload() preloading} some values. */
+  void keep(int read) {
+    preloaded = read;
   }
 
   void addAbsent(List<Absence> some) {

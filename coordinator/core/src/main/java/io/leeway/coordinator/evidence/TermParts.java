@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import org.jspecify.annotations.Nullable;
+
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.Combination;
@@ -65,6 +67,9 @@ final class TermParts {
   private Subject[] subjects = {};
   private int size = END + 1;
 
+  @SuppressWarnings("UnusedVariable") // It keeps the reads of preloadTerms from being left out.
+  private int preloaded;
+
   TermParts(TermIndex<?> index, int zones) {
     this.index = index;
     this.starts = new int[zones];
@@ -82,6 +87,7 @@ final class TermParts {
     ofZone.follow(index, roster);
     makeRoom(size + ofZone.size());
     starts[zone] = size;
+    preloadTerms(ofZone);
     for (int entry = 0; entry < ofZone.size(); entry++) {
       int term = ofZone.termNumber(entry);
       int tally = ofZone.findTally(entry, evidence);
@@ -169,6 +175,26 @@ final class TermParts {
       subjects[part] = parts[at] < 0 ? subjects[part] : evidence.subject(parts[at]);
     }
     return parts[at];
+  }
+
+  private void preloadTerms(ZoneTerms ofZone) {
+    double read = 0;
+    for (int entry = 0; entry < ofZone.size(); entry++) {
+      int at = TERM_FIELDS * ofZone.termNumber(entry);
+      read += terms[at] + terms[at + TERM_FIELDS - 1];
+    }
+    preloaded = (int) read;
+  }
+
+  /** {@linkplain Rows#preload() Preloads} the tallies that summarising a term will read. */
+  int preload(int term, @Nullable ZoneEvidence[] byZone) {
+    int read = 0;
+    for (int part = firstLoose[term]; part != END; part = next(part, true)) {
+      ZoneEvidence zone = byZone[zone(part)];
+      int tally = parts[PART_FIELDS * part + TALLY];
+      read += zone == null || tally < 0 ? 0 : zone.tallies().preloadFirst(tally);
+    }
+    return read;
   }
 
   private void onChanged(int part, BitSet changed) {

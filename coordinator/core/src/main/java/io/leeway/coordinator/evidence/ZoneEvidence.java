@@ -261,6 +261,7 @@ public final class ZoneEvidence {
    * the session.
    */
   void summarise(ResolvedTerm term, int number, int members, Summariser sum) {
+    sum.keep(tallies.values().preload(number));
     List<Absence> absences = lacking.get(number) ? absencesOf(number) : List.of();
     int reporting = members - Absence.count(absences);
     if (!term.accepts(tallies, number, members, zone)) {
