@@ -103,6 +103,14 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Print each beat's processor time and allocation of a coordinator to stderr.")
   boolean costs;
 
+  // A slowdown is off by default, since no two runs with one are alike. Turn it on to see how the
+  // coordinators bear an overload at the real price of their work. See journal/shedding.md.
+  @Option(
+      names = "--slowdown",
+      paramLabel = "X",
+      description = "From the fourth beat, a coordinator's work takes X times its processor time.")
+  double slowdown;
+
   @Option(names = "--record", paramLabel = "DIR", description = "Keep the run's record here.")
   @Nullable Path recordDir;
 
@@ -123,7 +131,7 @@ public final class ReplayCommand implements Callable<Integer> {
             coordinators);
     Workload workload = asSeries.applyTo(workloadOption.read());
     Replay.Extras extras =
-        new Replay.Extras(questions, evaluators, costs ? System.err::println : null);
+        new Replay.Extras(questions, evaluators, costs ? System.err::println : null, slowdown);
     Replay.Result result =
         recordDir == null
             ? Replay.run(workload, setup, extras)

@@ -76,10 +76,14 @@ public final class Replay {
    * @param questions how many {@link Askers} ask in a second
    * @param evaluators how many threads each coordinator has for the queries of series
    * @param costs is told what each beat has cost the coordinators
+   * @param slowdown how many times their real processor time the coordinators' work takes
    */
-  public record Extras(int questions, int evaluators, @Nullable Consumer<String> costs) {
-    public static final Extras NONE = new Extras(0, 0, null);
+  public record Extras(int questions, int evaluators, @Nullable Consumer<String> costs, double slowdown) {
+    public static final Extras NONE = new Extras(0, 0, null, 0);
   }
+
+  /** A replay puts all its queries at once, with code that is not yet compiled. */
+  private static final int FREE_BEATS = 3;
 
   private final World world = new World(1);
   private final Timeline timeline = world.timeline();
@@ -138,6 +142,11 @@ public final class Replay {
     askers.schedule(replay.deployment, replay.timeline.nowUs(), extras.questions());
     if (extras.costs() != null) {
       BeatCosts.start(replay.world, setup.settings().timetable().beatUs(), extras.costs());
+    }
+    if (extras.slowdown() > 0) {
+      replay.timeline.after(
+          FREE_BEATS * setup.settings().timetable().beatUs(),
+          () -> replay.world.coordinators().forEach(host -> host.processor().setSlowdown(extras.slowdown())));
     }
     replay.play(record);
     Outline outline = workload.outline();

@@ -3,7 +3,7 @@ package io.leeway.simulation.world;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 
-/** The real processor time and memory that one simulated host has used. No simulation reads it. */
+/** The real processor time and memory that one simulated host has used. */
 public final class Effort {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -11,6 +11,10 @@ public final class Effort {
   private long bytes;
   private long longestNanos;
   private boolean isMeasuring;
+
+  static long threadNanos() {
+    return THREADS.getCurrentThreadCpuTime();
+  }
 
   public long nanos() {
     return nanos;

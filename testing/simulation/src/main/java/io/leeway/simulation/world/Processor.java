@@ -12,10 +12,16 @@ import io.leeway.model.roster.Progress;
 public final class Processor implements Progress {
   private static final int BYTES_PER_STEP = 100;
 
+  /** Reading a thread's time takes about as long as a step. */
+  private static final int STEPS_PER_READING = 32;
+
   private final Timeline timeline;
   private final Processor first;
   private long stepUs;
   private long workedUs;
+  private double slowdown;
+  private long timedUntilNanos;
+  private int stepsUntimed;
 
   Processor(Timeline timeline) {
     this.timeline = timeline;
@@ -37,6 +43,14 @@ public final class Processor implements Progress {
     stepUs = us;
   }
 
+  /**
+   * Charges, from now on, so many times the real processor time that the work takes. That misses no
+   * loop, but no two runs are alike, so it is for measurements and never for tests.
+   */
+  public void setSlowdown(double factor) {
+    slowdown = factor;
+  }
+
   /** Returns all the time that has been charged. */
   public long workedUs() {
     return workedUs;
@@ -45,10 +59,28 @@ public final class Processor implements Progress {
   @Override
   public void onStep() {
     charge(first.stepUs);
+    if (first.slowdown > 0 && ++stepsUntimed == STEPS_PER_READING) {
+      chargeRealTime();
+    }
+  }
+
+  void takeTurn(Runnable work) {
+    timedUntilNanos = first.slowdown > 0 ? Effort.threadNanos() : 0;
+    work.run();
+    if (first.slowdown > 0) {
+      chargeRealTime();
+    }
+  }
+
+  private void chargeRealTime() {
+    long nowNanos = Effort.threadNanos();
+    charge((long) (first.slowdown * (nowNanos - timedUntilNanos) / 1_000));
+    timedUntilNanos = nowNanos;
+    stepsUntimed = 0;
   }
 
   boolean isCharged() {
-    return first.stepUs > 0;
+    return first.stepUs > 0 || first.slowdown > 0;
   }
 
   void onBytes(int bytes) {
