@@ -24,8 +24,9 @@ import java.util.stream.Stream;
  * @param ownBytes for its text, terms and groups
  * @param inputBytes for its members; queries that have an input in common pay for it once
  * @param steps for each instant, of the work that is not metered while it runs
+ * @param weight is in proportion to all of its work at a beat, roughly
  */
-record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
+record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps, long weight) {
   private static final long PER_CHARACTER = 32;
 
   /** It also keeps a catalog member, which holds about three copies, within its smaller heap. */
@@ -73,11 +74,20 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
   /** An ordinary query may look at each member of two terms, as a ratio does. */
   private static final long ORDINARY_TERMS = 2;
 
+  /* Weights are in units of one value in one zone. See journal/shedding.md for how they were found. */
+  private static final long WEIGHT_OF_A_GROUP = 8;
+
+  /** So many times as much as one value is a histogram, and any other term that has keys. */
+  private static final long WEIGHT_OF_A_HISTOGRAM = 2;
+
+  private static final long WEIGHT_OF_KEYS = 16;
+
   /** One metric, or one server expression, of some sources. */
   record Input(String metric, Selection selection) {}
 
   static Cost of(Query query, Function<Selection, Size> sizes, Capacity capacity) {
     long own = ofText(query).ownBytes();
+    long weight = WEIGHT_OF_A_GROUP;
     Map<Input, Long> inputs = new HashMap<>();
     for (Term written : query.expression().terms()) {
       Size size = sizeOf(written, query.expression(), sizes);
@@ -86,8 +96,16 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
       Term term = pick != null && labelled(pick, sizes).members() == 0 ? pick.shared() : written;
       Selection selection = new Selection(term.selector(), query.expression().by());
       inputs.put(new Input(term.metric(), selection), ofInput(term, size, capacity));
+      weight += weightOf(written, size, term.isShared());
     }
-    return new Cost(own, Map.copyOf(inputs), stepsOf(query, sizes, capacity));
+    return new Cost(own, Map.copyOf(inputs), stepsOf(query, sizes, capacity), weight);
+  }
+
+  /** The zones of a shared term are worked on once for a whole crowd of queries. */
+  private static long weightOf(Term term, Size size, boolean isShared) {
+    long ofOneValue = WEIGHT_OF_A_GROUP * size.groups() + (isShared ? 0 : size.slices());
+    return ofOneValue
+        * (term.isOfHistogram() ? WEIGHT_OF_A_HISTOGRAM : hasKeys(term, size) ? WEIGHT_OF_KEYS : 1);
   }
 
   private static long ofInput(Term term, Size size, Capacity capacity) {
@@ -99,12 +117,12 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
 
   /** Of a query whose members are not searched for. */
   static Cost ofText(Query query) {
-    return new Cost(PER_CHARACTER * query.toString().length(), Map.of(), 0);
+    return new Cost(PER_CHARACTER * query.toString().length(), Map.of(), 0, WEIGHT_OF_A_GROUP);
   }
 
   /** With a query's labels and annotations, which are only stored. */
   Cost with(Metadata metadata) {
-    return new Cost(ownBytes + PER_METADATA_BYTE * metadata.storedBytes(), inputBytes, steps);
+    return new Cost(ownBytes + PER_METADATA_BYTE * metadata.storedBytes(), inputBytes, steps, weight);
   }
 
   /** If it shared nothing. */

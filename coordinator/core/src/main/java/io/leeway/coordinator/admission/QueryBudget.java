@@ -87,10 +87,10 @@ public final class QueryBudget {
         && !TimeBudget.isTooCostly(entry.standing().query(), entry.cost());
   }
 
-  /** Returns the memory that a query would need alone, or 0 if there is no such query. */
-  public long bytesOf(String id) {
+  /** Returns a query's predicted work at each beat, or 0 if there is no such query. */
+  public long weightOf(String id) {
     Cost cost = costOf(id);
-    return cost == null ? 0 : cost.aloneBytes();
+    return cost == null ? 0 : cost.weight();
   }
 
   /** Returns the part of that which each thread needs that evaluates the query. */

@@ -9,9 +9,12 @@ import io.leeway.protocol.time.Timetable;
  * @param busyShare the share of the whole beat for which it had work
  * @param answeringShare the work that came before its answers, as a share of the time that they
  *     have until the previous ones expire; it may exceed 1
- * @param isLate whether many of the answers came after that time, or not at all
+ * @param timelyShare the share of the answers that came within that time; zero if most never came
  */
-record BeatLoad(double busyShare, double answeringShare, boolean isLate) {
+record BeatLoad(double busyShare, double answeringShare, double timelyShare) {
+  /** A beat counts as answered once this share of its answers has been given. */
+  static final double MOST = 0.9;
+
   private static final double SATURATED_SHARE = 0.95;
 
   /**
@@ -22,8 +25,12 @@ record BeatLoad(double busyShare, double answeringShare, boolean isLate) {
     double answering = (double) evaluatorUs / Timetable.PREVIOUS_EXPIRY_US;
     return new BeatLoad(
         Math.max(busyShare, (double) evaluatorUs / beatUs),
-        isLate ? answeringShare + answering : Math.max(answeringShare, answering),
-        isLate);
+        isLate() ? answeringShare + answering : Math.max(answeringShare, answering),
+        timelyShare);
+  }
+
+  boolean isLate() {
+    return timelyShare < MOST;
   }
 
   /** Returns the share of the scarcer of the two times. */
@@ -37,7 +44,7 @@ record BeatLoad(double busyShare, double answeringShare, boolean isLate) {
 
   /** Returns whether the answers were late for lack of time here, and not for a wait on others. */
   boolean isOverloaded() {
-    return isLate && headroomPercent() < LoadReport.STRAINED_PERCENT;
+    return isLate() && headroomPercent() < LoadReport.STRAINED_PERCENT;
   }
 
   /** Returns whether it never rested, so that the shares do not show how much work there is. */

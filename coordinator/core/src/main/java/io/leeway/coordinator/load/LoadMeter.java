@@ -6,9 +6,6 @@ import java.util.List;
 
 /** Measures each beat's {@link BeatLoad}. All its times are on the monotonic clock. */
 final class LoadMeter {
-  /** A beat counts as answered once this share of its answers has been given. */
-  private static final double MOST = 0.9;
-
   /** Some answers that were given together, and the busy time by then. */
   private record Batch(int answers, int late, long busyUs) {}
 
@@ -51,7 +48,7 @@ final class LoadMeter {
         new BeatLoad(
             (double) (busyUs - busyWhenMeasuredUs) / Math.max(1, nowUs - measuredAtUs),
             (double) Math.max(0, answeringUs) / Timetable.PREVIOUS_EXPIRY_US,
-            areMostLacking || late > (1 - MOST) * given);
+            areMostLacking ? 0 : 1 - (double) late / Math.max(1, given));
     batches.clear();
     measuredAtUs = nowUs;
     busyWhenMeasuredUs = busyUs;
@@ -63,7 +60,7 @@ final class LoadMeter {
     int counted = 0;
     for (Batch batch : batches) {
       counted += batch.answers();
-      if (counted >= MOST * given) {
+      if (counted >= BeatLoad.MOST * given) {
         return batch.busyUs();
       }
     }

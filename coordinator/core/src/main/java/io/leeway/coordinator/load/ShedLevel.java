@@ -29,10 +29,14 @@ final class ShedLevel {
   private static final double LEAST_GROWTH = 1.03;
   private static final double MOST_GROWTH = 3;
 
-  /** A saturated coordinator cannot tell by how much it is overloaded, so it cuts this deep. */
+  /**
+   * A saturated coordinator can tell by how much it is overloaded only from the answers that were in
+   * time. If few were, it cuts this deep.
+   */
   private static final double KEPT_IF_SATURATED = 0.4;
 
   private long level = NO_SHEDDING;
+  private long lastInForce = NO_SHEDDING;
   private int lateBeats;
   private int excusedBeats;
   private boolean wasOverloaded;
@@ -50,6 +54,11 @@ final class ShedLevel {
 
   /** Takes the load of a beat at which the cluster's level was {@code inForce}. */
   void onBeat(BeatLoad load, long inForce, Supplier<ShedOrder> order) {
+    if (inForce < lastInForce) {
+      // The late beats before a peer's cut are no reason for another.
+      lateBeats = 0;
+    }
+    lastInForce = inForce;
     wasOverloaded = load.isOverloaded();
     lateBeats = wasOverloaded && excusedBeats == 0 ? lateBeats + 1 : 0;
     excusedBeats = Math.max(0, excusedBeats - 1);
@@ -69,7 +78,10 @@ final class ShedLevel {
   /** A cut is a guess, so it stops short of the critical queries while any other is served. */
   private void cut(BeatLoad load, long inForce, ShedOrder order) {
     long served = Math.min(inForce, order.weight());
-    double kept = load.isSaturated() ? KEPT_IF_SATURATED : TARGET_SHARE / load.share();
+    double kept = TARGET_SHARE / load.share();
+    if (load.isSaturated()) {
+      kept = Math.max(KEPT_IF_SATURATED, Math.min(kept, load.timelyShare()));
+    }
     long least = served > order.criticalWeight() ? order.criticalWeight() : 0;
     long wanted = Math.max((long) (served * kept), Math.max(least, order.unsheddableWeight()));
     level = wanted < order.weight() ? wanted : NO_SHEDDING;

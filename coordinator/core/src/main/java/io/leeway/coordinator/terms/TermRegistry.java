@@ -176,12 +176,9 @@ public final class TermRegistry {
     }
   }
 
-  /**
-   * Returns a query's predicted cost, which all coordinators agree on. It is the query's memory,
-   * which grows with its members, groups and zones as its work does.
-   */
+  /** Returns a query's predicted work at each beat, which all coordinators agree on. */
   public long weightOf(LiveQuery query) {
-    return budget.bytesOf(query.standing().id());
+    return budget.weightOf(query.standing().id());
   }
 
   public TimeBudget time() {

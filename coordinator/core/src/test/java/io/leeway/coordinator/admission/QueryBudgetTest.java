@@ -1,5 +1,7 @@
 package io.leeway.coordinator.admission;
 
+import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -60,6 +62,23 @@ class QueryBudgetTest {
     assertThat(veteran.use().usedBytes()).isLessThanOrEqualTo(veteran.use().capacityBytes());
     assertThat(newcomer.use()).isEqualTo(veteran.use());
     assertThat(queries.keySet()).allMatch(id -> newcomer.serves(id) == veteran.serves(id));
+  }
+
+  @Test
+  void aCrowdOfAlertsOnOneSharedTermWeighsLittleBesideRankingsOfTheSameServers() {
+    QueryBudget budget =
+        new QueryBudget(new Capacity(1L << 30, 1), new RosterScanner(Progress.IGNORED), Progress.IGNORED);
+    Roster roster = Roster.EMPTY;
+    for (int zone = 0; zone < ZONES; zone++) {
+      roster = roster.withZone(zone + 1, zone, "z" + zone, List.of(new Member("s" + zone, new TreeMap<>())));
+    }
+    budget.review(List.of(roster));
+    Query alert = Query.parse("sum(rate(sent{customer='c1'}[10s])) > 5").sharing("customer");
+    Query ranking = Query.parse("topk(5, sum by (customer) (rate(sent[10s]))) within 1%");
+    budget.put(new StandingQuery("alert", alert, 1, 0, "team"));
+    budget.put(new StandingQuery("ranking", ranking, 1, 0, "team"));
+
+    assertThat(budget.weightOf("ranking")).isGreaterThan(20 * budget.weightOf("alert"));
   }
 
   private static StandingQuery someQuery(Random random) {

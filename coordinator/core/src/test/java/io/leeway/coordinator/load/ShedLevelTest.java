@@ -8,10 +8,10 @@ import org.junit.jupiter.api.Test;
 
 /** There are 1,000 queries of equal weight, and 600 of them are critical. */
 class ShedLevelTest {
-  private static final BeatLoad SATURATED = new BeatLoad(1, 1.3, true);
-  private static final BeatLoad FULL_BUT_IN_TIME = new BeatLoad(1, 0.9, false);
-  private static final BeatLoad LATE_FOR_OTHERS = new BeatLoad(0.3, 0.4, true);
-  private static final BeatLoad JUST_FITS = new BeatLoad(0.7, 0.9, false);
+  private static final BeatLoad SATURATED = new BeatLoad(1, 1.3, 0);
+  private static final BeatLoad FULL_BUT_IN_TIME = new BeatLoad(1, 0.9, 1);
+  private static final BeatLoad LATE_FOR_OTHERS = new BeatLoad(0.3, 0.4, 0);
+  private static final BeatLoad JUST_FITS = new BeatLoad(0.7, 0.9, 1);
 
   private final ShedOrder order =
       new ShedOrder(
@@ -42,6 +42,22 @@ class ShedLevelTest {
     assertThat(after(3, SATURATED)).isEqualTo(600);
     assertThat(after(2, SATURATED)).isEqualTo(600);
     assertThat(after(1, SATURATED)).isLessThan(600);
+  }
+
+  @Test
+  void aSaturatedCoordinatorThatGaveMostAnswersInTimeKeepsAsManyQueries() {
+    assertThat(after(3, new BeatLoad(1, 1, 0.75))).isEqualTo(750);
+  }
+
+  @Test
+  void aPeersCutIsGivenTimeToWork() {
+    after(2, SATURATED);
+
+    level.onBeat(SATURATED, 800, () -> order);
+    assertThat(level.get()).isEqualTo(NO_SHEDDING);
+
+    level.onBeat(SATURATED, 800, () -> order);
+    assertThat(level.get()).isEqualTo(600);
   }
 
   @Test
