@@ -66,7 +66,10 @@ public final class Planner {
 
   /** Plans if it is time to, and returns when to be called again. */
   public long poll(TimeFix now, Settings settings, Roster roster) {
-    if (!tasks.isEmpty()) {
+    if (closedBeatUs < settings.timetable().beatAtOrBefore(now.time().earliestUs())) {
+      // A plan that has outlasted its beat goes on after the answers of the next.
+      return Long.MAX_VALUE;
+    } else if (!tasks.isEmpty()) {
       tasks.doNext();
     } else if (plannedBeatUs != closedBeatUs) {
       plannedBeatUs = closedBeatUs;
