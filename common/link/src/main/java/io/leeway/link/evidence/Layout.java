@@ -560,7 +560,12 @@ public final class Layout {
     if (cells > MAX_CELLS) {
       closeCentres(number, entry);
     }
-    entry.unknown = updates.unknown(update);
+    List<UnknownSources> unknown = updates.unknown(update);
+    // While a window fills, all its subjects lack all their members, beat after beat.
+    entry.unknown =
+        areAll(unknown, entry.members)
+            ? List.of(new UnknownSources(unknown.get(0).reason(), entry.members))
+            : unknown;
     entry.extraSeries = updates.extraSeries(update);
   }
 
@@ -696,9 +701,13 @@ public final class Layout {
     return requireNonNull(entry);
   }
 
+  private static boolean areAll(List<UnknownSources> unknown, Positions group) {
+    return unknown.size() == 1 && unknown.get(0).sources().equals(group);
+  }
+
   /** Refuses a list that names a source twice, or one that is not in the group. */
   private static void checkUnknown(List<UnknownSources> unknown, Positions group) {
-    if (unknown.isEmpty()) {
+    if (unknown.isEmpty() || (areAll(unknown, group) && group.size() > 0)) {
       return;
     }
     BitSet named = new BitSet();

@@ -41,10 +41,17 @@ public final class Cardinalities {
     }
   }
 
+  /**
+   * How many values a label has.
+   *
+   * @param byZone is zero for a zone until it is asked for
+   */
+  private record Values(String label, int[] byZone, int inAll) {}
+
   private final Roster roster;
   private final RosterScanner scanner;
 
-  private final Map<String, Integer> valuesByLabel = new HashMap<>();
+  private final Map<String, Values> valuesByLabel = new HashMap<>();
 
   /** A roster is in use for some beats, and these are asked for at each change of those in use. */
   private final Map<Selection, Size> grouped = new HashMap<>();
@@ -64,14 +71,17 @@ public final class Cardinalities {
 
   private Size measureGroups(Selection selection, MemberSet found) {
     scanner.onStep();
+    List<Values> ofLabels =
+        selection.by().stream().map(label -> valuesByLabel.computeIfAbsent(label, this::countValues)).toList();
     long groups = 1;
-    for (String label : selection.by()) {
-      int values = valuesByLabel.computeIfAbsent(label, this::countValues);
-      groups = Math.min(groups * values, Grouping.MAX_GROUPS);
+    for (Values values : ofLabels) {
+      groups = Math.min(groups * values.inAll, Grouping.MAX_GROUPS);
     }
+
     long slices = 0;
-    for (int number : found.zoneNumbers()) {
-      slices += slicesIn(roster.zones().get(number), found.membersInZone(number), selection.by());
+    Census census = found.census();
+    for (int index = 0; index < census.zones(); index++) {
+      slices += slicesIn(census.numberAt(index), census.sizeAt(index), ofLabels);
     }
     boolean hasKeys = selection.by().stream().anyMatch(roster::lacksLabel);
     return new Size(found.members(), slices, Math.min(groups, slices), hasKeys);
@@ -88,22 +98,25 @@ public final class Cardinalities {
   }
 
   /** It stops once there are more than a query may have groups. */
-  private int countValues(String label) {
+  private Values countValues(String label) {
     Set<String> values = new HashSet<>();
     for (Zone zone : scanner.scan(roster.zones())) {
       values.addAll(zone.byValueOf(label).keySet());
-
       if (values.size() > Grouping.MAX_GROUPS) {
         break;
       }
     }
-    return values.size();
+    return new Values(label, new int[roster.zones().size()], values.size());
   }
 
-  private static long slicesIn(Zone zone, int members, List<String> by) {
+  private long slicesIn(int zone, int members, List<Values> ofLabels) {
     long slices = 1;
-    for (String label : by) {
-      slices = Math.min(members, slices * zone.byValueOf(label).size());
+    for (int index = 0; index < ofLabels.size(); index++) {
+      Values values = ofLabels.get(index);
+      if (values.byZone[zone] == 0) {
+        values.byZone[zone] = roster.zones().get(zone).byValueOf(values.label).size();
+      }
+      slices = Math.min(members, slices * values.byZone[zone]);
     }
     return slices;
   }

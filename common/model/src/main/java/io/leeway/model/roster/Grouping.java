@@ -39,6 +39,10 @@ public final class Grouping {
    */
   private @Nullable Map<SortedMap<String, String>, Integer> counts;
 
+  /** The groups that are counted, in order, or null if they have changed. */
+  private @Nullable List<SortedMap<String, String>> sorted;
+
+  private @Nullable List<Term> distinctTerms;
   private Roster counted = Roster.EMPTY;
 
   public Grouping(Expression expression, RosterScanner scanner) {
@@ -46,13 +50,20 @@ public final class Grouping {
     this.expression = expression;
   }
 
-  /** Each group's labels, in the order of their values; nothing if there are too many. */
+  /**
+   * Returns each group's labels, in the order of their values, or nothing if there are too many. It is the same list as the last unless a group has come or gone.
+   */
   public Optional<List<SortedMap<String, String>>> findGroups(Roster roster) {
     Map<SortedMap<String, String>, Integer> found =
         counts == null ? count(roster) : update(counts, roster);
     counts = found.size() > MAX_GROUPS ? null : found;
     counted = roster;
-    return Optional.ofNullable(counts).map(all -> all.keySet().stream().sorted(BY_VALUES).toList());
+    if (counts == null) {
+      sorted = null;
+    } else if (sorted == null) {
+      sorted = found.keySet().stream().sorted(BY_VALUES).toList();
+    }
+    return Optional.ofNullable(sorted);
   }
 
   /** Returns whether there are too many groups. It looks at no member if there cannot be. */
@@ -99,23 +110,32 @@ public final class Grouping {
   private Map<SortedMap<String, String>, Integer> update(
       Map<SortedMap<String, String>, Integer> known, Roster roster) {
     RosterDifference difference = scanner.differenceBetween(counted, roster);
+    int before = known.size();
+    boolean hasAnyLeft = false;
     for (Term term : termsToCount()) {
       for (SlotChange change : scanner.scan(difference.changesOf(term.selector()))) {
         if (change.countsFor(MemberSet.metricOf(term))) {
           known.merge(groupOf(change.member(), expression), change.gain(), Integer::sum);
+          hasAnyLeft |= !change.joins();
         }
       }
     }
-    known.values().removeIf(members -> members == 0);
+    boolean hasGained = known.size() > before;
+    boolean hasLost = hasAnyLeft && known.values().removeIf(members -> members == 0);
+    sorted = hasGained || hasLost ? null : sorted;
     return known;
   }
 
   /** Terms that have the same members need to be counted only once. */
   private List<Term> termsToCount() {
-    Set<List<Object>> seen = new HashSet<>();
-    return expression.terms().stream()
-        .filter(term -> seen.add(List.of(term.selector(), MemberSet.metricOf(term))))
-        .toList();
+    if (distinctTerms == null) {
+      Set<List<Object>> seen = new HashSet<>();
+      distinctTerms =
+          expression.terms().stream()
+              .filter(term -> seen.add(List.of(term.selector(), MemberSet.metricOf(term))))
+              .toList();
+    }
+    return distinctTerms;
   }
 
   /** Returns the labels of the groups that an expression makes of some members. */

@@ -69,11 +69,6 @@ public final class MemberSet {
     return census.members();
   }
 
-  int membersInZone(int zoneNumber) {
-    int index = census.indexOf(zoneNumber);
-    return index < 0 ? 0 : census.sizeAt(index);
-  }
-
   /** Those that are members of a term. */
   public MemberSet countingFor(Term term) {
     return countingFor(metricOf(term));

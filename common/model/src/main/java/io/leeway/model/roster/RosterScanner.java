@@ -258,7 +258,7 @@ public final class RosterScanner {
 
   /** A regular expression is run on each value once, which is no more than a put is charged. */
   List<SlotChange> passing(List<Matcher> matchers, List<SlotChange> changes) {
-    if (matchers.isEmpty()) {
+    if (matchers.isEmpty() || changes.isEmpty()) {
       return changes;
     }
     Map<List<Object>, Boolean> verdicts = new HashMap<>();

@@ -53,6 +53,9 @@ final class Pricing {
   private final RosterScanner scanner;
   private NavigableMap<Long, Cardinalities> byVersion = new TreeMap<>();
 
+  /** Those of the rosters in use that were not before the last change. */
+  private List<Cardinalities> newlyUsed = List.of();
+
   Pricing(RosterScanner scanner) {
     this.scanner = scanner;
     byVersion.put(Roster.EMPTY.version(), new Cardinalities(Roster.EMPTY, scanner));
@@ -71,6 +74,7 @@ final class Pricing {
       Cardinalities same = known.get(roster.version());
       byVersion.put(roster.version(), same != null ? same : new Cardinalities(roster, scanner));
     }
+    newlyUsed = byVersion.values().stream().filter(sizes -> !known.containsValue(sizes)).toList();
     Set<String> resized = new HashSet<>();
     List.copyOf(unsettled).forEach(entry -> resize(entry, resized));
     for (Roster roster : rosters) {
@@ -161,9 +165,11 @@ final class Pricing {
   }
 
   private Size largestSize(Tracked entry) {
-    Size largest = null;
+    // A size that was even still holds in the rosters that have stayed.
+    boolean isKnown = entry.isEven && newlyUsed.size() < byVersion.size();
+    Size largest = isKnown ? entry.size : null;
     entry.isEven = true;
-    for (Cardinalities sizes : byVersion.values()) {
+    for (Cardinalities sizes : isKnown ? newlyUsed : byVersion.values()) {
       Size size = sizes.measure(entry.selection, entry.members.resolve(sizes.roster())).rounded();
       entry.isEven &= largest == null || size.equals(largest);
       largest = largest == null ? size : largest.max(size);

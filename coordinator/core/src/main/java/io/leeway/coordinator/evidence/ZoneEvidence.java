@@ -42,6 +42,9 @@ public final class ZoneEvidence {
 
   private static final int ORDINARY_KEY_LENGTH = 200;
 
+  /** So many absent sources are looked for in each group, which is quicker than the reverse. */
+  private static final int FEW_ABSENT = 4;
+
   private final RelaySession relaySession;
   private final Zone zone;
 
@@ -54,6 +57,9 @@ public final class ZoneEvidence {
 
   /** The numbers of the tallies that lack the values of some of their sources. */
   private final BitSet lacking = new BitSet();
+
+  /** The numbers of those of them of which some source was not present. */
+  private final BitSet lackingAbsent = new BitSet();
 
   /** The numbers of the tallies whose summaries the latest digest may have changed. */
   private final BitSet amended = new BitSet();
@@ -193,7 +199,7 @@ public final class ZoneEvidence {
       if (claimed.subject(number) != null && makeRoom(claimed, number)) {
         tallies.copy(claimed, number);
         presentAtClaim[number] = latest.presence().present();
-        lacking.set(number, lacksAny(number, false));
+        noteLacking(number, subject(number).sources().allIn(latest.presence().present()));
         amended.set(number);
       }
     }
@@ -304,23 +310,39 @@ public final class ZoneEvidence {
   }
 
   private void noteLacking(Tallies claimed) {
-    boolean areAllPresent = presentAtFirst.cardinality() == zone.size();
+    BitSet absent = zone.occupied();
+    absent.andNot(presentAtFirst);
+    int[] few = absent.cardinality() <= FEW_ABSENT ? absent.stream().toArray() : null;
+    boolean areAllPresent = absent.isEmpty();
     for (int number = 0; number < claimed.size(); number++) {
-      if (claimed.subject(number) != null && lacksAny(number, areAllPresent)) {
-        lacking.set(number);
+      if (claimed.subject(number) != null) {
+        noteLacking(number, areAllPresent || arePresent(subject(number).sources(), few));
       }
     }
   }
 
-  private boolean lacksAny(int number, boolean areAllPresent) {
-    BitSet present = latest.presence().present();
+  private boolean arePresent(Positions sources, int @Nullable [] allAbsent) {
+    if (allAbsent == null) {
+      return sources.allIn(presentAtFirst);
+    }
+    for (int source : allAbsent) {
+      if (sources.contains(source)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void noteLacking(int number, boolean areItsSourcesPresent) {
     List<UnknownSources> unknown = tallies.unknown(number);
-    for (int index = 0; index < unknown.size(); index++) {
+    // The layout has checked that they are among its sources.
+    for (int index = 0; !areItsSourcesPresent && index < unknown.size(); index++) {
       require(
-          unknown.get(index).sources().allIn(present),
+          unknown.get(index).sources().allIn(latest.presence().present()),
           "an absent source is listed as having no value");
     }
-    return !unknown.isEmpty() || !(areAllPresent || subject(number).sources().allIn(present));
+    lackingAbsent.set(number, !areItsSourcesPresent);
+    lacking.set(number, !areItsSourcesPresent || !unknown.isEmpty());
   }
 
   /** Counts a first digest's tallies against the limits, unless they do not all fit. */
@@ -376,7 +398,9 @@ public final class ZoneEvidence {
   private List<Absence> absencesOf(int number) {
     BitSet later = number < presentAtClaim.length ? presentAtClaim[number] : null;
     List<Absence> absent =
-        absentOf(subject(number).sources(), requireNonNullElse(later, presentAtFirst));
+        lackingAbsent.get(number)
+            ? absentOf(subject(number).sources(), requireNonNullElse(later, presentAtFirst))
+            : List.of();
     if (tallies.unknown(number).isEmpty()) {
       return absent;
     }

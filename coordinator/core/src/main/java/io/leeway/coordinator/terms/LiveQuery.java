@@ -40,6 +40,10 @@ public final class LiveQuery {
   /** By the roster's version. Empty where there are too many. */
   private final Map<Long, Optional<List<LiveGroup>>> byRoster = new HashMap<>();
 
+  /* The groups that were last found, by their labels, until any group is dropped. */
+  private List<SortedMap<String, String>> lastLabels = List.of();
+  private List<LiveGroup> lastGroups = List.of();
+
   private @Nullable List<LiveGroup> ungrouped;
   private boolean suspended = true;
   private boolean hasFailed;
@@ -144,15 +148,15 @@ public final class LiveQuery {
     terms.forEach(term -> term.statistics().onQueriesChanged());
   }
 
-  /** Keeps the groups that have members in any of these rosters, and no others. */
-  void regroup(Collection<Roster> rosters) {
+  /** Keeps the groups that have members in any of these rosters, which are by version, and no others. */
+  void regroup(Map<Long, Roster> rosters) {
     if (suspended || ungrouped != null) {
       return;
     }
-    byRoster.keySet().retainAll(rosters.stream().map(Roster::version).toList());
+    byRoster.keySet().retainAll(rosters.keySet());
     int before = groups.size();
     int mostInOne = 0;
-    for (Roster roster : rosters) {
+    for (Roster roster : rosters.values()) {
       Optional<List<LiveGroup>> present =
           byRoster.computeIfAbsent(roster.version(), version -> expand(roster));
       mostInOne = Math.max(mostInOne, present.orElse(List.of()).size());
@@ -169,7 +173,7 @@ public final class LiveQuery {
     }
   }
 
-  void resume(Collection<Roster> rosters) {
+  void resume(Map<Long, Roster> rosters) {
     suspended = false;
     ungrouped = followsRoster() ? null : List.of(group(EVERYONE, false));
     listTerms();
@@ -200,9 +204,16 @@ public final class LiveQuery {
       boolean isSharing = expression().picks().values().stream().allMatch(roster::allows);
       return Optional.of(List.of(group(EVERYONE, isSharing)));
     }
-    return grouping
-        .findGroups(roster)
-        .map(all -> all.stream().map(labels -> group(labels, false)).toList());
+    return grouping.findGroups(roster).map(this::groupsWith);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal list only has its groups looked up again.
+  private List<LiveGroup> groupsWith(List<SortedMap<String, String>> all) {
+    if (all != lastLabels) {
+      lastGroups = all.stream().map(labels -> group(labels, false)).toList();
+      lastLabels = all;
+    }
+    return lastGroups;
   }
 
   private LiveGroup group(SortedMap<String, String> labels, boolean isSharing) {
@@ -222,6 +233,8 @@ public final class LiveQuery {
   }
 
   private void drop(LiveGroup group) {
+    lastLabels = List.of();
+    lastGroups = List.of();
     groups.remove(new GroupId(group.labels(), group.isSharing()));
     group.terms().stream().distinct().forEach(term -> registry.release(term, group));
   }

@@ -326,7 +326,7 @@ public final class TermRegistry {
   }
 
   private void regroup() {
-    grouped.forEach(query -> contain(query, () -> query.regroup(rosters.values())));
+    grouped.forEach(query -> contain(query, () -> query.regroup(rosters)));
   }
 
   /**
@@ -375,7 +375,7 @@ public final class TermRegistry {
     if (!isServed && !onlySummarised.contains(standing.id())) {
       query.suspend();
     } else if (query.isSuspended() && !query.hasFailed()) {
-      contain(query, () -> query.resume(rosters.values()));
+      contain(query, () -> query.resume(rosters));
     }
     frequent.remove(standing.id());
     if (isServed && standing.query().everyUs() != Query.EVERY_BEAT) {
