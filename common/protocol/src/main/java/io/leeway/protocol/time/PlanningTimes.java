@@ -37,6 +37,9 @@ public final class PlanningTimes {
   /** Sums are most of the work, and their noise changes slowly. */
   public static final int BEATS_PER_TURN = 6;
 
+  /** The feedback for a turn is spread over so many beats before it. */
+  public static final int BEATS_OF_FEEDBACK = 4;
+
   private PlanningTimes() {}
 
   /**

@@ -122,15 +122,11 @@ final class FeedbackSender {
     byPeer.clear();
   }
 
-  /**
-   * A sum's feedback goes a beat ahead of its turn, which a peer may begin before any more
-   * comes.
-   */
   private boolean canWait(LiveTerm term, int peers) {
     Timetable timetable = context.catalog().settings().timetable();
     boolean isDue =
         term.combination() == Combination.SUM
-            ? term.hasTurnBetween(instantUs, instantUs + timetable.beatUs(), timetable)
+            ? term.isToldBeforeTurn(instantUs, timetable)
                 || term.hasUnwatchedLeader()
             : term.statistics().hasNewsOf(instantUs);
     return !isDue

@@ -191,6 +191,16 @@ public class ResolvedTerm {
     return PlanningTimes.hasTurnBetween(afterUs, byUs, questionKey, timetable);
   }
 
+  /**
+   * Returns whether a sum's home is to tell of a beat's result, for the sake of its next turn. A peer
+   * may plan before a beat's feedback comes, so that is at least a beat ahead. The sums of one turn
+   * differ in how far, or all their feedback would fall on one beat.
+   */
+  public final boolean isToldBeforeTurn(long beatUs, Timetable timetable) {
+    long afterUs = beatUs + Math.floorMod(key, PlanningTimes.BEATS_OF_FEEDBACK) * timetable.beatUs();
+    return hasTurnBetween(afterUs, afterUs + timetable.beatUs(), timetable);
+  }
+
   /** Returns what a zone's relay is asked about some of its members. */
   public final Subject subjectOf(Zone zone, Positions sources) {
     return subjects.of(zone, sources);

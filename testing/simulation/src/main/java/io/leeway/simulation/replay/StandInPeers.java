@@ -270,7 +270,7 @@ final class StandInPeers {
         int there = members.membersIn(realZones);
         boolean isDue =
             term.combination() == Combination.SUM
-                ? term.hasTurnBetween(beatUs, beatUs + Timetable.DEFAULT.beatUs(), Timetable.DEFAULT)
+                ? term.isToldBeforeTurn(beatUs, Timetable.DEFAULT)
                 : random.nextInt(BEATS_PER_NEWS) == 0;
         if (there > 0 && there < members.members() && (told.add(term) || isDue)) {
           results.add(term.key(), rest.summarise(term.term(), members.members(), all), Float.NaN);
