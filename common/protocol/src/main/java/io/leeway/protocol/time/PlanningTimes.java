@@ -35,7 +35,7 @@ public final class PlanningTimes {
   public static final int BEATS_PER_REVIEW = 6;
 
   /** Sums are most of the work, and their noise changes slowly. */
-  public static final int BEATS_PER_TURN = 6;
+  public static final int BEATS_PER_TURN = 12;
 
   /** The feedback for a turn is spread over so many beats before it. */
   public static final int BEATS_OF_FEEDBACK = 4;
