@@ -273,7 +273,7 @@ public final class QueryEvaluator {
             && context.catalog().leaseChange() == null;
     long deadlineAtUs = now.monotonicAfter(instantUs + times.deadlineUs());
     Pacing pacing = new Pacing(nowUs, times.probePassUs(), deadlineAtUs);
-    if (!feedback.isEmpty()) {
+    if (feedback.stream().anyMatch(Feedback::isUrgent)) {
       actOnFeedback(pacing);
     }
     if (mayAnswer && !merged.isEmpty()) {
@@ -294,6 +294,9 @@ public final class QueryEvaluator {
       findRunsAtUs = nowUs + AnswerTimes.restAfterRunsUs(certifier.runs().members().zone().size());
     }
     hasBacklog = hasTurn && !queue.isEmpty();
+    if (!hasBacklog && !feedback.isEmpty()) {
+      actOnFeedback(pacing);
+    }
     long nextUs = Math.min(queue.nextDueUs(), tuner.flush(nowUs));
     return hasBacklog ? nowUs + 1 : Math.min(nextUs, lists.endsAtUs(now, beatDueUs, dueUs));
   }

@@ -113,6 +113,11 @@ public record Feedback(
     return new Feedback(instantUs, rosterVersion, decoded, fits, passes);
   }
 
+  /** Returns whether an answer waits for it. Otherwise it serves only the next plan. */
+  public boolean isUrgent() {
+    return !passes.isEmpty() || fits.stream().anyMatch(fit -> !fit.tooWide().isEmpty());
+  }
+
   @Override
   public void write(WireWriter out) {
     results.write(out.signed(instantUs).unsigned(rosterVersion));
