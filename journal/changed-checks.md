@@ -377,3 +377,12 @@ These await a second reader.
 | `LostCatalogTest.aCoordinatorThatHasReadNothingSavesNoBackup` | It required that the `state_dir` did not exist. Every coordinator now makes `timeline` there, so it requires that nothing else is in it. |
 | `AlertsAndRankingsTest.anEntryEndsWhenTheNextRankingLacksItOrItsAnswerExpires` | It required that a deleted query's past rankings vanish. They are now kept like its other series, so it requires only that they end. |
 | The tests of the rings in memory, in `HistoryTest`, and `TrackKeyTest` | They went with that code. `HistorySizeTest` checks the same promises of the disk: those of bugs 1642, 2320, 2410 and 2482. |
+
+## With a cheaper beat by zone
+
+These await a second reader.
+
+| check | change |
+| --- | --- |
+| `OverloadTest` | A step takes 240 µs and not 200, so every case is a heavier overload. Frames had become smaller, so 2,000 queries no longer just fitted, and two cases failed because more was served or admitted than should fit. No assertion has changed. |
+| A replay's clients | They withdraw every answer that has expired, as the real client does. They kept those without one range, such as rankings, so a late coordinator was charged with breaking the lease, and was credited with answers that had expired. |

@@ -35,7 +35,7 @@ class OverloadTest {
   private static final int ALERTS = 200;
 
   /** At this price 2,000 queries just fit. At a quarter more, about half would be late. */
-  private static final long STEP_US = 200;
+  private static final long STEP_US = 240;
 
   /** The first answers that are shed come within so many beats, and the level has settled. */
   private static final int BEATS_TO_SETTLE = 10;
