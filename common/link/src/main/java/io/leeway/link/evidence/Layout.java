@@ -353,7 +353,8 @@ public final class Layout {
     int read = centres.preload() + keys.preload();
     for (int number = 0; number < size; number++) {
       Entry entry = entries[number];
-      read += entry == null ? 0 : entry.countMembers() + entry.cells + (entry.wanted == null ? 0 : 1);
+      read +=
+          entry == null ? 0 : entry.countMembers() + entry.cells + (entry.wanted == null ? 0 : 1);
     }
     for (int number = 0; number < size; number++) {
       Entry entry = entries[number];

@@ -72,7 +72,9 @@ public final class Cardinalities {
   private Size measureGroups(Selection selection, MemberSet found) {
     scanner.onStep();
     List<Values> ofLabels =
-        selection.by().stream().map(label -> valuesByLabel.computeIfAbsent(label, this::countValues)).toList();
+        selection.by().stream()
+            .map(label -> valuesByLabel.computeIfAbsent(label, this::countValues))
+            .toList();
     long groups = 1;
     for (Values values : ofLabels) {
       groups = Math.min(groups * values.inAll, Grouping.MAX_GROUPS);

@@ -1,9 +1,8 @@
 package io.leeway.model.roster;
 
-import io.leeway.model.query.Matcher;
-
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Term;
 import java.util.HashSet;
 import java.util.Set;

@@ -51,7 +51,8 @@ public final class Grouping {
   }
 
   /**
-   * Returns each group's labels, in the order of their values, or nothing if there are too many. It is the same list as the last unless a group has come or gone.
+   * Returns each group's labels, in the order of their values, or nothing if there are too many. It
+   * is the same list as the last unless a group has come or gone.
    */
   public Optional<List<SortedMap<String, String>>> findGroups(Roster roster) {
     Map<SortedMap<String, String>, Integer> found =

@@ -231,7 +231,9 @@ public final class RosterScanner {
     return !(isLeftToSeries(matcher, searched) && searched.commonNames().allPassWithout(matcher));
   }
 
-  /** Returns at least as many as the values that a label has in a roster, the empty one included. */
+  /**
+   * Returns at least as many as the values that a label has in a roster, the empty one included.
+   */
   int mostValuesOf(String label, Roster roster) {
     if (roster.lacksLabel(label)) {
       return 1;

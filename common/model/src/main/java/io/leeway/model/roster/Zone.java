@@ -1,8 +1,7 @@
 package io.leeway.model.roster;
 
-import static java.util.Objects.requireNonNullElse;
-
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;

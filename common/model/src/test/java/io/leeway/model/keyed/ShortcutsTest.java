@@ -1,18 +1,17 @@
 package io.leeway.model.keyed;
 
-import java.util.Set;
-import java.util.stream.IntStream;
-import io.leeway.protocol.number.Range;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.number.Range;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each shortcut gives what the long way gives. The values are whole, so every sum is exact. */

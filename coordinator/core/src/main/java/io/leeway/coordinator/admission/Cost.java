@@ -122,7 +122,8 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps, long weight)
 
   /** With a query's labels and annotations, which are only stored. */
   Cost with(Metadata metadata) {
-    return new Cost(ownBytes + PER_METADATA_BYTE * metadata.storedBytes(), inputBytes, steps, weight);
+    return new Cost(
+        ownBytes + PER_METADATA_BYTE * metadata.storedBytes(), inputBytes, steps, weight);
   }
 
   /** If it shared nothing. */

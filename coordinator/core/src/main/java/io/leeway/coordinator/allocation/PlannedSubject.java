@@ -18,7 +18,6 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +112,10 @@ public final class PlannedSubject {
 
   /** {@linkplain Rows#preload() Preloads} what entering a market will read. */
   int preload() {
-    return group.place + terms.size() + zoneCentres().preloadFirst(number) + (buyer == null ? 0 : buyer.preload());
+    return group.place
+        + terms.size()
+        + zoneCentres().preloadFirst(number)
+        + (buyer == null ? 0 : buyer.preload());
   }
 
   /** Returns null unless it has been in a budget, which only the subjects of sums are. */

@@ -1,8 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import java.util.function.Predicate;
-import io.leeway.protocol.time.Timetable;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Settings;
@@ -17,8 +14,10 @@ import io.leeway.model.roster.Roster;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Draws up the rules of this coordinator's zones, after each beat, and sends out those that have
@@ -86,7 +85,8 @@ public final class Planner {
     boolean isReview = plansSinceGain % PlanningTimes.BEATS_PER_REVIEW == 0;
     Timetable timetable = settings.timetable();
     Predicate<LiveTerm> hasTurn =
-        term -> isFull || term.hasTurnBetween(term.statistics().plannedUs(), plannedBeatUs, timetable);
+        term ->
+            isFull || term.hasTurnBetween(term.statistics().plannedUs(), plannedBeatUs, timetable);
     if (registry.index().removals() != sweptRemovals) {
       sweptRemovals = registry.index().removals();
       tasks.then(plans.ofTerms()::releaseUnused);
@@ -162,8 +162,7 @@ public final class Planner {
 
   private void share(List<SumRules> sums, long beatUs) {
     market.clear();
-    tasks.forEach(
-        sums, TERMS_PER_TASK, sum -> sum.enter(market, index, plannedBeatUs, beatUs));
+    tasks.forEach(sums, TERMS_PER_TASK, sum -> sum.enter(market, index, plannedBeatUs, beatUs));
     tasks.then(market::shareEqually);
     if (allocator == Allocator.PRICED) {
       tasks.then(market::open);

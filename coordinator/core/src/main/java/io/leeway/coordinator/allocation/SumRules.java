@@ -116,10 +116,7 @@ final class SumRules {
         Buyer buyer = subject.findOrCreateBuyer();
         if (!market.has(buyer)) {
           buyer.begin(size, nowUs, beatUs);
-          market.add(
-              buyer,
-              subject.group(),
-              mostSlackOf(subject, buyer, nowUs));
+          market.add(buyer, subject.group(), mostSlackOf(subject, buyer, nowUs));
         }
         if (!isRelative) {
           buyer.forbidRelativeSlack();
@@ -142,7 +139,9 @@ final class SumRules {
     }
   }
 
-  /** A subject may not grow while a sum that shares it has budgets, and is not there to keep them. */
+  /**
+   * A subject may not grow while a sum that shares it has budgets, and is not there to keep them.
+   */
   private static double mostSlackOf(PlannedSubject subject, Buyer buyer, long nowUs) {
     List<LiveTerm> sharers = subject.terms();
     for (int index = 0; index < sharers.size() && buyer.slack > 0; index++) {

@@ -11,21 +11,17 @@ import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.MovePlan;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
-import io.leeway.link.evidence.Slacks;
 import io.leeway.link.evidence.Subject;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.TokenSet;
-import io.leeway.protocol.keyed.RowIndex;
-import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.seal.Sha256;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -626,5 +622,4 @@ public final class ZonePlan {
     }
     return metric;
   }
-
 }

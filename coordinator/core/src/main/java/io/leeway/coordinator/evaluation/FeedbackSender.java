@@ -16,7 +16,6 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.number.Range;
-import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.SharingTimes;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
@@ -126,8 +125,7 @@ final class FeedbackSender {
     Timetable timetable = context.catalog().settings().timetable();
     boolean isDue =
         term.combination() == Combination.SUM
-            ? term.isToldBeforeTurn(instantUs, timetable)
-                || term.hasUnwatchedLeader()
+            ? term.isToldBeforeTurn(instantUs, timetable) || term.hasUnwatchedLeader()
             : term.statistics().hasNewsOf(instantUs);
     return !isDue
         && !term.statistics().needsPlan()

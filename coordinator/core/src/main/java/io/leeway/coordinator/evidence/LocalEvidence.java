@@ -276,7 +276,10 @@ public final class LocalEvidence {
   private void preload(List<Request> some) {
     int read = 0;
     for (Request request : some) {
-      read += isFolded(request.term()) ? requireNonNull(parts).preload(request.term().number, byZone) : 0;
+      read +=
+          isFolded(request.term())
+              ? requireNonNull(parts).preload(request.term().number, byZone)
+              : 0;
     }
     summariser.keep(read);
   }

@@ -1,8 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.protocol.time.PlanningTimes;
-import io.leeway.protocol.time.Timetable;
-
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Assumption;
@@ -37,6 +34,8 @@ import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
+import io.leeway.protocol.time.PlanningTimes;
+import io.leeway.protocol.time.Timetable;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -192,12 +191,13 @@ public class ResolvedTerm {
   }
 
   /**
-   * Returns whether a sum's home is to tell of a beat's result, for the sake of its next turn. A peer
-   * may plan before a beat's feedback comes, so that is at least a beat ahead. The sums of one turn
-   * differ in how far, or all their feedback would fall on one beat.
+   * Returns whether a sum's home is to tell of a beat's result, for the sake of its next turn. A
+   * peer may plan before a beat's feedback comes, so that is at least a beat ahead. The sums of one
+   * turn differ in how far, or all their feedback would fall on one beat.
    */
   public final boolean isToldBeforeTurn(long beatUs, Timetable timetable) {
-    long afterUs = beatUs + Math.floorMod(key, PlanningTimes.BEATS_OF_FEEDBACK) * timetable.beatUs();
+    long afterUs =
+        beatUs + Math.floorMod(key, PlanningTimes.BEATS_OF_FEEDBACK) * timetable.beatUs();
     return hasTurnBetween(afterUs, afterUs + timetable.beatUs(), timetable);
   }
 

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import org.jspecify.annotations.Nullable;
-
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.evidence.Summaries.Remarks;
 import io.leeway.link.evidence.Tallies;
@@ -17,6 +15,7 @@ import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds up what is known of different members of a term. One serves term after term and instant

@@ -1,17 +1,17 @@
 package io.leeway.coordinator.evidence;
 
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.IdentityHashMap;
@@ -109,12 +109,17 @@ public final class TermIndex<T extends ResolvedTerm> {
       IntList[] numbersByZone = new IntList[roster.zones().size()];
       Arrays.setAll(numbersByZone, number -> new IntArrayList());
       for (T term : bySerial.values()) {
-        term.resolveMembers(roster).zoneNumbers().forEach((int number) -> numbersByZone[number].add(term.number));
+        term.resolveMembers(roster)
+            .zoneNumbers()
+            .forEach((int number) -> numbersByZone[number].add(term.number));
       }
       byZone = new ByZone(roster.version(), lastSerial, removals, List.of(numbersByZone));
     }
     List<T> found = new ArrayList<>();
-    byZone.numbers().get(zone.number()).forEach((int number) -> found.add(requireNonNull(byNumber.get(number))));
+    byZone
+        .numbers()
+        .get(zone.number())
+        .forEach((int number) -> found.add(requireNonNull(byNumber.get(number))));
     return found;
   }
 

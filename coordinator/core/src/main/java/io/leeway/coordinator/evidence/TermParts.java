@@ -1,7 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import org.jspecify.annotations.Nullable;
-
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.Combination;
@@ -12,6 +10,7 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One beat's tallies, by the numbers of their terms. A <i>part</i> is one term's subject in one

@@ -30,8 +30,8 @@ final class ShedLevel {
   private static final double MOST_GROWTH = 3;
 
   /**
-   * A saturated coordinator can tell by how much it is overloaded only from the answers that were in
-   * time. If few were, it cuts this deep.
+   * A saturated coordinator can tell by how much it is overloaded only from the answers that were
+   * in time. If few were, it cuts this deep.
    */
   private static final double KEPT_IF_SATURATED = 0.4;
 

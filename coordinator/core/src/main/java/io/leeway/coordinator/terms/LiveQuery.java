@@ -148,7 +148,10 @@ public final class LiveQuery {
     terms.forEach(term -> term.statistics().onQueriesChanged());
   }
 
-  /** Keeps the groups that have members in any of these rosters, which are by version, and no others. */
+  /**
+   * Keeps the groups that have members in any of these rosters, which are by version, and no
+   * others.
+   */
   void regroup(Map<Long, Roster> rosters) {
     if (suspended || ungrouped != null) {
       return;

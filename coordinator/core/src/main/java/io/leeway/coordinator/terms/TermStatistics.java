@@ -272,8 +272,7 @@ public final class TermStatistics {
   }
 
   /**
-   * Returns whether it cannot wait for its next turn, because it is new, revised or was too
-   * wide.
+   * Returns whether it cannot wait for its next turn, because it is new, revised or was too wide.
    */
   public boolean needsPlan() {
     return plans < FIRST_PLANS || wasTooWide;

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.admission;
 
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -17,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,10 +66,13 @@ class QueryBudgetTest {
   @Test
   void aCrowdOfAlertsOnOneSharedTermWeighsLittleBesideRankingsOfTheSameServers() {
     QueryBudget budget =
-        new QueryBudget(new Capacity(1L << 30, 1), new RosterScanner(Progress.IGNORED), Progress.IGNORED);
+        new QueryBudget(
+            new Capacity(1L << 30, 1), new RosterScanner(Progress.IGNORED), Progress.IGNORED);
     Roster roster = Roster.EMPTY;
     for (int zone = 0; zone < ZONES; zone++) {
-      roster = roster.withZone(zone + 1, zone, "z" + zone, List.of(new Member("s" + zone, new TreeMap<>())));
+      roster =
+          roster.withZone(
+              zone + 1, zone, "z" + zone, List.of(new Member("s" + zone, new TreeMap<>())));
     }
     budget.review(List.of(roster));
     Query alert = Query.parse("sum(rate(sent{customer='c1'}[10s])) > 5").sharing("customer");

@@ -9,7 +9,6 @@ import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.World;
 import io.leeway.workload.Workload;
@@ -153,7 +152,6 @@ final class Clients {
       return;
     }
     shown.put(answer.query(), answer);
-    Range range = answer.range();
     answers.add(
         AnswerRow.of(
             clientOf(answer.query()),
@@ -163,7 +161,7 @@ final class Clients {
             answer.timestampUs(),
             Details.of(answer, sites),
             keepsDetails));
-    if (range != null) {
+    if (answer.status() != Status.UNAVAILABLE) {
       world.timeline().at(answer.expiresUs(), () -> expire(answer));
     }
   }

@@ -78,7 +78,8 @@ public final class Replay {
    * @param costs is told what each beat has cost the coordinators
    * @param slowdown how many times their real processor time the coordinators' work takes
    */
-  public record Extras(int questions, int evaluators, @Nullable Consumer<String> costs, double slowdown) {
+  public record Extras(
+      int questions, int evaluators, @Nullable Consumer<String> costs, double slowdown) {
     public static final Extras NONE = new Extras(0, 0, null, 0);
   }
 
@@ -146,7 +147,11 @@ public final class Replay {
     if (extras.slowdown() > 0) {
       replay.timeline.after(
           FREE_BEATS * setup.settings().timetable().beatUs(),
-          () -> replay.world.coordinators().forEach(host -> host.processor().setSlowdown(extras.slowdown())));
+          () ->
+              replay
+                  .world
+                  .coordinators()
+                  .forEach(host -> host.processor().setSlowdown(extras.slowdown())));
     }
     replay.play(record);
     Outline outline = workload.outline();

@@ -26,7 +26,6 @@ import io.leeway.model.query.Term;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.Echo;
-import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.SharingTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;

@@ -221,7 +221,9 @@ final class SimulatedProcess {
   private void takeTurn() {
     isWorking = isRunning() && !turns.isEmpty();
     if (isWorking) {
-      timeline.at(timeline.runTurn(() -> runner.accept(() -> processor.takeTurn(turns.remove()))), this::takeTurn);
+      timeline.at(
+          timeline.runTurn(() -> runner.accept(() -> processor.takeTurn(turns.remove()))),
+          this::takeTurn);
     }
   }
 
