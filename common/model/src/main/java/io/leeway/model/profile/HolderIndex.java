@@ -22,12 +22,32 @@ final class HolderIndex {
 
   private static final int MOST_GROUPINGS_KEPT = 500;
 
-  private record Kind(List<Profile> profiles, List<Profile> former, MemberMetrics gauges) {}
+  record Kind(List<Profile> profiles, List<Profile> former, MemberMetrics gauges) {}
 
   /**
-   * All that the kind of a server with no former profile follows from, which is quicker to find.
+   * What an earlier index found, so that the next need look only at the servers that have changed.
+   *
+   * @param changed the ids of those whose profiles have
    */
-  private record Plain(Profile listed, MemberMetrics gauges) {}
+  record Earlier(Zone zone, Map<Kind, BitSet> byKind, Set<String> changed) {
+    /** Beyond this many changes it is not kept, since they may add up for ever. */
+    private static final int MOST_CHANGED = 200;
+
+    @Nullable Earlier after(Set<String> changes) {
+      Set<String> all = new HashSet<>(changed);
+      all.addAll(changes);
+      return all.size() > MOST_CHANGED ? null : new Earlier(zone, byKind, all);
+    }
+
+    private BitSet positionsChangedIn(Zone later) {
+      BitSet positions = new BitSet();
+      for (int position = Math.max(zone.slots(), later.slots()) - 1; position >= 0; position--) {
+        positions.set(position, zone.occupant(position) != later.occupant(position));
+      }
+      changed.stream().mapToInt(later::positionOf).filter(at -> at >= 0).forEach(positions::set);
+      return positions;
+    }
+  }
 
   private final Zone zone;
   private final Map<Kind, BitSet> byKind = new HashMap<>();
@@ -40,21 +60,19 @@ final class HolderIndex {
   /** Values of labels make many more kinds, so this is made only once a search needs them. */
   private @Nullable Map<Profile, BitSet> byListed;
 
-  HolderIndex(Zone zone, ZoneProfiles profiles) {
+  HolderIndex(Zone zone, ZoneProfiles profiles, @Nullable Earlier earlier) {
     this.zone = zone;
     this.profiles = profiles;
-    Map<Plain, BitSet> byPlain = new HashMap<>();
-    for (int position = 0; position < zone.slots(); position++) {
-      Member member = zone.occupant(position);
+    BitSet unknown = earlier == null ? zone.occupied() : earlier.positionsChangedIn(zone);
+    if (earlier != null) {
+      earlier.byKind().forEach((kind, positions) -> byKind.put(kind, (BitSet) positions.clone()));
+      byKind.values().forEach(positions -> positions.andNot(unknown));
+      byKind.values().removeIf(BitSet::isEmpty);
+    }
+    for (int at = unknown.nextSetBit(0); at >= 0; at = unknown.nextSetBit(at + 1)) {
+      Member member = zone.occupant(at);
       if (member != null) {
-        ProfileRecord known = profiles.of(member.id());
-        BitSet alike =
-            known == null || !known.former().isEmpty()
-                ? positionsOf(member, known)
-                : byPlain.computeIfAbsent(
-                    new Plain(known.listed().withoutValues(), member.metrics()),
-                    first -> positionsOf(member, known));
-        alike.set(position);
+        positionsOf(member, profiles.of(member.id())).set(at);
       }
     }
     for (Kind kind : byKind.keySet()) {
@@ -62,6 +80,10 @@ final class HolderIndex {
           .flatMap(it -> it.jobs().stream())
           .forEach(job -> labels.addAll(job.labels().keySet()));
     }
+  }
+
+  Earlier asEarlier() {
+    return new Earlier(zone, byKind, Set.of());
   }
 
   boolean isOf(Zone version) {

@@ -19,6 +19,9 @@ public final class ZoneProfiles {
   private final Map<String, ProfileRecord> byServer;
   private final Deque<HolderIndex> indexes = new ArrayDeque<>(VERSIONS_INDEXED);
 
+  /** What the latest index found, of these profiles or of those that they have replaced. */
+  private HolderIndex.@Nullable Earlier indexed;
+
   private volatile @Nullable Map<String, ProfileRecord> retired;
 
   private ZoneProfiles(Map<String, ProfileRecord> byServer) {
@@ -56,7 +59,9 @@ public final class ZoneProfiles {
     }
     Map<String, ProfileRecord> changed = new HashMap<>(byServer);
     changes.forEach((server, record) -> changed.compute(server, (id, old) -> record));
-    return new ZoneProfiles(changed);
+    ZoneProfiles next = new ZoneProfiles(changed);
+    next.indexed = indexed == null ? null : indexed.after(changes.keySet());
+    return next;
   }
 
   /** Sorts the servers of one version of the zone. It returns the same object while it can. */
@@ -74,7 +79,8 @@ public final class ZoneProfiles {
     if (indexes.size() == VERSIONS_INDEXED) {
       indexes.removeLast();
     }
-    indexes.addFirst(new HolderIndex(zone, this));
+    indexes.addFirst(new HolderIndex(zone, this, indexed));
+    indexed = indexes.getFirst().asEarlier();
     return indexes.getFirst();
   }
 }

@@ -219,12 +219,7 @@ final class AlertDecider {
   }
 
   private static boolean lacksItsOwnServer(Query query, Value value) {
-    return value
-            .result()
-            .coverage()
-            .missing()
-            .sources()
-            .contains(value.labels().get(Schema.INSTANCE))
+    return value.result().coverage().missing().includes(value.labels().get(Schema.INSTANCE))
         && !query.expression().replacedLabels().contains(Schema.INSTANCE);
   }
 }

@@ -398,6 +398,11 @@ public final class MissingMembers {
     return false;
   }
 
+  /** Takes a value of the label {@code instance}, which is empty in an aggregate's group. */
+  public boolean includes(String instance) {
+    return !instance.isEmpty() && sources().contains(instance);
+  }
+
   /** Whether a source is among them, or could be one of those that are not listed. */
   public boolean mayInclude(String source) {
     return !areAllListed() || sources().contains(source);
@@ -458,7 +463,7 @@ public final class MissingMembers {
   }
 
   public boolean areAllAmong(Excused excused) {
-    for (Part part : listedAtOnce()) {
+    for (Part part : list(1)) {
       // Nearly always one of the first few is not excused, and the others need no names.
       if (part.sources().size() > 0 && !excused.contains(part.id(0))) {
         return false;

@@ -100,9 +100,8 @@ final class TermTuner {
               ? context.retries().worthTrying(queue.tooWideAmong(term.groups()))
               : List.of();
       maybeRetry(term, result, tooWide);
-      if (context.answered().tellsOf(term)
-          || builder.isTooWide(term)
-          || term.statistics().needsPlan()) {
+      // The query whose home tells may be shed, while this one is not.
+      if (context.answered().tellsOf(term) || builder.isTooWide(term) || registry.isShedding()) {
         feedback.addResult(term, result, tooWide, pacing.nowUs());
       }
     }
