@@ -285,9 +285,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             new QueryChangeRouter(
                 replica,
                 clock,
-                this::capacity,
-                query -> true,
-                budget,
+                () -> budget.setCapacity(capacity()), query -> true,
                 registry,
                 rounds,
                 latestAnswers,

@@ -45,6 +45,7 @@ final class Delegation implements EvaluatedQueries {
   private long plannedBeatUs = Long.MIN_VALUE;
 
   /* The last orders followed from these. */
+  private List<EvaluatorHandle> orderedEvaluators = List.of();
   private BitSet orderedAnswered = new BitSet();
   private BitSet orderedShed = new BitSet();
   private long orderedVersion = -1;
@@ -141,7 +142,7 @@ final class Delegation implements EvaluatedQueries {
    */
   BitSet update(Consumer<StandingQuery> handedOver) {
     int nowWorking = findWorking();
-    if (nowWorking == working && (working == 0 || !areOrdersStale())) {
+    if (nowWorking == working && (evaluators.isEmpty() || !areOrdersStale())) {
       return new BitSet();
     }
     working = nowWorking;
@@ -186,7 +187,8 @@ final class Delegation implements EvaluatedQueries {
   }
 
   private boolean areOrdersStale() {
-    return orderedVersion != registry.version()
+    return !orderedEvaluators.equals(evaluators)
+        || orderedVersion != registry.version()
         || orderedHomes != answered.changesOfHomes()
         || orderedTuningAll != answered.tunesAll()
         || !orderedAnswered.equals(answered.numbers())
@@ -194,6 +196,7 @@ final class Delegation implements EvaluatedQueries {
   }
 
   private void giveOrders() {
+    orderedEvaluators = List.copyOf(evaluators);
     orderedVersion = registry.version();
     orderedHomes = answered.changesOfHomes();
     orderedTuningAll = answered.tunesAll();
@@ -201,14 +204,14 @@ final class Delegation implements EvaluatedQueries {
     orderedShed = (BitSet) registry.shed().clone();
     BitSet atHome = new BitSet();
     answered.atHome().forEach(query -> atHome.set(query.number()));
-    Duties all = new Duties(orderedAnswered, atHome, answered.telling(), orderedShed);
+    Duties all = new Duties(registry.numbers(), orderedAnswered, atHome, answered.telling(), orderedShed);
     BitSet replaced = lots.takeReplaced();
 
     delegated = new BitSet();
     for (EvaluatorHandle evaluator : evaluators) {
       int lot = evaluator.lot();
-      BitSet ofLot = (working & 1 << lot) == 0 ? new BitSet() : lots.numbersOf(lot);
-      evaluator.order(all.within(ofLot), replaced, orderedTuningAll, registry);
+      Duties ofLot = all.within(lots.numbersOf(lot), (working & 1 << lot) != 0);
+      evaluator.order(ofLot, replaced, orderedTuningAll, registry);
       delegated.or(evaluator.answered());
     }
   }

@@ -8,14 +8,27 @@ import java.util.List;
  * The queries of which each part of an {@link EvaluatorShare.Order} holds, by the numbers that they
  * have on the coordinator's thread. The sets are not to be changed.
  */
-record Duties(BitSet answered, BitSet atHome, BitSet telling, BitSet shed) {
-  static final Duties NONE = new Duties(new BitSet(), new BitSet(), new BitSet(), new BitSet());
+record Duties(BitSet served, BitSet answered, BitSet atHome, BitSet telling, BitSet shed) {
+  static final Duties NONE = new Duties(new BitSet(), new BitSet(), new BitSet(), new BitSet(), new BitSet());
 
-  /** Returns a copy that has only some queries. */
-  Duties within(BitSet queries) {
-    List<BitSet> copies = sets().stream().map(set -> (BitSet) set.clone()).toList();
-    copies.forEach(copy -> copy.and(queries));
-    return new Duties(copies.get(0), copies.get(1), copies.get(2), copies.get(3));
+  /**
+   * Returns a copy that has only the queries of one lot.
+   *
+   * @param answers whether its evaluator is to answer any, or only to keep them ready
+   */
+  Duties within(BitSet lot, boolean answers) {
+    return new Duties(
+        both(served, lot),
+        answers ? both(answered, lot) : new BitSet(),
+        both(atHome, lot),
+        both(telling, lot),
+        both(shed, lot));
+  }
+
+  private static BitSet both(BitSet one, BitSet other) {
+    BitSet both = (BitSet) one.clone();
+    both.and(other);
+    return both;
   }
 
   /** Returns the numbers of the queries whose orders differ. */
@@ -33,6 +46,7 @@ record Duties(BitSet answered, BitSet atHome, BitSet telling, BitSet shed) {
     int number = query.number();
     return new EvaluatorShare.Order(
         query.standing().id(),
+        served.get(number),
         answered.get(number),
         atHome.get(number),
         telling.get(number),
@@ -40,6 +54,6 @@ record Duties(BitSet answered, BitSet atHome, BitSet telling, BitSet shed) {
   }
 
   private List<BitSet> sets() {
-    return List.of(answered, atHome, telling, shed);
+    return List.of(served, answered, atHome, telling, shed);
   }
 }

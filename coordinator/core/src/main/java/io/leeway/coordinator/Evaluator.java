@@ -7,7 +7,7 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Capacity;
-import io.leeway.coordinator.admission.QueryBudget;
+import io.leeway.coordinator.admission.DelegatedBudget;
 import io.leeway.coordinator.admission.TimeBudget.Measurement;
 import io.leeway.coordinator.alert.Alerts;
 import io.leeway.coordinator.alert.Links;
@@ -167,9 +167,9 @@ final class Evaluator implements StateMachine {
     this.outliers = new OutlierRegistry(recordedOutliers);
     this.lastReports = new LastReportStore(config.id(), frame -> {});
 
-    QueryBudget budget = new QueryBudget(capacity(), replica.scanner(), steps);
+    DelegatedBudget budget = new DelegatedBudget();
     this.registry = new TermRegistry(budget, replica.scanner());
-    this.share = new EvaluatorShare(registry);
+    this.share = new EvaluatorShare(registry, budget);
     this.pages =
         new PageKeeper(replica, config.id(), wiring, lastReports, wiring::latestTimeUs, wiring);
     this.latestAnswers = new LatestAnswers(wiring, clock, wallClock::steps);
@@ -190,9 +190,7 @@ final class Evaluator implements StateMachine {
         new QueryChangeRouter(
             replica,
             clock,
-            this::capacity,
-            isOfLot,
-            budget,
+            () -> {}, isOfLot,
             registry,
             rounds,
             latestAnswers,
@@ -216,10 +214,11 @@ final class Evaluator implements StateMachine {
   void onOrders(List<EvaluatorShare.Order> orders, boolean tunesAll) {
     BitSet before = (BitSet) share.numbers().clone();
     BitSet resumed = (BitSet) registry.shed().clone();
-    share.follow(orders, tunesAll);
+    Consumer<LiveQuery> reopen = query -> rounds.onQueryChanged(query, clock.monotonicUs());
+    share.follow(orders, tunesAll, reopen);
     // These orders may come so late in a beat that it has already given those queries up.
     resumed.andNot(registry.shed());
-    queries(resumed).forEach(query -> rounds.onQueryChanged(query, clock.monotonicUs()));
+    queries(resumed).forEach(reopen);
 
     BitSet added = (BitSet) share.numbers().clone();
     added.andNot(before);
@@ -331,10 +330,6 @@ final class Evaluator implements StateMachine {
 
   private Stream<LiveQuery> queries(BitSet numbers) {
     return numbers.stream().mapToObj(registry::withNumber).filter(Objects::nonNull);
-  }
-
-  private Capacity capacity() {
-    return Capacity.of(replica.catalog().placement(), config.heapBytes());
   }
 
   private Timetable timetable() {

@@ -1,5 +1,8 @@
 package io.leeway.coordinator;
 
+import java.util.function.Consumer;
+import java.util.ArrayList;
+import io.leeway.coordinator.admission.DelegatedBudget;
 import io.leeway.coordinator.share.EvaluatedQueries;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -12,19 +15,22 @@ final class EvaluatorShare implements EvaluatedQueries {
   /**
    * What the coordinator now says of one query.
    *
+   * @param isServed whether the coordinator has the memory and the time for it
    * @param isAtHome whether the coordinator is its home
    * @param isTelling whether it is the home that sends the routine feedback on its terms
    */
   record Order(
-      String query, boolean isAnswered, boolean isAtHome, boolean isTelling, boolean isShed) {}
+      String query, boolean isServed, boolean isAnswered, boolean isAtHome, boolean isTelling, boolean isShed) {}
 
   private final TermRegistry registry;
+  private final DelegatedBudget budget;
   private final BitSet answered = new BitSet();
   private final BitSet atHome = new BitSet();
   private final BitSet telling = new BitSet();
   private boolean tunesAll;
 
-  EvaluatorShare(TermRegistry registry) {
+  EvaluatorShare(TermRegistry registry, DelegatedBudget budget) {
+    this.budget = budget;
     this.registry = registry;
   }
 
@@ -32,13 +38,20 @@ final class EvaluatorShare implements EvaluatedQueries {
    * Follows new orders, and sheds the queries that they say to.
    *
    * @param nowTunesAll whether the coordinator plans and probes by all its results
+   * @param onOpened is shown each query that has been opened or suspended
    */
-  void follow(List<Order> orders, boolean nowTunesAll) {
+  void follow(List<Order> orders, boolean nowTunesAll, Consumer<LiveQuery> onOpened) {
     tunesAll = nowTunesAll;
     BitSet shed = (BitSet) registry.shed().clone();
+    List<LiveQuery> opened = new ArrayList<>();
     for (Order order : orders) {
       LiveQuery query = registry.query(order.query());
       if (query != null) {
+        if (budget.setServed(order.query(), order.isServed())) {
+          registry.followBudget(query);
+          registry.findMembers(query);
+          opened.add(query);
+        }
         answered.set(query.number(), order.isAnswered());
         atHome.set(query.number(), order.isAtHome());
         telling.set(query.number(), order.isTelling());
@@ -46,6 +59,7 @@ final class EvaluatorShare implements EvaluatedQueries {
       }
     }
     registry.setShed(shed);
+    opened.forEach(onOpened);
   }
 
   /** Forgets the numbers of deleted queries, which others may be given. */
@@ -62,7 +76,7 @@ final class EvaluatorShare implements EvaluatedQueries {
 
   @Override
   public boolean includes(LiveQuery query) {
-    return answered.get(query.number());
+    return answered.get(query.number()) && !query.isSuspended();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.leeway.coordinator;
 import static io.leeway.coordinator.EvaluatorHandle.decode;
 import static io.leeway.coordinator.EvaluatorHandle.encode;
 
+import io.leeway.coordinator.evidence.ReportChanges;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.HistoryId;
@@ -90,8 +91,8 @@ final class Evaluators {
     greetings.forEach(
         (sender, frames) -> {
           for (Frame frame : frames) {
-            byte[] bytes = encode(frame);
-            started.post(evaluator -> evaluator.onEvidence(sender, decode(bytes), true));
+            Supplier<Frame> copy = copierOf(frame);
+            started.post(evaluator -> evaluator.onEvidence(sender, copy.get(), true));
           }
         });
   }
@@ -161,9 +162,18 @@ final class Evaluators {
   /** Takes a frame that the {@link EvidenceRouter} takes. */
   void onEvidence(String sender, Frame frame, boolean sharesHistory) {
     if (!running.isEmpty()) {
-      byte[] bytes = encode(frame);
-      post(evaluator -> evaluator.onEvidence(sender, decode(bytes), sharesHistory));
+      Supplier<Frame> copy = copierOf(frame);
+      post(evaluator -> evaluator.onEvidence(sender, copy.get(), sharesHistory));
     }
+  }
+
+  /** Returns what gives each thread its own copy. Last reports are large, and never change. */
+  private static Supplier<Frame> copierOf(Frame frame) {
+    if (frame instanceof ReportChanges) {
+      return () -> frame;
+    }
+    byte[] bytes = encode(frame);
+    return () -> decode(bytes);
   }
 
   /** Takes any frame that the coordinator sends to all its peers. */

@@ -27,14 +27,14 @@ import java.util.stream.Stream;
 /**
  * Brings the parts that answer queries up to date with each change of the catalog.
  *
+ * @param onCapacityChanged is run whenever the coordinators may have more or less to offer
  * @param isOpened picks the queries that they are to know of
  */
 record QueryChangeRouter(
     CatalogReplica replica,
     Clock clock,
-    Supplier<Capacity> capacity,
+    Runnable onCapacityChanged,
     Predicate<StandingQuery> isOpened,
-    QueryBudget budget,
     TermRegistry registry,
     Rounds rounds,
     LatestAnswers latestAnswers,
@@ -54,7 +54,7 @@ record QueryChangeRouter(
     } else if (command instanceof PageChange.Write write) {
       pages.onWritten(write);
     } else if (CatalogChangeRouter.mayChangePlacement(command)) {
-      budget.setCapacity(capacity.get());
+      onCapacityChanged.run();
     }
 
     if (command instanceof Command.ForgetRelay gone) {
@@ -64,7 +64,7 @@ record QueryChangeRouter(
 
   /** Follows a replacement of the whole catalog, and returns the steps that add its new queries. */
   Iterator<Runnable> onReplaced() {
-    budget.setCapacity(capacity.get());
+    onCapacityChanged.run();
     registry.admit(replica.catalog().rosters().latest());
     syncChangedQueries();
     pages.onReplaced();

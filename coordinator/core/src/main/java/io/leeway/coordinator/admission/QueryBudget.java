@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * between them, so a query that is suspended only for those is {@linkplain #maySummarise still
  * summarised}.
  */
-public final class QueryBudget {
+public final class QueryBudget implements Budget {
   private record Entry(StandingQuery standing, Cost cost) {
     String id() {
       return standing.id();
@@ -69,16 +69,17 @@ public final class QueryBudget {
     this.progress = progress;
   }
 
+  @Override
   public boolean serves(String id) {
     return hasMemory(id) && !isTooSlow(id);
   }
 
-  /** Whether a query is suspended for its time, whatever its memory. */
+  @Override
   public boolean isTooSlow(String id) {
     return !searches.serves(id) || !time.serves(id);
   }
 
-  /** Whether a query would be served, but for the time that evaluating it and others takes here. */
+  @Override
   public boolean maySummarise(String id) {
     Entry entry = entries.get(id);
     return entry != null
@@ -88,6 +89,7 @@ public final class QueryBudget {
   }
 
   /** Returns a query's predicted work at each beat, or 0 if there is no such query. */
+  @Override
   public long weightOf(String id) {
     Cost cost = costOf(id);
     return cost == null ? 0 : cost.weight();
@@ -99,6 +101,7 @@ public final class QueryBudget {
     return cost == null ? 0 : cost.ownBytes();
   }
 
+  @Override
   public TimeBudget time() {
     return time;
   }
@@ -122,6 +125,7 @@ public final class QueryBudget {
   }
 
   /** Until the next review, it is served if it fits beside those that are. */
+  @Override
   public void put(StandingQuery standing) {
     Entry old = release(standing.id());
     if (old != null && !old.standing().query().expression().equals(standing.query().expression())) {
@@ -141,18 +145,14 @@ public final class QueryBudget {
     needsReview |= !suspended.isEmpty();
   }
 
+  @Override
   public void remove(String id) {
     release(id);
     searches.remove(id);
     time.remove(id);
   }
 
-  /**
-   * Decides afresh, if anything has changed.
-   *
-   * @param rosters those in use, of which there must be one at least
-   * @return the ids of the queries that are suspended or resumed by it, the suspended first
-   */
+  @Override
   public List<String> review(Collection<Roster> rosters) {
     newest = Collections.max(rosters, Comparator.comparingLong(Roster::version));
     Set<String> searchesChanged =

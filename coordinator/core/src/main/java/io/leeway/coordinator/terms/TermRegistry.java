@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Settings;
 import io.leeway.catalog.state.StandingQuery;
-import io.leeway.coordinator.admission.QueryBudget;
+import io.leeway.coordinator.admission.Budget;
 import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.evidence.TermIndex;
 import io.leeway.coordinator.membership.ZonePins;
@@ -55,7 +55,7 @@ public final class TermRegistry {
   /** By version, with the least recently admitted first. */
   private final Map<Long, Roster> rosters = new LinkedHashMap<>(ROSTERS_KEPT, 1, true);
 
-  private final QueryBudget budget;
+  private final Budget budget;
   private final RosterScanner scanner;
   private Settings settings = Settings.DEFAULT;
   private long version;
@@ -68,7 +68,7 @@ public final class TermRegistry {
    */
   private final Set<String> onlySummarised = new LinkedHashSet<>();
 
-  public TermRegistry(QueryBudget budget, RosterScanner scanner) {
+  public TermRegistry(Budget budget, RosterScanner scanner) {
     this.scanner = scanner;
     this.budget = budget;
     this.index = new TermIndex<>(scanner);
@@ -365,7 +365,8 @@ public final class TermRegistry {
         .forEach(id -> followBudget(requireNonNull(queries.get(id))));
   }
 
-  private void followBudget(LiveQuery query) {
+  /** Suspends or resumes a query as the budget now has it. */
+  public void followBudget(LiveQuery query) {
     StandingQuery standing = query.standing();
     boolean isServed = budget.serves(standing.id());
     onlySummarised.remove(standing.id());

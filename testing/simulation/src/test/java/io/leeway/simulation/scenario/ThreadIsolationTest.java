@@ -109,7 +109,9 @@ class ThreadIsolationTest {
   /** An answer is left out, since the threads of the API read it too, and it is made for that. */
   @Test
   void whatTwoThreadsCanReachNeverChanges() {
-    ScenarioCluster cluster = new SeriesCluster(2, Workers.NONE).cluster;
+    SeriesCluster threaded = new SeriesCluster(2, Workers.NONE);
+    threaded.kill("b9");
+    ScenarioCluster cluster = threaded.cluster;
     cluster.put("many", "sum(sessions) > 5 for 3s");
     cluster.source("a1").kill();
     CoordinatorHost host = cluster.world.coordinators().get(0);
