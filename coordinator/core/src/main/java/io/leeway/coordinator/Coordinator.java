@@ -285,7 +285,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
             new QueryChangeRouter(
                 replica,
                 clock,
-                () -> budget.setCapacity(capacity()), query -> true,
+                () -> budget.setCapacity(capacity()),
+                query -> true,
                 registry,
                 rounds,
                 latestAnswers,

@@ -204,7 +204,8 @@ final class Delegation implements EvaluatedQueries {
     orderedShed = (BitSet) registry.shed().clone();
     BitSet atHome = new BitSet();
     answered.atHome().forEach(query -> atHome.set(query.number()));
-    Duties all = new Duties(registry.numbers(), orderedAnswered, atHome, answered.telling(), orderedShed);
+    Duties all =
+        new Duties(registry.numbers(), orderedAnswered, atHome, answered.telling(), orderedShed);
     BitSet replaced = lots.takeReplaced();
 
     delegated = new BitSet();

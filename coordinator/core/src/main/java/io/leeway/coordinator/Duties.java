@@ -9,7 +9,8 @@ import java.util.List;
  * have on the coordinator's thread. The sets are not to be changed.
  */
 record Duties(BitSet served, BitSet answered, BitSet atHome, BitSet telling, BitSet shed) {
-  static final Duties NONE = new Duties(new BitSet(), new BitSet(), new BitSet(), new BitSet(), new BitSet());
+  static final Duties NONE =
+      new Duties(new BitSet(), new BitSet(), new BitSet(), new BitSet(), new BitSet());
 
   /**
    * Returns a copy that has only the queries of one lot.

@@ -6,7 +6,6 @@ import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
-import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.DelegatedBudget;
 import io.leeway.coordinator.admission.TimeBudget.Measurement;
 import io.leeway.coordinator.alert.Alerts;
@@ -188,14 +187,7 @@ final class Evaluator implements StateMachine {
     this.evidence = new EvidenceRouter(rounds, outliers, lastReports);
     this.queryChanges =
         new QueryChangeRouter(
-            replica,
-            clock,
-            () -> {}, isOfLot,
-            registry,
-            rounds,
-            latestAnswers,
-            alerts,
-            pages);
+            replica, clock, () -> {}, isOfLot, registry, rounds, latestAnswers, alerts, pages);
   }
 
   /** Notes that an event has come, and returns for how long it has been busy in all. */

@@ -1,14 +1,14 @@
 package io.leeway.coordinator;
 
-import java.util.function.Consumer;
-import java.util.ArrayList;
 import io.leeway.coordinator.admission.DelegatedBudget;
 import io.leeway.coordinator.share.EvaluatedQueries;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The queries of its lot that an {@link Evaluator} has been told to answer. */
 final class EvaluatorShare implements EvaluatedQueries {
@@ -20,7 +20,12 @@ final class EvaluatorShare implements EvaluatedQueries {
    * @param isTelling whether it is the home that sends the routine feedback on its terms
    */
   record Order(
-      String query, boolean isServed, boolean isAnswered, boolean isAtHome, boolean isTelling, boolean isShed) {}
+      String query,
+      boolean isServed,
+      boolean isAnswered,
+      boolean isAtHome,
+      boolean isTelling,
+      boolean isShed) {}
 
   private final TermRegistry registry;
   private final DelegatedBudget budget;

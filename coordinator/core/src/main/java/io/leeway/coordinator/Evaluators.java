@@ -3,12 +3,12 @@ package io.leeway.coordinator;
 import static io.leeway.coordinator.EvaluatorHandle.decode;
 import static io.leeway.coordinator.EvaluatorHandle.encode;
 
-import io.leeway.coordinator.evidence.ReportChanges;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.evidence.ReportChanges;
 import io.leeway.coordinator.evidence.Summaries;
 import io.leeway.coordinator.evidence.SummaryParcel;
 import io.leeway.coordinator.frame.Confirmation;

@@ -8,8 +8,6 @@ import io.leeway.catalog.state.Command.RestoreQueries;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
-import io.leeway.coordinator.admission.Capacity;
-import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.alert.Alerts;
 import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -21,7 +19,6 @@ import io.leeway.protocol.time.Clock;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**

@@ -1,13 +1,13 @@
 package io.leeway.coordinator.admission;
 
-import io.leeway.model.query.Query;
-import java.util.HashMap;
-import java.util.Map;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**

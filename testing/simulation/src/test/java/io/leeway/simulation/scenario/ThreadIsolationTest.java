@@ -15,11 +15,13 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /**
  * The simulation has one thread, so no seed can show a race. These tests look for what a race needs
  * instead: an object that one thread writes and another can reach.
  */
+@Isolated("Other tests write to the caches of shared constants, such as the empty roster")
 class ThreadIsolationTest {
   /** From one zone's state, these lead back to that of all the others. */
   private static final Set<String> WAYS_TO_OTHER_ZONES =
