@@ -62,7 +62,8 @@ export class Cluster {
       );
     }
     const addresses = [`--listen=${this.#address("links")}`, `--http=${this.#address("http")}`];
-    this.#run("c1", "coordinator", "--id=c1", `--catalog=${members}`, ...addresses);
+    const state = `--state-dir=${join(this.#folder, "c1")}`;
+    this.#run("c1", "coordinator", "--id=c1", `--catalog=${members}`, state, ...addresses);
     await until(async () => (await fetch(`${this.url}/readyz`)).ok);
   }
 
@@ -151,6 +152,7 @@ export class Cluster {
       `--catalog=${this.#address("catalog")}`,
       `--listen=${this.#address("links")}`,
       `--http=${this.#address("http")}`,
+      `--state-dir=${join(this.#folder, "c1")}`,
       ...options,
     );
   }

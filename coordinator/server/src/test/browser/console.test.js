@@ -709,6 +709,24 @@ test("an absent that does not hold has no value", async (t) => {
   assert.equal(await page.textContent("#asked .value"), "–");
 });
 
+test("the history page draws what was answered before it was opened, and lists transitions", async (t) => {
+  await putForNow(t, "past", "max by (id) (load) > 25 within 0.1");
+  while (!JSON.stringify(await read("transitions?query=past")).includes("firing")) {
+    await new Promise((resolve) => setTimeout(resolve, 200));
+  }
+
+  await visit("history/10m/now/past");
+  await see("#history-transitions tr", "id=s3 (firing)");
+  await page.locator("#history-foot a", { hasText: "id=s3" }).click();
+  await see("#history-head", "All groups");
+  await visit("history/10m/now/total");
+  await seeInk("#history-band", "bounded");
+  await press("35d");
+  await see("#history-foot", "each hour");
+  await visit("history/1h/86400/total");
+  await see("#history-transitions", "None in this span");
+});
+
 test("a changed query's history starts again", async () => {
   await visit("ask");
   const kept = await page.evaluate(async () => {

@@ -130,7 +130,7 @@ final class HistoryText {
     Interval usable = summary != null && summary.mixed() ? summary.usable() : null;
     Interval reported = usable == null ? point.reported() : null;
     return words(
-        summary == null ? "" : "%d answers".formatted(summary.answers()),
+        summary == null || summary.answers() == 1 ? "" : "%d answers".formatted(summary.answers()),
         summary != null && summary.mixed()
             ? "of which %d usable".formatted(summary.usableAnswers())
             : "",

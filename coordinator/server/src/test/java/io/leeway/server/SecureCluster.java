@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A catalog, a coordinator and the relay of one zone, each with its own part of a key folder. */
 final class SecureCluster implements AutoCloseable {
@@ -49,6 +50,8 @@ final class SecureCluster implements AutoCloseable {
   final RelayHost relay;
   final AgentLoop agents;
   final LeewayClient admin;
+  private final String members;
+  private final AlertingOptions alerting;
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
   SecureCluster(Path dir) throws IOException {
@@ -67,31 +70,36 @@ final class SecureCluster implements AutoCloseable {
             true,
             Credentials.open(keys.catalog(), Role.CATALOG));
     own(CatalogMember.start(catalog));
+    members = catalog.connectString();
+    this.alerting = alerting;
+    coordinator = startCoordinator("c1", null);
+    own(relayLoops);
+    relay = relay("a");
+    agents = own(new AgentLoop(ANY_PORT, "agents"));
+    admin = client(Files.readString(keys.adminToken()));
+    admin.putMetric(LOAD);
+  }
+
+  CoordinatorHost startCoordinator(String id, @Nullable Path stateDir) throws IOException {
     CoordinatorOptions options =
         new CoordinatorOptions(
-            "c1",
+            id,
             ANY_PORT,
             null,
             ANY_PORT,
-            catalog.connectString(),
+            members,
             false,
             ClockError.declared(Duration.ofMillis(1)),
             Duration.ofMillis(50),
             Allocator.PRICED,
             Answering.SHARE,
             alerting,
-            null,
+            stateDir,
             Timeline.DEFAULT_MAX_BYTES,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));
-    coordinator =
-        own(
-            CoordinatorHost.start(
-                options, own(new EventLoops("coordinator", 1)), TrafficMeter.inMemory()));
-    own(relayLoops);
-    relay = relay("a");
-    agents = own(new AgentLoop(ANY_PORT, "agents"));
-    admin = client(Files.readString(keys.adminToken()));
-    admin.putMetric(LOAD);
+    return own(
+        CoordinatorHost.start(
+            options, own(new EventLoops("coordinator", 1)), TrafficMeter.inMemory()));
   }
 
   RelayHost relay(String id) throws IOException {

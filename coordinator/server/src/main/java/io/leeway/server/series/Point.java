@@ -73,6 +73,26 @@ public record Point(
     return actOn == Basis.REPORTED ? reported : null;
   }
 
+  /** Returns the same summary for a part of its time, of which it is as true. */
+  Point during(long fromUs, long untilUs) {
+    return new Point(
+        fromUs,
+        untilUs,
+        revision,
+        status,
+        lo,
+        hi,
+        reason,
+        members,
+        missing,
+        excluded,
+        reported,
+        withinBound,
+        actOn,
+        alert,
+        summary);
+  }
+
   /** What it says at an instant. This is the one place where series expire. */
   Point asOf(long instantUs) {
     return instantUs < expiresUs

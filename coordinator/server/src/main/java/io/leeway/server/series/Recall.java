@@ -1,6 +1,9 @@
 package io.leeway.server.series;
 
+import io.leeway.coordinator.answer.Status;
 import io.leeway.server.series.Row.Track;
+import io.leeway.server.store.Spans;
+import io.leeway.server.store.Spans.Span;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -77,12 +80,13 @@ public record Recall(
    * @param isWhole whether the track is the whole answer's; otherwise the rows have just one more
    */
   public List<Point> points(String query, boolean isWhole) {
-    List<Point> all = new ArrayList<>();
+    List<Point> found = new ArrayList<>();
     for (Row row : rows.getOrDefault(query, List.of())) {
       row.tracks().stream()
           .filter(track -> track.name().isWhole() == isWhole)
-          .forEach(track -> all.addAll(track.points()));
+          .forEach(track -> found.addAll(track.points()));
     }
+    List<Point> all = cutAroundBetter(found);
     all.sort(
         Comparator.comparingLong(Point::timestampUs)
             .thenComparing(point -> point.summary() != null)
@@ -101,5 +105,27 @@ public record Recall(
       }
     }
     return kept;
+  }
+
+  /** One coordinator may have been cut off for an hour in which another answered well. */
+  private static List<Point> cutAroundBetter(List<Point> points) {
+    List<Point> cut = new ArrayList<>(points.size());
+    Spans free = Spans.of(Long.MIN_VALUE, Long.MAX_VALUE);
+    for (Status status : Status.values()) {
+      List<Span> taken = new ArrayList<>();
+      for (Point point : points) {
+        if (point.status() != status) {
+          continue;
+        } else if (point.summary() == null) {
+          cut.add(point);
+        } else {
+          free.within(point.timestampUs(), point.expiresUs())
+              .forEach(span -> cut.add(point.during(span.from(), span.until())));
+        }
+        taken.add(new Span(point.timestampUs(), point.expiresUs()));
+      }
+      free = free.without(taken);
+    }
+    return cut;
   }
 }

@@ -121,6 +121,9 @@ final class Sampling {
     if (shown.row().isAbridged() && warnings.size() < MAX_WARNINGS) {
       warnings.add("the history had no room for some series of the query " + shown.row().query());
     }
+    if (shown.whole().revision() == 0) {
+      warnings.add("some values are from before the catalog was restored or replaced");
+    }
     if (shown.row().resolution() != Resolution.BEAT) {
       summarisedUntilUs = Math.max(summarisedUntilUs, atUs);
     }

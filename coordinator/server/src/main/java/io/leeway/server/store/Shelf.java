@@ -35,6 +35,7 @@ public final class Shelf {
   /** A log's index then takes about a hundredth of the heap. */
   private static final long MAX_LOG_ENTRIES = Runtime.getRuntime().maxMemory() / 3_000;
 
+  private static final int MAX_UNSEALED_LOGS = 3;
   private static final long MAX_LOG_BYTES = 1 << 30;
 
   /** Is shown the entries of a log that is being sealed, by key and then by time. */
@@ -171,6 +172,15 @@ public final class Shelf {
         delete(stored);
       }
     }
+  }
+
+  /** Returns whether so many entries wait to be sealed that more would take too much memory. */
+  public boolean isBehind() {
+    long unsealed = 0;
+    for (Stored stored : files.values()) {
+      unsealed += stored.segment instanceof Log log ? log.entries() : 0;
+    }
+    return unsealed > MAX_UNSEALED_LOGS * MAX_LOG_ENTRIES;
   }
 
   public long bytes() {

@@ -22,17 +22,31 @@ public record Spans(List<Span> all) {
   }
 
   public boolean intersects(long from, long until) {
+    int first = firstEndingAfter(from);
+    return from < until && first < all.size() && all.get(first).from < until;
+  }
+
+  /** Returns what it has from one number until before another. */
+  public List<Span> within(long from, long until) {
+    List<Span> parts = new ArrayList<>();
+    for (int at = firstEndingAfter(from); at < all.size() && all.get(at).from < until; at++) {
+      parts.add(new Span(Math.max(from, all.get(at).from), Math.min(until, all.get(at).until)));
+    }
+    return parts;
+  }
+
+  private int firstEndingAfter(long number) {
     int low = 0;
     int high = all.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (all.get(middle).until <= from) {
+      if (all.get(middle).until <= number) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return from < until && low < all.size() && all.get(low).from < until;
+    return low;
   }
 
   /** Returns what is left without some spans, which may overlap and be in any order. */

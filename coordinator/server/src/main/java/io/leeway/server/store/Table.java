@@ -29,6 +29,10 @@ import java.util.function.Consumer;
  */
 final class Table implements Segment {
   private static final int BLOCK_BYTES = 256 << 10;
+
+  /** One large sync could hold up that of a catalog on the same disk. */
+  private static final int SYNC_BYTES = 1 << 20;
+
   private static final int BLOCKS_PER_PAGE = 64;
   private static final int TRAILER_BYTES = Long.BYTES + Integer.BYTES;
 
@@ -176,6 +180,7 @@ final class Table implements Segment {
     private final List<Entry> run = new ArrayList<>();
     private final List<Block> page = new ArrayList<>();
     private int runBytes;
+    private long syncedBytes;
 
     Writer(CheckedFile empty) {
       table = new Table(empty);
@@ -228,6 +233,10 @@ final class Table implements Segment {
       table.bytesByOwner.merge(owner, (long) place.length(), Long::sum);
       if (table.file.unwrittenBytes() >= BLOCK_BYTES) {
         table.file.flush();
+      }
+      if (table.file.size() >= syncedBytes + SYNC_BYTES) {
+        table.file.sync();
+        syncedBytes = table.file.size();
       }
     }
 

@@ -13,6 +13,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -66,6 +67,8 @@ final class Archive {
   static Archive open(Path folder, long maxBytes, Troubles troubles, Consumer<List<Entry>> onHours)
       throws IOException {
     FileStore disk = Files.getFileStore(Files.createDirectories(folder));
+    // Reading history takes a token, so the host's other users are kept out too.
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
     FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
     Archive archive = new Archive(lock, disk, maxBytes, troubles, onHours);
     try {
@@ -101,12 +104,17 @@ final class Archive {
     presentUs = nowUs;
   }
 
-  /** Returns false if the entries were dropped, since the disk is nearly full. */
+  /** Returns false if the entries were dropped, since the disk is nearly full or is behind. */
   boolean append(Kind kind, List<Entry> entries) throws IOException {
-    if (hasRoom) {
-      shelf(kind).append(entries);
+    if (!hasRoom) {
+      troubles.note(Troubles.Kind.FAILED, "it is full");
+      return false;
+    } else if (shelf(kind).isBehind()) {
+      troubles.note(Troubles.Kind.SLOW, "");
+      return false;
     }
-    return hasRoom;
+    shelf(kind).append(entries);
+    return true;
   }
 
   /** Syncs, seals, and deletes what is too old or has no room. */
@@ -219,15 +227,22 @@ final class Archive {
       }
       query = entry.key();
       owner = entry.owner();
-      summariser.add(RowCodec.decode(entry, track -> true));
+      try {
+        summariser.add(RowCodec.decode(entry, track -> true));
+      } catch (RuntimeException bug) {
+        // Otherwise this log could never be sealed, and nor could any after it.
+        troubles.note(Troubles.Kind.BUG, bug.toString());
+        summariser = null;
+      }
     }
 
     @Override
     public void finish(long periodFromUs) throws IOException {
-      if (summariser == null || resolution == null) {
+      if (resolution == null) {
         return;
+      } else if (summariser != null) {
+        summariser.finish();
       }
-      summariser.finish();
       Shelf shelf = shelf(Kind.of(resolution));
       shelf.advanceTo(resolution == Resolution.MINUTE || presentUs == 0 ? periodFromUs : presentUs);
       shelf.append(made);

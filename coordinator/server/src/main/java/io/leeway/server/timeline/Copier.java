@@ -57,6 +57,12 @@ final class Copier {
   synchronized CompletableFuture<?> poll() {
     List<Entry> batch = new ArrayList<>();
     SortedSet<String> ids = peers.get();
+    if (ids.isEmpty() && sending.isDone() && ++failures >= TOLERATED_FAILURES) {
+      // It is the only coordinator, and is not just waiting for the catalog.
+      waiting.clear();
+      waitingBytes = 0;
+      failures = 0;
+    }
     if (!sending.isDone() || waiting.isEmpty() || ids.isEmpty()) {
       return sending;
     }

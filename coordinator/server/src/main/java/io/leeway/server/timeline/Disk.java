@@ -34,7 +34,8 @@ final class Disk {
 
   private static final long TIDY_MS = 1_000;
   private static final long RETRY_US = 10_000_000;
-  private static final long SLOW_US = 10_000_000;
+  private static final long SLOW_WRITE_US = 10_000_000;
+  private static final long SLOW_TIDY_US = 60_000_000;
   private static final long READ_PATIENCE_MS = 3_000;
   private static final long CLOSE_PATIENCE_MS = 2_000;
   private static final int READERS = 4;
@@ -55,6 +56,7 @@ final class Disk {
   private final CompletableFuture<Void> tried = new CompletableFuture<>();
   private volatile @Nullable Archive archive;
   private volatile long writingSinceUs = Long.MAX_VALUE;
+  private volatile long tidyingSinceUs = Long.MAX_VALUE;
   private volatile boolean isClosed;
   private long retryAtUs = Long.MIN_VALUE;
 
@@ -112,9 +114,12 @@ final class Disk {
     return CompletableFuture.runAsync(this::tidy, tidier);
   }
 
-  /** Notes a write that has been waiting for long, which nothing else would. */
+  /** Notes work that has been waiting for long, which nothing else would. */
   void checkProgress() {
-    if (writingSinceUs < Clock.SYSTEM.monotonicUs() - SLOW_US || overdueReads.get() >= READERS) {
+    long nowUs = Clock.SYSTEM.monotonicUs();
+    if (writingSinceUs < nowUs - SLOW_WRITE_US
+        || tidyingSinceUs < nowUs - SLOW_TIDY_US
+        || overdueReads.get() >= READERS) {
       troubles.note(Troubles.Kind.SLOW, "");
     }
   }
@@ -182,6 +187,7 @@ final class Disk {
     if (Clock.SYSTEM.monotonicUs() < retryAtUs) {
       return;
     }
+    tidyingSinceUs = Clock.SYSTEM.monotonicUs();
     try {
       if (archive == null) {
         archive = opener.call();
@@ -197,6 +203,7 @@ final class Disk {
           isPlain ? String.valueOf(e.getMessage()) : e.toString());
       retryAtUs = Clock.SYSTEM.monotonicUs() + RETRY_US;
     } finally {
+      tidyingSinceUs = Long.MAX_VALUE;
       tried.complete(null);
     }
   }

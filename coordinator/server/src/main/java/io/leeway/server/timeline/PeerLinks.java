@@ -104,7 +104,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
     return new Link.Listener() {
       @Override
       public void onFrame(Link link, Frame frame) {
-        if (frame.equals(HELLO)) {
+        if (HELLO.equals(frame)) {
           ofTimelines.add(link);
         } else if (frame instanceof TimelineFrame request && ofTimelines.contains(link)) {
           server

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 
 /**
  * Asks for the rows that speak for some instants. Those are numbered in steps from the first, and a
@@ -72,28 +73,41 @@ public record Read(
 
   /** Returns the steps that are still wanted once some rows have been found. */
   Spans without(Spans wanted, Collection<Row> rows) {
+    return without(wanted, rows, (row, point) -> true);
+  }
+
+  /** Returns what is still wanted once some rows have been found. */
+  Read without(Map<String, List<Row>> found) {
+    return without(found, (row, point) -> true);
+  }
+
+  /**
+   * Returns what the peers are to be asked. They may have finer rows than those that were found, or
+   * usable answers from a time when this coordinator was cut off.
+   */
+  Read forPeers(Map<String, List<Row>> found, long nowUs) {
+    return without(found, (row, point) -> point.actOn() != null && isFinestKept(row, nowUs));
+  }
+
+  private Read without(Map<String, List<Row>> found, BiPredicate<Row, Point> suffices) {
+    Map<String, Spans> rest = new TreeMap<>(left);
+    found.forEach((query, rows) -> rest.put(query, without(wantedOf(query), rows, suffices)));
+    return new Read(queries, filter, finest, firstUs, stepUs, steps, lingers, rest);
+  }
+
+  private Spans without(Spans wanted, Collection<Row> rows, BiPredicate<Row, Point> suffices) {
     List<Span> covered = new ArrayList<>();
     for (Row row : rows) {
       for (Point point : row.whole().points()) {
-        covered.add(new Span(stepsBefore(point.timestampUs()), stepsBefore(point.expiresUs())));
+        if (suffices.test(row, point)) {
+          covered.add(new Span(stepsBefore(point.timestampUs()), stepsBefore(point.expiresUs())));
+        }
       }
     }
     return wanted.without(covered);
   }
 
-  /** Returns what is still wanted besides some rows, unless others may have better ones. */
-  Read without(Map<String, List<Row>> found, long nowUs) {
-    Map<String, Spans> rest = new TreeMap<>(left);
-    found.forEach(
-        (query, rows) ->
-            rest.put(
-                query,
-                without(
-                    wantedOf(query), rows.stream().filter(row -> isBest(row, nowUs)).toList())));
-    return new Read(queries, filter, finest, firstUs, stepUs, steps, lingers, rest);
-  }
-
-  private boolean isBest(Row row, long nowUs) {
+  private boolean isFinestKept(Row row, long nowUs) {
     int level = row.resolution().ordinal();
     return level <= finest.ordinal()
         || row.fromUs() < nowUs - Resolution.values()[level - 1].keptUs();

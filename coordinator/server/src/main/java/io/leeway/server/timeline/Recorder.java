@@ -1,6 +1,7 @@
 package io.leeway.server.timeline;
 
 import io.leeway.catalog.state.HistoryId;
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
@@ -17,6 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns answers into rows and transitions, on a thread that never touches the disk. It keeps each
@@ -26,6 +29,8 @@ import java.util.function.Supplier;
  * bring, so the widest queries lose their groups' history and the others lose nothing.
  */
 final class Recorder implements AnswerListener {
+  private static final Logger LOG = LoggerFactory.getLogger(Recorder.class);
+
   /** In answers and groups: well under a second of its work. */
   private static final int ROOMY_BACKLOG = 100_000;
 
@@ -95,7 +100,12 @@ final class Recorder implements AnswerListener {
           if (backlog.getAndAdd(-added) >= MAX_BACKLOG || !abridged.isEmpty()) {
             troubles.note(Troubles.Kind.BEHIND, "");
           }
-          record(kept, abridged);
+          try {
+            record(kept, abridged);
+          } catch (RuntimeException bug) {
+            troubles.note(Troubles.Kind.BUG, bug.toString());
+            LOG.debug("Some answers could not be recorded", bug);
+          }
         });
   }
 
@@ -145,7 +155,7 @@ final class Recorder implements AnswerListener {
           finders
               .computeIfAbsent(answer.query(), first -> new TransitionFinder(answer.timestampUs()))
               .next(answer, coordinator);
-      if (transition != null) {
+      if (transition != null && !answer.query().startsWith(StandingQuery.RANKING_PREFIX)) {
         transitions.add(transition.encode(present, owner));
       }
     }

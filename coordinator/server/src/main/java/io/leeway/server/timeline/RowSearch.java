@@ -30,7 +30,7 @@ final class RowSearch {
   private static final int STEPS_PER_FILE = 50;
 
   /** A point takes about 300 bytes, and several reads run at once. */
-  static final long MAX_POINTS = Math.min(400_000, Runtime.getRuntime().maxMemory() / 8_000);
+  static final long MAX_POINTS = Math.min(400_000, Runtime.getRuntime().maxMemory() / 4_000);
 
   static final String TOO_MUCH =
       "that is too much history for one read; select fewer series, or a shorter time";

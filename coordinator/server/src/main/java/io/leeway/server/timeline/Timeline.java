@@ -157,7 +157,7 @@ public final class Timeline implements AutoCloseable {
     return readOwn(read)
         .thenCompose(
             own -> {
-              Read rest = read.without(own.rows(), clock.wallUs());
+              Read rest = read.forPeers(own.rows(), clock.wallUs());
               if (rest.isSatisfied()) {
                 return completedFuture(recallOf(own, List.of()));
               }
@@ -262,7 +262,7 @@ public final class Timeline implements AutoCloseable {
             : completedFuture(new Found(Map.of(), true)))
         .thenCompose(
             recent -> {
-              Read rest = read.without(recent.rows(), clock.wallUs());
+              Read rest = read.without(recent.rows());
               return rest.isSatisfied()
                   ? completedFuture(recent)
                   : orElse(disk.read(searchFor(rest)::onDisk), Found.FAILED).thenApply(recent::and);

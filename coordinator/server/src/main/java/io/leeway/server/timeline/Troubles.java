@@ -17,6 +17,7 @@ final class Troubles {
     FAILED(5, "is losing history, since its disk fails: %s"),
     SLOW(5, "is losing history, since its disk is too slow%s"),
     BEHIND(5, "is losing history, since it has no time to record it%s"),
+    BUG(60, "has lost history to a bug, which you should please report: %s"),
     FULL(60, "drops history early, since %s"),
     DAMAGED(60, "has lost history, since %s is damaged or of another version"),
     NOT_COPIED(5, "has history that no other coordinator has taken a copy of%s");

@@ -12,6 +12,7 @@ import { AskPage } from "./views/ask-page.js";
 import { BoardPage } from "./views/board-page.js";
 import { ClusterPage } from "./views/cluster-page.js";
 import { drawBug, drawHeader } from "./views/header.js";
+import { HistoryPage } from "./views/history-page.js";
 import { QueriesPage } from "./views/queries-page.js";
 import { SignIn } from "./views/sign-in.js";
 import { drawSummary } from "./views/summary.js";
@@ -29,6 +30,7 @@ const pages = {
   queries: new QueriesPage(data),
   ask: new AskPage(data),
   alerts: new AlertsPage(data),
+  history: new HistoryPage(data),
   board: new BoardPage(data),
   traffic: new TrafficPage(data),
   cluster: new ClusterPage(data),

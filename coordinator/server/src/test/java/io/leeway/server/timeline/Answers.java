@@ -28,7 +28,11 @@ final class Answers {
   private Answers() {}
 
   static Result bounded(double value) {
-    return result(Status.BOUNDED, new Range(value - 1, value + 1));
+    return bounded(value, 1);
+  }
+
+  static Result bounded(double value, double margin) {
+    return result(Status.BOUNDED, new Range(value - margin, value + margin));
   }
 
   static Result widened(double value) {

@@ -85,6 +85,26 @@ class TimelineTest {
   }
 
   @Test
+  void aCoordinatorThatWasCutOffGivesTheUsableAnswersOfAnother() {
+    all.start("c2");
+    beats("c1", 0, 9 * MINUTE, at -> answer("q", at, Result.unavailable(Reason.ZONE_SILENT)));
+    beats("c2", 3 * MINUTE, 6 * MINUTE, at -> answer("q", at, bounded(1)));
+
+    assertThat(all.evaluateAt("c1", "leeway_query_hi{query='q'}", START + 4 * MINUTE)).hasSize(1);
+    assertThat(points("c1", Resolution.HOUR))
+        .map(Point::status)
+        .containsExactly(Status.UNAVAILABLE, Status.BOUNDED, Status.UNAVAILABLE);
+  }
+
+  @Test
+  void otherUsersOfTheHostCannotReadIt() throws IOException {
+    all.settle();
+
+    assertThat(Files.getPosixFilePermissions(all.folderOf("c1")))
+        .allMatch(permission -> permission.name().startsWith("OWNER"));
+  }
+
+  @Test
   void aCoordinatorThatIsDownIsNamedUnlessNothingIsLacking() {
     all.start("c2");
     beats("c1", 0, MINUTE, at -> answer("q", at, bounded(1)));
@@ -149,6 +169,10 @@ class TimelineTest {
 
     assertThat(points("c1", Resolution.BEAT)).map(Point::revision).containsExactly(0L, 7L);
     assertThat(transitions("c1")).map(Transition::revision).containsExactly(0L, 7L);
+    assertThat(status("c1", START, START).warnings())
+        .singleElement()
+        .asString()
+        .contains("catalog");
   }
 
   /** The truth is a function of time, and beats are an hour apart so that the test is short. */

@@ -1,6 +1,7 @@
 package io.leeway.server.http.prometheus;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.io.NumberOutput;
 import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.series.Selection.Value;
 import java.math.BigDecimal;
@@ -59,6 +60,11 @@ record Envelope(
     if (Double.isInfinite(number)) {
       return number > 0 ? "+Inf" : "-Inf";
     }
-    return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+    // A graph has tens of thousands, and the JDK's own way takes several times as long.
+    String digits = NumberOutput.toString(number + 0.0, /* useFastWriter= */ true);
+    if (digits.indexOf('E') >= 0) {
+      return new BigDecimal(digits).stripTrailingZeros().toPlainString();
+    }
+    return digits.endsWith(".0") ? digits.substring(0, digits.length() - 2) : digits;
   }
 }

@@ -24,6 +24,9 @@ import java.util.stream.Stream;
 
 /** Reads a plain selector of a name that rules record from those rules' history. */
 record RecordedEndpoints(PrometheusRoutes routes, Asker asker) {
+  /** The source that {@code leeway apply} gives a rule which its file no longer has. */
+  private static final String DROPPED = "dropped";
+
   /** Gives nothing unless the text is such a selector. */
   Future<Optional<RecordedSelection>> find(ApiRequest request, String text) {
     return routes
@@ -69,7 +72,12 @@ record RecordedEndpoints(PrometheusRoutes routes, Asker asker) {
   }
 
   private Future<Optional<RecordedSelection>> bind(
-      ApiRequest request, Selection selector, List<StandingQuery> rules) {
+      ApiRequest request, Selection selector, List<StandingQuery> all) {
+    List<StandingQuery> rules =
+        all.stream()
+            .filter(
+                rule -> !DROPPED.equals(rule.metadata().annotations().get(Metadata.RULE_SOURCE)))
+            .toList();
     return rules.isEmpty()
         ? Future.succeededFuture(Optional.empty())
         : routes.offLoop(

@@ -1,9 +1,13 @@
 // The ranges of charts, and their axes as uPlot's options. Times are in microseconds.
 
-import { brief, timeOfDay } from "../ui/format.js";
+import { brief, dayOf, timeOfDay } from "../ui/format.js";
 
 const FONT = "11px Inter, system-ui, sans-serif";
-const TIME_STEPS_US = [5, 10, 15, 30, 60, 120, 300, 600, 1800].map((seconds) => seconds * 1e6);
+const HOUR_S = 3600;
+const TIME_STEPS_US = [
+  ...[5, 10, 15, 30, 60, 120, 300, 600, 1800],
+  ...[1, 2, 3, 6, 12, 24, 48, 96, 168, 336].map((hours) => hours * HOUR_S),
+].map((seconds) => seconds * 1e6);
 const LOGARITHMIC = 3;
 const MOST_POWERS_MARKED = 5;
 
@@ -38,7 +42,12 @@ export function scaleOptions({ kind }, range) {
 export function axisOptions(scale, { kind, label, unit = "" }, colourOf) {
   const isUpright = scale === "y";
   const ticks = {
-    time: { incrs: TIME_STEPS_US, space: 80, values: (_, times) => times.map(timeOfDay) },
+    time: {
+      incrs: TIME_STEPS_US,
+      space: 80,
+      splits: timeTicks,
+      values: (_, times) => timeLabels(times),
+    },
     linear: { space: 30, values: (_, values) => linearLabels(values) },
     log: {
       splits: (_, __, lo, hi) => logTicks(lo, hi),
@@ -57,6 +66,25 @@ export function axisOptions(scale, { kind, label, unit = "" }, colourOf) {
     ticks: { show: false },
     grid: { show: isUpright, width: 1, stroke: () => colourOf("line", 0.7) },
   };
+}
+
+/** Ticks fall on the reader's own hours and midnights. */
+function timeTicks(_, __, fromUs, untilUs, stepUs) {
+  const offsetUs = new Date(untilUs / 1000).getTimezoneOffset() * 60e6;
+  const firstUs = Math.ceil((fromUs - offsetUs) / stepUs) * stepUs + offsetUs;
+  const length = Math.floor((untilUs - firstUs) / stepUs) + 1;
+  return Array.from({ length }, (_, index) => firstUs + index * stepUs);
+}
+
+function timeLabels(times) {
+  const stepS = (times[1] - times[0]) / 1e6;
+  const ofHour = (timeUs) => timeOfDay(timeUs).slice(0, 5);
+  if (stepS >= HOUR_S) {
+    return times.map((one) =>
+      (stepS >= 24 * HOUR_S || ofHour(one) === "00:00" ? dayOf : ofHour)(one),
+    );
+  }
+  return times.map(timeOfDay);
 }
 
 /** With as many digits as tell neighbours apart. */

@@ -115,8 +115,9 @@ function endsToFit(stretches) {
 }
 
 /**
- * A stretch's last answer is held to its end, or a stretch of one answer could not be seen. An end
- * that is open or far away is brought to just outside the plot.
+ * A stretch's last answer is held to its end, or a stretch of one answer could not be seen. So is
+ * a summary, which speaks for all its time. An end that is open or far away is brought to just
+ * outside the plot.
  */
 function pointsOf(stretches, { range: [least, greatest] }, intervalOf = (answer) => answer) {
   const outside = (greatest - least) / 10;
@@ -126,7 +127,12 @@ function pointsOf(stretches, { range: [least, greatest] }, intervalOf = (answer)
     return interval?.lo === undefined ? [timeUs] : [timeUs, near(interval.lo), near(interval.hi)];
   };
   return stretches.flatMap(({ answers, untilUs }) => [
-    ...answers.map((answer) => point(answer.timestamp_us, answer)),
+    ...answers.flatMap((answer, index) => [
+      point(answer.timestamp_us, answer),
+      ...(answer.summary && answers[index + 1]
+        ? [point(answers[index + 1].timestamp_us - 1, answer)]
+        : []),
+    ]),
     point(untilUs - 2, answers.at(-1)),
     [untilUs - 1],
   ]);

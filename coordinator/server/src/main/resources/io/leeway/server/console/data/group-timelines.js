@@ -2,9 +2,9 @@
 
 import { labelsText } from "../ui/format.js";
 import { get, queryPath } from "./api.js";
-import { Timeline } from "./timeline.js";
+import { recentSpan, Timeline } from "./timeline.js";
 
-const COLOURS = Array.from({ length: 8 }, (_, index) => `group-${index}`);
+export const COLOURS = Array.from({ length: 8 }, (_, index) => `group-${index}`);
 
 /**
  * An answer's groups, or the leaders of its ranking of groups, each as an answer of its own with a
@@ -19,6 +19,11 @@ export function groupsOf(answer) {
   const parts = groups?.toSorted((a, b) => size(b) - size(a)) ?? leaders;
   const times = { revision, timestamp_us, expires_us };
   return parts.map((part) => ({ ...part, ...times, name: labelsText(part) }));
+}
+
+/** The labels by which the history knows a group. With none it would be the whole query. */
+export function trackOf({ labels }) {
+  return Object.keys(labels).length > 0 ? labels : { leeway_group: "unlabelled" };
 }
 
 export class GroupTimelines {
@@ -81,10 +86,11 @@ export class GroupTimelines {
   }
 
   /** Without the history the band is only shorter, so a failure is left at that. */
-  #fillIn(timeline, { labels }) {
-    const track = Object.keys(labels).length > 0 ? labels : { leeway_group: "unlabelled" };
-    const wanted = Object.entries(track).map((pair) => ["label", pair.join("=")]);
-    get(queryPath(this.#id, `/history?${new URLSearchParams(wanted)}&stale=true`)).then(
+  #fillIn(timeline, group) {
+    const wanted = Object.entries(trackOf(group)).map((pair) => ["label", pair.join("=")]);
+    get(
+      queryPath(this.#id, `/history?${new URLSearchParams(wanted)}&stale=true&${recentSpan()}`),
+    ).then(
       ({ answers }) => timeline.addHistory(answers),
       () => {},
     );

@@ -1,8 +1,18 @@
 // What the console has heard of one query.
 
+import { nowUs } from "./clock.js";
+
 const MAX_ANSWERS = 5000;
 const MAX_SPIKES = 200;
 const MAX_ESTIMATES = 1000;
+
+/** A little more than the longest window of a live chart. */
+const RECENT_US = 16 * 60e6;
+
+/** The parameter that asks for as much history as a live chart can show. */
+export function recentSpan() {
+  return `from_us=${Math.max(0, Math.floor(nowUs() - RECENT_US))}`;
+}
 
 export class Timeline {
   /** Oldest first, and one for each timestamp. Groups and rankings are too large to keep. */

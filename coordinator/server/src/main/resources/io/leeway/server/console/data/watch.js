@@ -4,7 +4,7 @@ import { get, open, queryPath } from "./api.js";
 import { elapsedMs, moment, nowUs, sleep } from "./clock.js";
 import { eventsOf } from "./events.js";
 import { withoutVoidValue } from "./language.js";
-import { Timeline } from "./timeline.js";
+import { recentSpan, Timeline } from "./timeline.js";
 
 /** Heartbeats come every 250 ms. Changing streams and a busy page must not look like a loss. */
 const SILENCE_MS = 1500;
@@ -123,7 +123,8 @@ export class Watch {
   async #fetchHistory(id) {
     this.#withHistory.add(id);
     try {
-      this.timeline(id).addHistory((await get(queryPath(id, "/history?stale=true"))).answers);
+      const { answers } = await get(queryPath(id, `/history?stale=true&${recentSpan()}`));
+      this.timeline(id).addHistory(answers);
     } catch {
       await sleep(RETRY_MS);
       this.#withHistory.delete(id);

@@ -98,6 +98,16 @@ export function timeOfDay(timeUs) {
   return new Date(timeUs / 1000).toTimeString().slice(0, 8);
 }
 
+/** Such as "9 Jan 14:30:05". */
+export function dateAndTime(timeUs) {
+  return `${dayOf(timeUs)} ${timeOfDay(timeUs)}`;
+}
+
+export function dayOf(timeUs) {
+  const [, month, day] = new Date(timeUs / 1000).toDateString().split(" ");
+  return `${Number(day)} ${month}`;
+}
+
 export function duration(lengthUs) {
   const seconds = lengthUs / 1e6;
   if (seconds < 10) {

@@ -5,6 +5,7 @@ export const PAGES = {
   queries: "Queries",
   ask: "Ask",
   alerts: "Alerts",
+  history: "History",
   board: "Board",
   traffic: "Traffic",
   cluster: "Cluster",

@@ -38,7 +38,7 @@ export function drawBandPanel({ chart, shown, groups, threshold }, unit) {
   show(byId("band-foot"), pointedAt ? readoutOf(pointedAt) : legend(keys), windowChoice());
 }
 
-function answerAt({ stretches }, timeUs) {
+export function answerAt({ stretches }, timeUs) {
   const stretch = stretches.find((one) => one.fromUs <= timeUs && timeUs < one.untilUs);
   return stretch?.answers.findLast((answer) => answer.timestamp_us <= timeUs);
 }

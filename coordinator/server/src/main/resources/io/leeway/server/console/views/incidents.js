@@ -70,7 +70,7 @@ function item({ kind, time, title, note, advice }) {
 function ofStretch({ status, reason, usable, followsGap, fromUs, untilUs, answers }) {
   if (fromUs === -Infinity) {
     const note =
-      "Anything may have happened. The record begins again when the query is changed or the coordinator restarts.";
+      "Anything may have happened. The answers to an earlier revision of the query are in its history.";
     return { kind: status, title: `No record before ${timeOfDay(untilUs)}`, note };
   }
   const length = (followsGap ? "at least " : "") + duration(untilUs - fromUs);

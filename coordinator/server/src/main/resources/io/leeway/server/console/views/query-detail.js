@@ -23,6 +23,7 @@ import { drawBandPanel } from "./band-panel.js";
 import { GroupsTable, rankingTable } from "./breakdown.js";
 import { confirm } from "./confirmation.js";
 import { Filters } from "./filters.js";
+import { linkToHistory } from "./history-page.js";
 import { adviceOn, incidents, whoIsMissing } from "./incidents.js";
 import { QueryChart } from "./query-chart.js";
 
@@ -131,12 +132,14 @@ export class QueryDetail {
         () => location.assign(linkTo("queries")),
       );
     const pin = () => location.assign(board.linkWith(query.id));
+    const lookBack = () => location.assign(linkToHistory(query.id));
     const edit = () => this.#editor.openExisting(query);
     return html(
       "div.toolbar",
       html("div", html("h1", query.id), expression(query.query), lastChange(query)),
       html(
         "div.actions",
+        html("button", { type: "button", onclick: lookBack }, "History"),
         html("button", { type: "button", onclick: pin }, "Add to board"),
         html("button", { type: "button", onclick: edit }, "Change bound"),
         html("button", { type: "button", onclick: remove }, "Delete"),

@@ -1,0 +1,75 @@
+# The timeline
+
+## The problem
+
+A coordinator kept its answers in 40 MiB of memory, which was three minutes of 5,000 queries, and a restart erased them. With shared queries it had only those that it
+had been asked for. So nobody could explain yesterday's incident, and a Grafana panel made its coordinator answer every query. The aim was 35 days, at 6,000 queries
+with 17,000 groups, in under 0.3 cores, 20 GB and 0.5% of streaming, with a graph of 30 days and 20 groups in 200 ms. No beat was to wait for a disk.
+
+## An embedded store, or plain files
+
+Each was given 600 beats of 6,000 rows, one in seven with 21 intervals, and synced once a beat. Then one query's 600 rows were read. There were two runs of each,
+on a busy machine, with a script that was not kept. No store was tuned.
+
+| store | cores | written | on disk | read | jar |
+| --- | --- | --- | --- | --- | --- |
+| logs that are sealed as sorted tables, with DEFLATE | 0.015, 0.017 | 914 MB | 308 MB | 1.6, 1.8 ms | none |
+| RocksDB 9.7, with LZ4 | 0.015, 0.017 | 1,320 MB | 345 MB | 1.0, 1.2 ms | 71 MB |
+| SQLite 3.47, with WAL and an index on query and time | 0.075, 0.077 | 30,220 MB | 801 MB | 2.5, 3.0 ms | 14 MB |
+
+SQLite rewrites a page of its index for every query at every beat. RocksDB is as cheap as the files, and reads faster. **The files were chosen for other reasons than speed,**
+at a price of about 1,100 lines in `server.store`:
+
+- A fault in native code ends the process, and with it the answers. The history must cost only history.
+- Deleting by age is deleting a file, and sealing a log is the moment at which each query's rows are in order for summing up.
+- The jar would more than double the libraries of the package, which are 53 MB.
+
+No file is mapped. A thread that waits for a page cannot reach a safepoint, so a slow disk would stop every thread at the next collection.
+
+The first plan was one file an hour. An hour of beats is 12 million rows, whose index would take 290 MB of heap, and 30 days would be 720 files to look in.
+So a log of beats lasts two minutes, one of minutes an hour, and one of hours a day.
+
+## Summaries
+
+| option | why not, or why |
+| --- | --- |
+| Add up each minute and hour in memory. | A crash loses the hour, and an answer that replaces another for its instant cannot be taken back out. |
+| **Make them from a log as it is sealed.** | Nothing is only in memory. A read sums up the newest rows with the same code. |
+| One point for each minute or hour. | One widened beat with an open interval makes the whole hour open. |
+| One point for each run of like answers. | A query that flaps has 2,000 points an hour, so nothing is saved. |
+| Those runs, merged down to a fixed number. | By estimate, 11 GB of minutes at three points each if everything flaps. |
+| **Those runs, of which short neighbours are mixed.** | A lone bad beat is exact, and a query that flaps has one point. |
+
+A mixed point's interval is opened if any of its time had none. Its usable part is given apart, since otherwise a living fleet's month would be blank.
+
+## Reading
+
+The design had every read ask every coordinator for everything. Instead a read is a set of instants, which shrinks as memory, the disk and then the peers are tried.
+So a small cluster's reads send nothing while all is well, and a read of the present needs neither disk nor peer.
+
+**A wrong first version** asked the peers only for the times with no row. A coordinator that had been cut off then gave its own `unavailable` for a time in which another
+had bounded answers. Now only a usable answer ends the search.
+
+Replies go over links of their own, since a megabyte ahead of a partial would delay a beat. Their accepting end is still on the coordinator's thread, which copies the
+bytes and encrypts them. A reply is at most 8 MiB. That cost was not measured.
+
+Retention counts the periods that have files, and reads no clock. By age, one wrong date would erase the month.
+
+Copies are pushed from a queue in memory. A cursor on disk would survive a crash, and could refill a peer's lost disk. It was left out, since the original is still there
+in both cases. Windows over answers will need it.
+
+## What it costs
+
+    java -cp 'cli/target/lib/*:coordinator/server/target/test-classes' io.leeway.server.timeline.TimelineLoad /tmp/load beats
+
+This gives one timeline 65 minutes of made-up answers to all 6,000 queries, and divides each thread's processor time by that span. Sizes are scaled to the time that each kind is kept.
+
+| | |
+| --- | --- |
+| the caller, which is the API's loop | 0.0002 cores |
+| recording, writing, and sealing | 0.010, 0.003 and 0.017 cores |
+| beats, minutes, hours and transitions | 1.7, 2.0, 1.4 and 0.5 GB |
+| copies to the peer | 320 bytes a second, in at most one message and its reply every 2 s besides the hours |
+
+Streaming 60,000 servers is 300,000 messages a second, so the copies are under 0.001% of it. The thread that answers does nothing new: it already handed each batch to the API's loop.
+
