@@ -93,6 +93,7 @@ These explain today's design.
 | [open-labels](open-labels.md) | Labels that a query does not name are packed into one key, so `without` and matching across servers need nothing of relays. |
 | [partial-windows](partial-windows.md) | A relay tells an agent that its id is new, and one more term counts the partial members. |
 | [promql-fuzzer](promql-fuzzer.md) | Random queries are compared with a real Prometheus, and what differed was mended, refused or listed. |
+| [values-of-labels](values-of-labels.md) | A profile lists the values of labels that have few, so a server with no last report still counts in its groups. |
 | [profiles](profiles.md) | The catalog remembers which metrics each server has, for tolerances, `absent`, dead targets and recorded names. |
 
 ## Time and long links

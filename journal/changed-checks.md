@@ -386,3 +386,13 @@ These await a second reader.
 | --- | --- |
 | `OverloadTest` | A step takes 240 µs and not 200, so every case is a heavier overload. Frames had become smaller, so 2,000 queries no longer just fitted, and two cases failed because more was served or admitted than should fit. No assertion has changed. |
 | A replay's clients | They withdraw every answer that has expired, as the real client does. They kept those without one range, such as rankings, so a late coordinator was charged with breaking the lease, and was credited with answers that had expired. |
+## With the end of agents before version 11
+
+These await a second reader. A relay now refuses such agents, so what these tests showed can no longer happen.
+
+| test | change |
+| --- | --- |
+| `OldAgentTest` | Its old agent is of version 11, and must count in full. The four tests of versions 0 and 8 are removed: `itsGaugesCountAndItIsMissingFromQueriesOfSeries`, `itIsSentNoExpression`, `oneOfVersion8CountsInWhatItCanHoldAndIsOutdatedInTheRest` and `itsSeriesCountOnceItIsUpgraded`. |
+| `StandbyTest` | `agentsOfVersionFiveHoldUpNoRollingUpgrade` and `oneUpgradedAgentIsEnoughForAStandby` are removed. |
+| `PacketCodecTest`, `DatagramTest` | Each required that such an agent is read, and now requires a refusal that names the version. |
+| `testing/upgrade/upgrade.py` | It upgrades such agents at once, and then requires their series too. |

@@ -42,7 +42,7 @@ A page must not end on a value older than one that it fired on. So a value count
   The count is taken from before the owner was last heard. A relay that is cut off goes on making digests of nobody, and half of nobody proves nothing.
 - **A peer's copy** does not count after the owner's death. The owner may have heard one more beat.
 
-This leaves one hole. A partner that reached under half of the agents may have heard a server that the relay could not. If that server, the partner and the owner then all die,
+This left one hole, which is [mended](bugs/bug-3222-partner-of-a-few-agents.md). A partner that reached under half of the agents may have heard a server that the relay could not. If that server, the partner and the owner then all die,
 the relay's older value counts.
 
 ## What went wrong on the way

@@ -61,7 +61,7 @@ The cost of a draft while members are missing was not timed by itself.
 
 ## What is left
 
-A server with no last report counts only among holders, which remains as bug 2030.
+A server with no last report counted only among holders, until profiles had [the values of labels](values-of-labels.md).
 
 ## Tried by someone else
 

@@ -1,5 +1,7 @@
 # Profiles: the catalog remembers who has each metric
 
+Profiles have since gained [the values of some labels](values-of-labels.md).
+
 ## The problem
 
 Sixteen open bugs lacked one fact: which metrics a server has. A tolerance covered the only servers with a series (2030, 2723). An `absent` paged in its holder's

@@ -30,3 +30,12 @@ Two likely causes were read from the code and that trace, and neither was proved
 - A server stayed forgotten in every metric until one digest compared all of its gauges. So one gauge that is never set would keep its other ranges open for good.
 
 Another attempt should forget by server and metric. Its check should excuse a coordinator only if no peer that it has heard knew the server. With that rule, 200 ordinary seeds passed on the undone code.
+
+**Why no fix passes both checks.** Take two runs in which the catalog stalls, a server dies, and then everything restarts. In one the server first left its range. Nothing that is left differs, since only the catalog has a disk.
+The marked test needs an open end in that run, and `OwnRanges` forbids one in the other. So any fix must keep the mark somewhere. These were weighed, and none was built:
+
+| where | why not |
+| --- | --- |
+| The catalog records that a server died inside its range, and any other dead server is open. | That is the undone fix with fewer open ends. A server that dies during the stall is still opened wrongly. |
+| The relays of other zones hold the marks that the catalog lacks. | It would pass the marked test, which spares them. It would not survive a restart of everything, which is when all coordinators are most likely to die together. |
+| A relay writes its marks to a disk. | A relay has no state, and a partner or a new machine would not have the file. |

@@ -9,3 +9,5 @@ Found in a replay; see [windows through changes](../windows-through-changes.md).
 **Rejected attempt.** Each side's expression was given the other's, made empty, so that a server is missing from both or neither. The test then passed. But every ratio of windows, such as errors over requests, became two new and larger expressions, which no other query could share. Stored rules that share a divisor would need more of their token's expressions than they were admitted with. Plans that tell relays which subjects belong together were not tried.
 
 **Test.** `RelabelledRatioTest`, which is expected to fail.
+
+**Weighed, and not built.** A last report cannot stand in, since the server is not missing from the other side, and a last report is never evidence. The answer is true, and says that it is not usable.

@@ -14,3 +14,6 @@ An error would void an acknowledged command, so it goes back to the lenient rule
 **Test.** `OldCatalogTest.aRetirementUnderATenureThatIsNotTheZonesIsVoid` and `aFormerOwnersRetirementIsVoidBeforeTheNextOwnerHasWritten`. `aWindowCountsFromTheStartOfARosterThatWasSettledLate` is expected to fail.
 
 **Cost.** A change to the balancer must now keep the old rules for the replay. `ConversionTest` compares the tenures.
+
+**Weighed, and not built.** To date a window exactly, the replay must know which commands changed the roster, how the old schedule merged its proposals, and when a roster had expired. That is most of the old roster's code.
+An error in it could end a window late, which hides servers from answers. The present error only makes them count a few beats early.

@@ -12,3 +12,6 @@ is missing from another, is counted twice. That is shown in the simulation, and 
 **Failed attempt.** Subtracting the members that are missing only from other terms mended that case. But if such a member was an old one, `partial` was 0 while a new server counted with a partial window, which is worse. The two cases have the same counts, so a fix needs the members' names.
 
 **Test.** `QueryScriptsTest.aMissingMemberIsNotCountedAsPartial` is expected to fail. `partial-beside-a-missing-member.test` has the case that the attempt broke.
+
+**Weighed, and not built.** Last reports and profiles do not help, since the server is alive. The count could hold every term's expression, made empty, so that a member is missing from it whenever it is missing from any.
+That is the attempt that was rejected for [1653](bug-1653-relabelled-server-in-a-ratio.md), and it cannot work for terms with different selectors. A flag on each reading would give the names, but agents of versions 11 and 12 send none, so `PartialWindows` would have to stay beside it.

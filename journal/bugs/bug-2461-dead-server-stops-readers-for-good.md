@@ -1,6 +1,6 @@
 # Bug 2461: applying again did not restart a reader that a dead server had stopped
 
-**Partly open.** If the only server that gave a recorded name dies, an alert on a sum of that name is unknown, since that server may add any value. Retire the server that the alert names.
+An alert now fires without the last holders of a fallback if it holds both with them as they last reported and with them gone, which is the rule for a short group. It stays unknown if they left no last report, as the rule for tolerances says.
 
 A reader now goes by its [fallback](../profiles.md#recorded-names) without a new apply. The rest of this entry tells of the earlier fix.
 
@@ -20,4 +20,4 @@ The reader then names that server, and fires if its condition holds whatever tha
 
 **Cost.** One watch of up to 10 s for each `apply` while a server is missing. An answer does not say which name stopped it, so all the names of such a reader are then read from servers too, but for [those of running readers](bug-2530-unchanged-apply-ended-pages.md).
 
-**Test today.** `recorded-name-fallback.test`. `QueryScriptsTest.aSumOfARecordFiresWithoutTheOnlyServerThatGaveItsName` is expected to fail.
+**Test today.** `recorded-name-fallback.test`, `firing-without-a-fallback.test` and `QueryScriptsTest.aSumOfARecordFiresWithoutTheOnlyServerThatGaveItsName`.

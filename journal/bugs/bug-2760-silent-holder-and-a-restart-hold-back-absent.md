@@ -1,8 +1,12 @@
 # Bug 2760: a rolling restart of coordinators let a former holder in maintenance hold back a true `absent`
 
-**Partly open.** A server in maintenance that once had a series can hold back the page of its `absent` until the window ends. That happens if the coordinators restart during the rule's `for`, and the later holder has been retired or lost the series over 15 minutes before. Check such a rule after a restart.
+**Partly open.** A later holder is still forgotten if it was retired with only gauges, which leave no profile, or after a restore, since a backup has only enrolled servers. So is one that lost only a value of a label, after 15 minutes.
 
-[Profiles](../profiles.md) mended the restarts of relays. `anAbsentFiresAfterARestartThoughItsLastHolderWasRetired` is expected to fail. The rest of this entry tells of the earlier fix.
+[Profiles](../profiles.md) mended the restarts of relays. A former profile now stays while a server that has one of its lost names has been in maintenance since before its end (`RestingProfiles`).
+A retired server leaves such a profile, with its labels and the beat at which it was last heard, unless a server in service is just like it. Dating it by its retirement would page in maintenance whenever a long dead server was retired.
+Two other ways were rejected on paper. An answer could read when the alert's wait began, but no answer may depend on a page. The start of maintenance could record who else had the series, which is a search of the fleet for each deploy.
+
+The rest of this entry tells of the earlier fix.
 
 Found by an independent test of restarts and restores, with real processes. It is the rest of [bug 2731](bug-2731-restart-holds-back-absent.md).
 
@@ -17,3 +21,5 @@ Found by an independent test of restarts and restores, with real processes. It i
 **Tests.** In `QueryScriptsTest`, `anAbsentFiresIfItsLastHolderWasSilentThroughARestartOfTheCoordinators`, `anAbsentFiresIfItsLastHolderReturnedWithoutItsSeriesBeforeARestartOfTheCoordinators` and `anAbsentFiresThoughARelayHasOnlyTheNamesOfAFormerHolderInMaintenance` failed before. `anAbsentFiresIfItsLastHolderLostItsSeriesDuringARestartOfRelaysAndCoordinators` is expected to fail.
 
 **Cost.** Two records of each member are asked for, where one was. After a restart of the coordinators, an `absent` pages for a holder in maintenance of which the relay has only names and the catalog no record, if a server in service once had the series.
+
+**Test today.** `absent-after-a-later-holder.test` and `QueryScriptsTest.anAbsentFiresAfterARestartThoughItsLastHolderWasRetired`. `QueryScriptsTest.anAbsentOfAGaugeFiresAfterARestartThoughItsLastHolderWasRetired` is expected to fail.

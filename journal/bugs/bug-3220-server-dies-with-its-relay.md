@@ -1,6 +1,6 @@
 # Bug 3220: a server that went missing together with its relay counted for no group
 
-Found on real processes, while trying the authors' fear that living servers lack a last report at a takeover. **Partly open.**
+Found on real processes, while trying the authors' fear that living servers lack a last report at a takeover. It is mended by [the values of labels](../values-of-labels.md), but for what remains of [2030](bug-2030-holders-that-were-never-seen.md). What follows tells of the first fix, which is deleted.
 
 **How it showed.** The only server of `db` died with both relays of its zone, and the coordinator lived. Once a relay was back, `sum by (app) (req) < 50` was clear, and
 `max(sum by (app) (req)) < 800` paged on 600, for as long as the server was dead. At `295e4b20d` both were unknown. A relay often runs on a server, so one death can do this.
@@ -23,4 +23,4 @@ It serves only tolerances, so it can take `act_on` or a verdict away, and ends n
 **What is left.** Tallies of different members cannot be compared. So the difference is lacking if the zone's roster changes before the new relay's first tally, and is dropped if one of its servers returns or is retired after such a change.
 It also goes with the zone's owner. Of a histogram, only a group that the zone has wholly lost is seen.
 
-**Tests.** `LostReportsTest`. Its `soIsOneWhoseZoneChangesBeforeItHasARelayAgain` is expected to fail.
+**Tests.** `LostReportsTest`, all of which passes with profiles alone.

@@ -838,6 +838,30 @@ class QueryScriptsTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 2760: a server with only gauges leaves no profile")
+  void anAbsentOfAGaugeFiresAfterARestartThoughItsLastHolderWasRetired() {
+    run(
+        "retired gauge",
+        """
+        metric load 0 100 1
+        page c other=1
+        source a site=ams load=1
+        source b site=ams load=1
+        source c site=ams
+        beat 8
+        rest a
+        beat 4
+        query db absent(load) for 15s
+        cut b
+        retire b
+        beat 3
+        restart
+        beat 20
+        expect db: firing
+        """);
+  }
+
+  @Test
   @ExpectedToFail("Bug 1625: reads take time, so a rate is an interval around its threshold")
   void anExactTieOfRatesFiresAnAlert() {
     run(
