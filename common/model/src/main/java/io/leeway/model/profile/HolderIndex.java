@@ -131,12 +131,11 @@ final class HolderIndex {
   private Map<Profile, BitSet> byListed() {
     if (byListed == null) {
       Map<Profile, BitSet> all = new HashMap<>();
-      for (int position : zone.occupied().stream().toArray()) {
-        ProfileRecord known = profiles.of(zone.member(position).id());
-        if (known != null) {
-          known
-              .current()
-              .forEach(it -> all.computeIfAbsent(it, first -> new BitSet()).set(position));
+      for (int position = 0; position < zone.slots(); position++) {
+        Member member = zone.occupant(position);
+        ProfileRecord known = member == null ? null : profiles.of(member.id());
+        for (Profile profile : known == null ? List.<Profile>of() : known.current()) {
+          all.computeIfAbsent(profile, first -> new BitSet()).set(position);
         }
       }
       byListed = all;
@@ -174,7 +173,7 @@ final class HolderIndex {
   /** An agent with no inputs sends no profile, since the roster already lists its gauges. */
   private static List<Profile> profilesOf(Member member, @Nullable ProfileRecord known) {
     if (known != null) {
-      return known.current().map(Profile::withoutValues).toList();
+      return known.current().stream().map(Profile::withoutValues).toList();
     }
     boolean mayHaveAny = member.metrics().inputs() || member.metrics().open();
     return List.of(mayHaveAny ? Profile.UNLISTED : Profile.EMPTY);

@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Finds the holders of many series in many zones. It must not be kept while the profiles change.
@@ -39,9 +38,9 @@ public final class Holdings {
     return indexOf(zone).holdersOf(sought);
   }
 
-  public Stream<Profile> profilesOf(Zone zone, Member member) {
+  public List<Profile> profilesOf(Zone zone, Member member) {
     ProfileRecord known = profiles.of(zone).of(member.id());
-    return known == null ? Stream.empty() : known.current();
+    return known == null ? List.of() : known.current();
   }
 
   private HolderIndex indexOf(Zone zone) {

@@ -64,8 +64,10 @@ public record ProfileRecord(
   }
 
   /** Returns the listed profile, and the former ones of inputs that have yet to be read again. */
-  Stream<Profile> current() {
-    return profiles().filter(it -> it.equals(listed) || listed.hasUnreadJobOf(it));
+  List<Profile> current() {
+    return former.isEmpty()
+        ? List.of(listed)
+        : profiles().filter(it -> it.equals(listed) || listed.hasUnreadJobOf(it)).toList();
   }
 
   /** Returns the record once the agent has sent a profile at some time. */

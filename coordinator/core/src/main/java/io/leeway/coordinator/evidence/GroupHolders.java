@@ -43,7 +43,7 @@ record GroupHolders(SoughtSeries sought, MemberSet members, Holdings holdings) {
             some.sources().within(holdings.of(sought, zone).holders()).stream().toArray()) {
           Member member = zone.member(position);
           labels.removeIf(member.labels()::containsKey);
-          holdings.profilesOf(zone, member).forEach(profiles::add);
+          profiles.addAll(holdings.profilesOf(zone, member));
         }
       }
     }
