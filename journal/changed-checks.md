@@ -363,6 +363,8 @@ A second reader has accepted these.
 | check | change |
 | --- | --- |
 | `UnreadInputsTest.anUnreadInputOfAnotherJobOnAnotherServerCostsNothing` (3100) | Its unread feed now has a `Claim`, as a daemon's has. What it asserts is the same. |
+| `PagesOutlastSendersTest.aNewerSeriesOnAnotherServerSucceedsTheSender` (3241) | The newer series is pushed, as a sender's is. It was on an exporter's page, and such a series on another server still succeeds nobody. |
+| The planted bug `AN_UNLISTED_SERIES_WAITS_FROM_WHEN_ITS_ALERT_WAS_PUT` | It patches the same assignment, whose text has changed. |
 ## With the values of labels in profiles
 
 ## With the timeline

@@ -47,8 +47,39 @@ totals are left out, or a reboot that mended some errors would hold their page f
 
 A leaf with pushed series keeps a copy of their values. The second evaluation runs only while a series is in doubt, or when a coordinator asks. Neither has been timed.
 
-A sender that is moved to another server while at fault holds its page for a day, and now does so for aggregates too. After a restart, any sender of the same metric passes for the dead one.
-A group that borrows series from servers without its label is not asked, and nor is a page that names nobody if every coordinator restarted before it could.
+After a restart, any sender of the same metric passes for the dead one. A group that borrows series from servers without its label is not asked.
+
+## A successor on another server
+
+A pod at fault that a deploy moved held its pages for a day ([3241](bugs/bug-3241-moved-sender-holds-its-pages.md)).
+
+| option | outcome |
+| --- | --- |
+| Reports and digests carry the time of each term's newest sender. | Not built. It costs every calm beat, and in a living fleet some pod is always new, so every dead sender's page would end at once. |
+| Register a `count` of the series when a page opens. | Not built. The count from before the silence would be lost at each failover. |
+| **While a page is held, ask the members that have the job how many senders they have gained.** | A pod that replaces a third adds nothing to the sum. It takes up to 50 requests a second, shared with the replays of open pages. |
+
+Senders are counted and not series, since a healthy successor has no series for the errors that its predecessor had. The holder is then told to give the sender up, so the page ends by the usual path at every coordinator.
+
+Two first guesses were wrong. A missing member counted as one lost sender, but it may have lost several, so it now ends the search. And every server counted a sender that had died young as lost, which held a page for a healthy pod
+that had merely come and gone. Only the holder now does.
+
+A deploy that starts a new pod well before it stops a third can pass for the successor. So can a pod that comes from a retired server.
+
+In one run of `testing/prometheus/inputs.py`, with real agents and a `forget_after` of 10 s, three forms of rule kept their pages through the pod's death and another's replacement. They ended 22 s after its own replacement began on the other server.
+
+## Pages that name nobody
+
+Such a page asked only the servers that this coordinator had seen unknown ([3080](bugs/bug-3080-nameless-page-of-a-dead-sender.md)). `TrueSenders` judges pages by its own record of pods that move, fail and die, while coordinators and relays restart.
+It failed 22 of its first 60 seeds, and reading its traces showed three faults that no scripted test had:
+
+| fault | remedy |
+| --- | --- |
+| One coordinator that had missed the silence ended the page, before the others could name its server. | After a missed beat it asks each member whose profile says that it is pushed the metric. |
+| Once another had named the server, that coordinator did not ask it, since it had not seen it missing. | It asks the named too. |
+| Servers whose healthy senders had ended were named as well, and a page has room for five. | Only those that hold the page by themselves are named, if any do. |
+
+All of 80 seeds then passed. A server that only restarts is asked too. Its agent now saves its senders' labels, so that a lost sender holds no page of another group.
 
 ## Attempts to break it
 
@@ -57,6 +88,6 @@ Four real agents took StatsD, with `forget_after` at 15 s, under five forms of r
 | case | outcome |
 | --- | --- |
 | The pod at fault is replaced on its server. | Every page ended. |
-| It is replaced on another server. | **Every page stayed open,** which is [bug 3241](bugs/bug-3241-moved-sender-holds-its-pages.md). |
+| It is replaced on another server. | **Every page stayed open,** which was [bug 3241](bugs/bug-3241-moved-sender-holds-its-pages.md). |
 | `source forget`, before or after the agent has forgotten the sender. | The pages ended within 8 s. |
 | Its agent is of version 11. | `source forget` says that the agent is too old. Only the page of the rule on each series outlasts the sender. |

@@ -33,3 +33,8 @@ Two exporters that report failure by the same metric are of one kind. On one ser
 ## What it costs
 
 A verdict can be 80 s behind the catalog's profiles. An agent of version 12 or earlier goes by the old rule.
+
+## On real processes
+
+In one run of `testing/prometheus/inputs.py`, two proxies with real HAProxies each had a job that no server had read, and were missing from a sum. A database server whose only exporter had never answered was not.
+When other servers came to read those jobs, the proxy whose job gave other metrics counted again within 13 s. The one whose job was a second HAProxy stayed missing.

@@ -746,6 +746,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3300](bug-3300-copy-under-another-job-is-left-out.md) | A copy of an exporter that has never answered is left out of a bounded sum. |
 | [3301](bug-3301-over-500-at-fault-on-one-server.md) | Over 500 series at fault on one server page nobody. |
 | [3302](bug-3302-long-lists-and-old-agents.md) | An agent of version 11 was sent a long list for ever, and is said to be warming up. |
+| [3540](bug-3540-many-series-of-one-server-in-a-mixed-condition.md) | Over 500 series of one server page nobody if the condition also needs an aggregate. |
 | [3200](bug-3200-cluster-ends-anothers-pages.md) | One cluster ended the pages of another. |
 | [3201](bug-3201-loss-is-accepted-twice.md) | A loss had to be accepted twice. |
 | [3202](bug-3202-used-up-token-admits-more.md) | A join token that was used up admitted more servers after a relay's restart. |

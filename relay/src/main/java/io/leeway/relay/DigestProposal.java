@@ -142,7 +142,7 @@ final class DigestProposal implements DigestChecker.Proposal {
     if (kind == Kind.WHOLE && maySendChanges(number, filters)) {
       writeChanges(number, filters, probe != null, rows);
       kind =
-          rows.size(number) < filters.size(number) && canList(rows, number) ? Kind.CHANGES : kind;
+          rows.size(number) < filters.size(number) && KeyedSummary.canList(rows, number) ? Kind.CHANGES : kind;
     }
     if (kind != Kind.CHANGES) {
       truth.writeListed(number, rows);
@@ -238,7 +238,7 @@ final class DigestProposal implements DigestChecker.Proposal {
         && !Columns.isPicked(layout.listing(number))
         && values.rest(number) == Rows.ABSENT
         && truth.hasRoomForAll()
-        && canList(values, number);
+        && KeyedSummary.canList(values, number);
   }
 
   /**
@@ -371,9 +371,5 @@ final class DigestProposal implements DigestChecker.Proposal {
 
   private Combination combinationOf(int number) {
     return layout.question(number).combination();
-  }
-
-  private static boolean canList(Rows rows, int number) {
-    return KeyedSummary.weightOf(rows, number) <= KeyedSummary.MAX_WEIGHT;
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.agent.series.ClockSlips;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
@@ -238,6 +239,21 @@ final class ExpressionReporter {
           ForgottenValues values = readForgotten(request, now);
           return values == null ? null : values.toBytes();
         });
+  }
+
+  /** Answers a request of a {@link SenderCensus}. It returns null if it cannot at this moment. */
+  @Nullable ReplayPiece replyOfCensus(
+      ReplayRequest request, SenderCensus.Scope scope, TimeFix now, long incarnation) {
+    long atUs = now.monotonicBefore(request.fromUs());
+    return replies.pieceOf(
+        request,
+        incarnation,
+        () ->
+            Optional.ofNullable(byId.get(request.expression()))
+                .flatMap(ordered -> ordered.decoded().expression())
+                .map(expression -> store.countSenders(expression, scope, atUs))
+                .map(SenderCensus::toBytes)
+                .orElse(null));
   }
 
   /** Only a question shows that a list which tests nothing is an alert's, and needs streaks. */

@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -378,8 +379,12 @@ public final class Source implements StateMachine {
   }
 
   private void onReplayRequest(InetSocketAddress from, ReplayRequest request) {
+    SenderCensus.Scope scope = SenderCensus.Scope.of(request);
     Datagram reply;
-    if (ListedSeries.areAskedBy(request)) {
+    if (scope != null) {
+      TimeFix now = time.read();
+      reply = now == null ? null : expressions.replyOfCensus(request, scope, now, incarnation);
+    } else if (ListedSeries.areAskedBy(request)) {
       reply = expressions.replyOfSeries(request, incarnation);
     } else if (ForgottenValues.areAskedBy(request)) {
       TimeFix now = time.read();

@@ -112,6 +112,7 @@ public final class TrueTallies {
         values.size(number) <= listing.leaders()
             && values.rest(number) == Rows.ABSENT
             && listing.window().contains(Range.ALL)
+            && KeyedSummary.canList(values, number)
             && KeyedSummary.weightOf(values, number) <= mostWeight(number);
     if (listsAll) {
       into.copy(values, number, number);
@@ -239,7 +240,7 @@ public final class TrueTallies {
 
   private int mostWeight(int number) {
     return Math.min(
-        KeyedSummary.MAX_WEIGHT,
+        KeyedSummary.MAX_WEIGHT_OF_LONG_KEYS,
         mostWeights == null ? FairShare.UNLIMITED : mostWeights.get(layout.token(number)));
   }
 

@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import java.util.function.Function;
+import io.leeway.protocol.datagram.SenderCensus;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.protocol.datagram.ForgottenValues;
@@ -111,7 +113,7 @@ final class Evaluator {
   Evaluator(Clock clock, ClockSlips slips, Labels server) {
     this.clock = clock;
     this.slips = slips;
-    this.knownSenders = new KnownSenders(clock);
+    this.knownSenders = new KnownSenders(clock, this::pushedSeriesOf);
     this.server = server;
     this.budget = new WorkBudget(clock.monotonicUs());
     this.wasted = new WastedWork(clock.monotonicUs());
@@ -359,11 +361,30 @@ final class Evaluator {
    * waits, and returns null if it cannot tell at this moment.
    */
   @Nullable ForgottenValues readForgotten(Demand demand, long sinceUs) {
-    if (knownSenders.isAnyUnheard(demand.metrics(), clock.monotonicUs() - sinceUs)) {
-      return ForgottenValues.UNKNOWN;
-    } else if (!hasForgottenSenders && !hadEarlierRun) {
-      return ForgottenValues.NONE;
-    } else if (!lock.tryLock()) {
+    ForgottenValues unheard =
+        knownSenders.unheardOf(demand.metrics(), clock.monotonicUs() - sinceUs);
+    return !unheard.isNone() || !(hasForgottenSenders || hadEarlierRun)
+        ? unheard
+        : readRoot(demand, root -> root.readForgotten(graph, sinceUs));
+  }
+
+  /** Counts an expression's senders. It never waits, and returns null if it cannot just now. */
+  @Nullable SenderCensus countSenders(Demand demand, SenderCensus.Scope scope, long atUs) {
+    return readRoot(demand, root -> root.countSenders(scope, atUs, clock.monotonicUs()));
+  }
+
+  private Stream<Labels> pushedSeriesOf(String metric) {
+    return feeds().stream()
+        .filter(Feed::hasSenders)
+        .flatMap(
+            feed ->
+                Stream.ofNullable(feed.recording())
+                    .flatMap(recording -> recording.seriesOf(metric).stream())
+                    .map(own -> own.withNormalNumbers().from(feed.config().labels().from(server))));
+  }
+
+  private <T> @Nullable T readRoot(Demand demand, Function<Root, @Nullable T> read) {
+    if (!lock.tryLock()) {
       return null;
     }
     try {
@@ -375,7 +396,7 @@ final class Evaluator {
       block.settle();
       budget.beginEvaluation(false);
       budget.beginTurn(false, false, demand.token, clock.monotonicUs());
-      return requireNonNull(block.rootOf(demand)).readForgotten(graph, sinceUs);
+      return read.apply(requireNonNull(block.rootOf(demand)));
     } catch (WorkBudget.Overrun e) {
       return null;
     } finally {

@@ -150,7 +150,7 @@ final class FeedJobs {
             built.add(
                 new Job(
                     job,
-                    NameList.of(byMetric.keySet()),
+                    namesOf(feed, byMetric.keySet()),
                     awaited != null,
                     listed(byMetric, job, serverLabels, isDivided))));
     if (awaited != null) {
@@ -185,6 +185,14 @@ final class FeedJobs {
     metrics.forEach(
         (one, names) -> all.add(LabelValues.of(one.label(), one.values(), NameList.of(names))));
     return all;
+  }
+
+  private static NameList namesOf(Feed feed, Set<String> metrics) {
+    List<String> names = new ArrayList<>(metrics);
+    if (feed.hasSenders()) {
+      names.add(Job.PUSHED);
+    }
+    return NameList.of(names);
   }
 
   private static SortedMap<String, String> withJob(SortedMap<String, String> labels, String job) {

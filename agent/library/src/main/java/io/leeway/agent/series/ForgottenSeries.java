@@ -1,5 +1,15 @@
 package io.leeway.agent.series;
 
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.Collection;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import io.leeway.agent.series.SenderChanges.Pushed;
+import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.number.Range;
 import java.util.Arrays;
@@ -56,7 +66,17 @@ final class ForgottenSeries {
   /** The silence after which series were last forgotten. */
   private long silenceUs;
 
-  ForgottenSeries(Selection selection) {
+  private final String metric;
+  private final Labels server;
+  private final SenderChanges changes = new SenderChanges();
+
+  /** The series that the leaf has when it is first known may be of any age. */
+  private boolean hasBeenKnown;
+
+  ForgottenSeries(Selection selection, boolean hasBeenKnown) {
+    this.metric = selection.metric();
+    this.server = selection.server();
+    this.hasBeenKnown = hasBeenKnown;
     this.reachUs = selection.reachUs();
     this.countsEvents =
         selection.expression() instanceof WindowCall call
@@ -89,6 +109,7 @@ final class ForgottenSeries {
     if (leaf.series != series) {
       int[] origins = Origins.of(leaf.series, series);
       keepTheGone(leaf, Origins.of(series, leaf.series), nowUs);
+      Values had = values;
       long[] before = arrivedAtUs;
       arrivedAtUs = Arrays.stream(origins).mapToLong(it -> it < 0 ? nowUs : before[it]).toArray();
       series = leaf.series;
@@ -97,11 +118,14 @@ final class ForgottenSeries {
           Arrays.stream(parts)
               .flatMap(part -> Stream.generate(part::feed).limit(part.series().length))
               .toArray(Feed[]::new);
-    } else if (!departures.isEmpty()) {
+      noteArrivals(leaf, i -> origins[i] >= 0 && had.isPresent(origins[i]), nowUs);
+    } else if (!departures.isEmpty() || !hasTheSeriesOf(leaf)) {
       int[] places = new int[series.length];
       Arrays.setAll(places, i -> i);
       keepTheGone(leaf, places, nowUs);
+      noteArrivals(leaf, values::isPresent, nowUs);
     }
+    hasBeenKnown = true;
     values.copy(0, leaf.values, 0, series.length);
     if (!departures.isEmpty()) {
       departures.keySet().removeIf(feed -> feed.isClosed() && !List.of(feeds).contains(feed));
@@ -138,8 +162,56 @@ final class ForgottenSeries {
     return new GivenNode(all, allValues);
   }
 
+  /**
+   * Counts the senders that it has gained since a time, and gives up the kept ones if it is told to.
+   * It returns null if it no longer knows what it had then.
+   */
+  @Nullable List<SenderCensus.Count> count(SenderCensus.Scope scope, long atUs, long nowUs) {
+    Predicate<Pushed> isMeant = one -> one.isIn(scope, server);
+    if (scope.task() == SenderCensus.Task.GIVE_UP) {
+      kept.entrySet()
+          .removeIf(it -> it.getValue().forgottenAtUs() <= atUs && isMeant.test(pushed(it)));
+      return List.of();
+    } else if (!changes.reachesBackTo(atUs)) {
+      return null;
+    }
+    List<Pushed> present =
+        Arrays.stream(values.presentIndexes())
+            .filter(i -> feeds[i].hasSenders())
+            .mapToObj(this::pushed)
+            .toList();
+    Map<String, Integer> gains = new TreeMap<>();
+    BiConsumer<Collection<Pushed>, Integer> add =
+        (some, sign) ->
+            some.stream()
+                .filter(isMeant)
+                .map(one -> Map.entry(one.job(), one.sender(scope)))
+                .distinct()
+                .forEach(sender -> gains.merge(sender.getKey(), sign, Integer::sum));
+    add.accept(present, 1);
+    Set<Pushed> earlier = changes.seriesAt(atUs, present.stream());
+    if (scope.task() == SenderCensus.Task.COUNT_AS_HOLDER) {
+      kept.entrySet().stream()
+          .filter(it -> it.getValue().forgottenAtUs() > atUs)
+          .forEach(it -> earlier.add(pushed(it)));
+    }
+    add.accept(earlier, -1);
+    Map<String, Long> withinUs = new HashMap<>();
+    for (Map.Entry<Labels, Kept> one : kept.entrySet()) {
+      if (counts(one.getValue(), atUs, nowUs) && isMeant.test(pushed(one))) {
+        gains.putIfAbsent(pushed(one).job(), 0);
+        withinUs.merge(pushed(one).job(), nowUs - one.getValue().succeededFromUs(), Math::max);
+      }
+    }
+    List<SenderCensus.Count> counts = new ArrayList<>();
+    gains.forEach(
+        (job, gain) ->
+            counts.add(new SenderCensus.Count(metric, job, gain, withinUs.getOrDefault(job, 0L))));
+    return counts;
+  }
+
   long cells() {
-    return (long) series.length * CELLS_OF_ONE_HEARD + (long) kept.size() * CELLS_OF_ONE_KEPT;
+    return (long) series.length * CELLS_OF_ONE_HEARD + (long) (kept.size() + changes.size()) * CELLS_OF_ONE_KEPT;
   }
 
   /** A process that started during the trouble, or just before it, is a successor too. */
@@ -155,6 +227,11 @@ final class ForgottenSeries {
     for (int i = 0; i < series.length; i++) {
       boolean isGone = values.isPresent(i) && (places[i] < 0 || !leaf.values.isPresent(places[i]));
       Departure departure = isGone ? departures.get(feeds[i]) : null;
+      if (isGone && feeds[i].hasSenders()) {
+        long silentUs = departure == null ? 0 : departure.silenceUs();
+        long leftAtUs = Math.max(arrivedAtUs[i] + 1, nowUs - reachUs - silentUs);
+        changes.add(pushed(i), /* isArrival= */ false, leftAtUs);
+      }
       if (departure == null) {
         continue;
       }
@@ -172,6 +249,31 @@ final class ForgottenSeries {
       }
     }
     kept.keySet().removeIf(oldest -> kept.size() > MOST);
+  }
+
+  private boolean hasTheSeriesOf(Node leaf) {
+    for (int i = 0; i < series.length; i++) {
+      if (values.isPresent(i) != leaf.values.isPresent(i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void noteArrivals(Node leaf, IntPredicate wasPresent, long nowUs) {
+    for (int i = 0; hasBeenKnown && i < series.length; i++) {
+      if (leaf.values.isPresent(i) && !wasPresent.test(i) && feeds[i].hasSenders()) {
+        changes.add(pushed(i), /* isArrival= */ true, nowUs);
+      }
+    }
+  }
+
+  private Pushed pushed(int index) {
+    return new Pushed(series[index], feeds[index].jobOfSender());
+  }
+
+  private static Pushed pushed(Map.Entry<Labels, Kept> one) {
+    return new Pushed(one.getKey(), one.getValue().job());
   }
 
   private void dropTheSucceeded(long nowUs) {

@@ -1,5 +1,14 @@
 package io.leeway.agent.series;
 
+import static java.util.stream.Collectors.toSet;
+import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.Set;
+import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -24,7 +33,14 @@ public final class KnownSenders {
   private final Map<Sent, Long> heardAtUs = new HashMap<>(0);
   private final Map<Sent, Long> ofEarlierRuns = new HashMap<>(0);
 
-  KnownSenders(Clock clock) {
+  /** The labels that each metric's series had, as pairs of a name and a value. */
+  private final Map<String, Set<Key>> labelsByMetric = new HashMap<>(0);
+
+  private final Function<String, Stream<Labels>> seriesOf;
+
+  /** Takes what gives the pushed series that a metric has now. */
+  KnownSenders(Clock clock, Function<String, Stream<Labels>> seriesOf) {
+    this.seriesOf = seriesOf;
     this.clock = clock;
   }
 
@@ -36,18 +52,27 @@ public final class KnownSenders {
     dropTheOld();
     Map<Sent, Long> all = new HashMap<>(ofEarlierRuns);
     all.putAll(heardAtUs);
+    labelsByMetric.keySet().retainAll(all.keySet().stream().map(Sent::metric).collect(toSet()));
+    noteLabels();
     return new WireWriter()
         .list(
             all.entrySet(),
             (it, to) -> to.text(it.getKey().metric()).text(it.getKey().job()).signed(it.getValue()))
+        .list(
+            labelsByMetric.entrySet(),
+            (it, to) -> to.text(it.getKey()).list(it.getValue(), Key::write))
         .toBytes();
   }
 
   /** Takes what an earlier run saved, before any sender has been heard. */
   public synchronized void restore(byte[] saved) {
-    WireReader.ofTrusted(saved)
-        .list(in -> Map.entry(new Sent(in.text(), in.text()), in.signed()))
+    WireReader file = WireReader.ofTrusted(saved);
+    file.list(in -> Map.entry(new Sent(in.text(), in.text()), in.signed()))
         .forEach(it -> ofEarlierRuns.put(it.getKey(), it.getValue()));
+    if (file.hasRemaining()) {
+      file.list(in -> Map.entry(in.text(), Set.copyOf(in.list(Key::read))))
+          .forEach(it -> labelsByMetric.put(it.getKey(), it.getValue()));
+    }
   }
 
   /** Any sender of the same metric or job succeeds one of an earlier run. */
@@ -68,18 +93,48 @@ public final class KnownSenders {
   }
 
   /**
-   * Returns whether a sender of one of these metrics has not been heard in this run, though an
-   * earlier run heard it within so long of now.
+   * Tells of the senders of some metrics that have not been heard in this run, though an earlier run
+   * heard them within so long of now.
    */
-  synchronized boolean isAnyUnheard(Collection<String> metrics, long withinUs) {
+  synchronized ForgottenValues unheardOf(Collection<String> metrics, long withinUs) {
     long fromUs = clock.wallUs() - Math.min(withinUs + SLACK_US, ForgottenSeries.LONGEST_US);
-    return ofEarlierRuns.entrySet().stream()
-        .anyMatch(it -> it.getValue() >= fromUs && metrics.contains(it.getKey().metric()));
+    List<String> unheard =
+        ofEarlierRuns.entrySet().stream()
+            .filter(it -> it.getValue() >= fromUs && metrics.contains(it.getKey().metric()))
+            .map(it -> it.getKey().metric())
+            .toList();
+    if (unheard.isEmpty()) {
+      return ForgottenValues.NONE;
+    }
+    Set<Key> labels = new TreeSet<>();
+    unheard.forEach(metric -> labels.addAll(labelsByMetric.getOrDefault(metric, Set.of())));
+    return ForgottenValues.ofLostSenders(
+        labelsByMetric.keySet().containsAll(unheard) ? labels : Set.of());
   }
 
   synchronized void clear() {
     heardAtUs.clear();
     ofEarlierRuns.clear();
+  }
+
+  /** A metric that has no series now keeps its labels, and one with too many has none. */
+  private void noteLabels() {
+    Set<String> unheard = ofEarlierRuns.keySet().stream().map(Sent::metric).collect(toSet());
+    int room = MOST;
+    for (String metric : heardAtUs.keySet().stream().map(Sent::metric).collect(toSet())) {
+      Set<Key> labels =
+          seriesOf
+              .apply(metric)
+              .flatMap(series -> series.toMap().entrySet().stream())
+              .map(label -> new Key(List.of(label.getKey(), label.getValue())))
+              .collect(toSet());
+      if (unheard.contains(metric) || labels.size() > Math.min(room, ExpressionReading.MAX_KEYS)) {
+        labelsByMetric.remove(metric);
+      } else if (!labels.isEmpty()) {
+        labelsByMetric.put(metric, labels);
+        room -= labels.size();
+      }
+    }
   }
 
   private void dropTheOld() {

@@ -1,5 +1,8 @@
 package io.leeway.agent.series;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.datagram.Streak;
 import io.leeway.protocol.expression.Aggregation;
@@ -221,6 +224,33 @@ final class Root {
     return values.size() > ExpressionReading.MAX_KEYS
         ? ForgottenValues.UNKNOWN
         : new ForgottenValues(false, values);
+  }
+
+  /** Returns null while it is unknown, since a sender may be silent or about to count. */
+  @Nullable SenderCensus countSenders(SenderCensus.Scope scope, long atUs, long nowUs) {
+    if (isSuspended() || top().problem != null) {
+      return null;
+    }
+    Map<List<String>, SenderCensus.Count> byKind = new LinkedHashMap<>();
+    for (Node node : nodes) {
+      if (node instanceof SelectorNode leaf && leaf.forgotten() != null) {
+        List<SenderCensus.Count> counts = leaf.forgotten().count(scope, atUs, nowUs);
+        if (counts == null) {
+          return null;
+        }
+        counts.forEach(it -> byKind.merge(List.of(it.metric(), it.job()), it, Root::lesser));
+      }
+    }
+    return new SenderCensus(List.copyOf(byKind.values()));
+  }
+
+  /** Two leaves of one metric may have the same senders, so their gains are not added. */
+  private static SenderCensus.Count lesser(SenderCensus.Count one, SenderCensus.Count other) {
+    return new SenderCensus.Count(
+        one.metric(),
+        one.job(),
+        Math.min(one.gain(), other.gain()),
+        Math.max(one.succeededWithinUs(), other.succeededWithinUs()));
   }
 
   /** Logs the expression's result, if that is new. */

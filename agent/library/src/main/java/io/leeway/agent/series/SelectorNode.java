@@ -47,6 +47,8 @@ final class SelectorNode extends Node {
   /** Only a leaf that has had a sender's series has these. */
   private @Nullable ForgottenSeries forgotten;
 
+  private boolean hasBeenKnown;
+
   SelectorNode(Selection selection, Clock clock) {
     super(List.of());
     this.clock = clock;
@@ -115,6 +117,7 @@ final class SelectorNode extends Node {
       return false;
     }
     forgotten = selection.server().equals(server) ? forgotten : null;
+    hasBeenKnown &= selection.server().equals(server);
     selection = selection.withServer(server);
     Arrays.stream(byFeed).forEach(selected -> selected.relabel(selection));
     changed = true;
@@ -260,7 +263,7 @@ final class SelectorNode extends Node {
   void bind() {
     List<FeedPart> having = Arrays.stream(byFeed).filter(it -> it.series().length > 0).toList();
     if (forgotten == null && having.stream().anyMatch(part -> part.feed().hasSenders())) {
-      forgotten = new ForgottenSeries(selection);
+      forgotten = new ForgottenSeries(selection, hasBeenKnown);
     }
     sole = having.size() == 1 && !having.get(0).feed().isOfGauges() ? having.get(0) : null;
     values = sole == null ? Values.NONE : sole.values();
@@ -310,6 +313,7 @@ final class SelectorNode extends Node {
     if (forgotten != null && problem == null) {
       forgotten.take(this, byFeed, clock.monotonicUs());
     }
+    hasBeenKnown |= problem == null;
   }
 
   @Override

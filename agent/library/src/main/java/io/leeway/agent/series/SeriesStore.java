@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.datagram.SenderCensus;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.datagram.ForgottenValues;
@@ -181,6 +182,15 @@ public final class SeriesStore {
    */
   public @Nullable ForgottenValues readForgotten(ServerExpression expression, long sinceUs) {
     return evaluator.readForgotten(new Demand(expression, clock), sinceUs);
+  }
+
+  /**
+   * Returns how the senders of an expression that is set have changed since a monotonic time. It
+   * never waits, and returns null if it cannot tell at this moment.
+   */
+  public @Nullable SenderCensus countSenders(
+      ServerExpression expression, SenderCensus.Scope scope, long atUs) {
+    return evaluator.countSenders(new Demand(expression, clock), scope, atUs);
   }
 
   /**

@@ -320,7 +320,7 @@ public final class Updates {
     require((flags & KIND_MASK) < KINDS.length, "an unknown kind of update");
     reader.read(centres, number, keyOf, values, number);
     require(
-        KeyedSummary.weightOf(values, number) <= KeyedSummary.MAX_WEIGHT,
+        KeyedSummary.canList(values, number),
         "a summary lists too much");
     add(
         number,

@@ -89,7 +89,7 @@ public final class HistogramCells {
    *     instead
    */
   public static KeyedSummary fit(KeyedSummary cells, double q, Set<Key> windows) {
-    if (cells.hasRest() || KeyedSummary.canList(cells.listed())) {
+    if (cells.hasRest() || KeyedSummary.areLight(cells.listed())) {
       return cells;
     }
     Map<CellSum, Histogram> histograms = new LinkedHashMap<>();

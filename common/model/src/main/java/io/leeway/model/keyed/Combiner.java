@@ -161,14 +161,14 @@ public final class Combiner {
   public void write(
       Listing listing, int @Nullable [] wantedKeys, int mostWeight, Rows into, int row) {
     fitBins(mostWeight);
-    int room = Math.min(mostWeight, KeyedSummary.MAX_WEIGHT);
     boolean leavesOut =
         size() > listing.leaders()
             || (totals.possibly(Totals.REST) > 0 && !listing.equals(Listing.ALL))
             || (combination != Combination.DISTRIBUTION && !listing.window().contains(Range.ALL))
-            || totals.weight() > room;
+            || totals.weight() > mostWeight
+ || !KeyedSummary.canList(size(), totals.weight());
     if (leavesOut) {
-      lister.write(listing, wantedKeys, room, into, row);
+      lister.write(listing, wantedKeys, mostWeight, into, row);
     } else {
       totals.writeAll(into, row);
     }
@@ -176,7 +176,7 @@ public final class Combiner {
 
   public KeyedSummary summary(Listing listing) {
     scratch.clear(totals.keys());
-    write(listing, KeyedSummary.MAX_WEIGHT, scratch, 0);
+    write(listing, KeyedSummary.MAX_WEIGHT_OF_LONG_KEYS, scratch, 0);
     return KeyedSummary.of(scratch, 0);
   }
 

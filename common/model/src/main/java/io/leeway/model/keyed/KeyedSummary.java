@@ -24,8 +24,16 @@ public final class KeyedSummary {
   /** No server has any key. */
   public static final KeyedSummary EMPTY = new KeyedSummary(0);
 
-  /** The most bytes that a row takes on the wire, roughly: 10,000 keys. The rest are unlisted. */
+  /** The most bytes that a row of many keys takes on the wire, roughly. The rest are unlisted. */
   public static final int MAX_WEIGHT = 200_000;
+
+  /**
+   * A row may have this many keys even if they are long, up to {@link #MAX_WEIGHT_OF_LONG_KEYS}. So
+   * it can list more of an alert's groups than the catalog has room to page.
+   */
+  private static final int MOST_LONG_KEYS = 7_000;
+
+  public static final int MAX_WEIGHT_OF_LONG_KEYS = 2_000_000;
 
   private static final int VALUE_WEIGHT = 8;
 
@@ -79,13 +87,22 @@ public final class KeyedSummary {
     return copy;
   }
 
-  /** Returns whether one summary has room for all these values. */
-  public static boolean canList(List<KeyedValue> values) {
+  /** Returns whether these values weigh no more than {@link #MAX_WEIGHT}. */
+  public static boolean areLight(List<KeyedValue> values) {
     long weight = 0;
     for (KeyedValue value : values) {
       weight += weightOf(value.key());
     }
     return weight <= MAX_WEIGHT;
+  }
+
+  /** Returns whether one summary has room for a row. */
+  public static boolean canList(Rows rows, int row) {
+    return canList(rows.size(row), weightOf(rows, row));
+  }
+
+  static boolean canList(int keys, long weight) {
+    return weight <= (keys <= MOST_LONG_KEYS ? MAX_WEIGHT_OF_LONG_KEYS : MAX_WEIGHT);
   }
 
   /** Returns about how many bytes a row would take on the wire, with its keys spelt out. */

@@ -99,7 +99,7 @@ final class Lister {
     listed.clear();
     servers.clear();
     int leadersLeft = listing.leaders();
-    int weightLeft = room;
+    long weight = 0;
     int count = 0;
     for (int index = 0; index < slots.size(); index++) {
       int slot = slots.getInt(index);
@@ -113,8 +113,9 @@ final class Lister {
           wanted.get(slot)
               || (isInWindow(slot, listing) && (leadersLeft-- > 0 || isServersFirst))
               || steady.get(slot);
-      if (isChosen && KeyedSummary.weightOf(key) <= weightLeft) {
-        weightLeft -= KeyedSummary.weightOf(key);
+      long withKey = weight + KeyedSummary.weightOf(key);
+      if (isChosen && withKey <= room && KeyedSummary.canList(count + 1, withKey)) {
+        weight = withKey;
         listed.set(slot);
         slots.set(count++, slot);
       }

@@ -1,5 +1,8 @@
 package io.leeway.protocol.datagram;
 
+import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.Key;
+import java.util.Collection;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +12,7 @@ import java.util.Map;
  * asked for and sent as past beats are, so an agent that knows nothing of it replies {@link #NONE}.
  *
  * @param areUnknown whether there is such a sender whose values are lost, as after a restart
+ * @param values if so, their keys are the names and values of such senders' labels, if those are known
  */
 public record ForgottenValues(boolean areUnknown, List<KeyedValue> values) {
   public static final ForgottenValues NONE = new ForgottenValues(false, List.of());
@@ -42,8 +46,27 @@ public record ForgottenValues(boolean areUnknown, List<KeyedValue> values) {
 
   /** Takes what {@link BeatValues#read} returns. */
   public static ForgottenValues of(Map<Long, List<KeyedValue>> read) {
+    boolean areUnknown = read.containsKey(OF_UNKNOWN);
     return new ForgottenValues(
-        read.containsKey(OF_UNKNOWN), read.getOrDefault(OF_VALUES, List.of()));
+        areUnknown, read.getOrDefault(areUnknown ? OF_UNKNOWN : OF_VALUES, List.of()));
+  }
+
+  /**
+   * Tells of senders that a restart has lost. It is never {@link #UNKNOWN}, which has other causes.
+   *
+   * @param labels each is the name and the value of a label of theirs. None says that any may be
+   */
+  public static ForgottenValues ofLostSenders(Collection<Key> labels) {
+    Collection<Key> keys =
+        labels.isEmpty() || labels.size() > ExpressionReading.MAX_KEYS ? List.of(Key.NONE) : labels;
+    return new ForgottenValues(true, keys.stream().map(it -> KeyedValue.of(it, 0, 0)).toList());
+  }
+
+  /** Returns whether the senders whose values are lost had a label, and never with this value. */
+  public boolean rulesOut(String name, String value) {
+    List<List<String>> named =
+        values.stream().map(it -> it.key().values()).filter(it -> it.indexOf(name) == 0).toList();
+    return areUnknown && !named.isEmpty() && !named.contains(List.of(name, value));
   }
 
   public boolean isNone() {

@@ -26,6 +26,9 @@ public record Job(
     @Nullable List<LabelValues> values) {
   public static final String LABEL = "job";
 
+  /** A job whose series are pushed lists this name too, which no metric can have. */
+  public static final String PUSHED = "\0pushed";
+
   /* These are the bits of one byte, which was once only the first of them. */
   private static final int UNREAD = 1;
   private static final int WITH_VALUES = 2;

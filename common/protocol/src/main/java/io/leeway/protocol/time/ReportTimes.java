@@ -87,6 +87,11 @@ public final class ReportTimes {
   /** An agent that has been told whose metric it is asks again after this long. */
   public static final long KNOWN_KINSHIP_US = 60_000_000;
 
+  /** A search for a forgotten sender's successors is repeated after a pause, which then doubles. */
+  public static final long SHORTEST_SEARCH_PAUSE_US = 10_000_000;
+
+  public static final long LONGEST_SEARCH_PAUSE_US = 300_000_000;
+
   private ReportTimes() {}
 
   /** Returns the time between two requests, which is longer once the sources' leases have ended. */

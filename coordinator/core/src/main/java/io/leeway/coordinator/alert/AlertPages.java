@@ -68,6 +68,7 @@ final class AlertPages {
   private final Map<Long, Long> closingSinceUs = new HashMap<>();
 
   private final ForgottenSenders senders;
+  private final Successors successors;
   private long lackedAGroupAtUs;
 
   /** The row that was last seen to end. */
@@ -82,6 +83,7 @@ final class AlertPages {
       Absentees absentees) {
     this.absentees = absentees;
     this.senders = senders;
+    this.successors = new Successors(turns);
     this.unlistedSeries = UnlistedSeries.of(query, turns);
     this.unlistedWaits = new UnlistedWaits(agents);
     this.silentTargets = new SilentTargets(lastReports);
@@ -128,7 +130,8 @@ final class AlertPages {
     List<Answer.Group> groups = sightings.groups();
     Collection<Page> rows = catalog.pages().of(query.id()).values();
     rows.forEach(row -> onRow(row, nowUs));
-    senders.follow(answer, rows, catalog.settings().timetable().beatUs());
+    senders.follow(answer, rows, catalog);
+    successors.follow(answer, catalog);
     if (!closingSinceUs.isEmpty()) {
       closingSinceUs.keySet().retainAll(rows.stream().map(Page::version).collect(toSet()));
     }
@@ -281,6 +284,8 @@ final class AlertPages {
           endUs.isPresent() || (seen.finding().holds() == Truth.FALSE && !seen.fires());
       if (row.isActive() && mayEnd && isHeldByASender(row, seen.finding())) {
         return AlertDecision.UNKNOWN;
+      } else if (row.isActive() && seen.finding().holds() == Truth.UNKNOWN) {
+        onDoubt(row, seen.finding());
       }
       advance(row, endUs.isPresent() ? Sighting.clear(endUs.getAsLong()) : seen);
       if (row.isActive()) {
@@ -312,10 +317,19 @@ final class AlertPages {
     private boolean isHeldByASender(Page row, Finding found) {
       ForgottenSenders.Hold hold = senders.holdOn(row, found, catalog);
       List<String> servers = hold.servers().stream().limit(MAX_HOLDING_SERVERS).toList();
-      if (!row.servers().containsAll(servers) && row.labels().get(Schema.INSTANCE).isEmpty()) {
+      servers.forEach(server -> successors.onHeld(row, server, found, catalog));
+      if (!hold.isAwaited() && !row.servers().containsAll(servers) && row.labels().get(Schema.INSTANCE).isEmpty()) {
         named.add(row.naming(servers));
       }
       return hold.keepsPage();
+    }
+
+    /** An agent lists the series of a sender that it has forgotten as doubtful. */
+    private void onDoubt(Page row, Finding found) {
+      String server = row.labels().get(Schema.INSTANCE);
+      if (!server.isEmpty() && !answer.result().coverage().missing().mayInclude(server)) {
+        successors.onHeld(row, server, found, catalog);
+      }
     }
 
     private AlertState underOverflow(Sighting seen) {

@@ -1,5 +1,10 @@
 package io.leeway.coordinator.alert;
 
+import java.util.function.Predicate;
+import static java.util.Objects.requireNonNullElse;
+import java.util.HashSet;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.query.Query;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
@@ -37,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A server is missing from the alert before its agent forgets a sender. So only the servers that
  * have been missing since a page opened are asked, and only once that page would end. Most pages
- * have none. A page asks its own server, or else those that it names, or else all of them.
+ * have none. A page asks its own server, or else those that it names, or else all of them. If this
+ * coordinator has missed a beat of such a page, it asks each member that is pushed the metrics.
  */
 final class ForgottenSenders {
   /** Asks agents. A request or its reply may be lost. */
@@ -60,6 +66,8 @@ final class ForgottenSenders {
   /** If more members than these are missing, they are not looked through. */
   private static final int MAX_LISTED = 2_000;
 
+  private static final int REQUESTS_PER_BEAT = 500;
+
   private static final class Inquiry {
     long askedAtUs = Long.MIN_VALUE;
     long toldOfUs = Long.MIN_VALUE;
@@ -75,8 +83,23 @@ final class ForgottenSenders {
   /** When each server last said that it did not know its value, the latest last. */
   private final Map<String, Long> unknownAtUs = new LinkedHashMap<>();
 
+  /** When each server was last missing as one that restarts is, the latest last. */
+  private final Map<String, Long> restartedAtUs = new LinkedHashMap<>();
+
   private final Map<Question, Inquiry> inquiries = new HashMap<>();
   private long followedAtUs = Long.MIN_VALUE;
+  private int requests;
+
+  /** The latest instant up to which some server may have been missing unseen. */
+  private long blindAtUs = Long.MIN_VALUE;
+
+  /** The members that may have had senders then, once a page has needed them. */
+  private @Nullable Set<String> pushed;
+
+  // These are of the last answer: its roster, who was silent or warming up, and who of those is old.
+  private Roster before = Roster.EMPTY;
+  private Set<String> wereMissing = Set.of();
+  private Set<String> restarting = Set.of();
 
   ForgottenSenders(Agents agents, Runnable onReply) {
     this.agents = agents;
@@ -84,16 +107,28 @@ final class ForgottenSenders {
   }
 
   /** Takes each answer, with the alert's rows. */
-  void follow(Answer answer, Collection<Page> rows, long beatUs) {
+  void follow(Answer answer, Collection<Page> rows, Catalog catalog) {
+    long beatUs = catalog.settings().timetable().beatUs();
     long instantUs = answer.timestampUs();
     boolean hasMissedABeat = followedAtUs < instantUs - beatUs;
+    if (followedAtUs != instantUs) {
+      requests = 0;
+    }
     followedAtUs = instantUs;
+    if (hasMissedABeat || answer.members() == 0) {
+      blindAtUs = instantUs;
+      pushed = null;
+    }
     List<Page> open = rows.isEmpty() ? List.of() : rows.stream().filter(Page::isActive).toList();
     forgetWhatEnded(open);
     if (open.isEmpty()) {
+      before = Roster.EMPTY;
+      restarting = Set.of();
+      wereMissing = Set.of();
       return;
     }
     MissingMembers missing = answer.result().coverage().missing();
+    followRestarts(missing, open, catalog.rosters().inForceAt(instantUs));
     boolean isAnyInDoubt = hasMissedABeat || answer.members() == 0 || missing.count() > MAX_LISTED;
     if (missing.count() == 0 && !isAnyInDoubt) {
       return;
@@ -102,23 +137,59 @@ final class ForgottenSenders {
         .flatMap(row -> serversOf(row).stream())
         .filter(server -> isAnyInDoubt || missing.mayInclude(server))
         .forEach(server -> namedAtUs.put(server, instantUs));
+    restarting.stream().limit(MAX_UNNAMED).forEach(server -> suspect(server, restartedAtUs));
     missing.living().stream()
         .filter(part -> part.reason() == Reason.VALUE_UNKNOWN)
         .flatMap(MissingMembers.Part::ids)
         .limit(MAX_UNNAMED)
-        .forEach(
-            server -> {
-              unknownAtUs.remove(server);
-              unknownAtUs.put(server, instantUs);
-            });
-    unknownAtUs.keySet().removeIf(oldest -> unknownAtUs.size() > MAX_UNNAMED);
+        .forEach(server -> suspect(server, unknownAtUs));
+  }
+
+  private void suspect(String server, Map<String, Long> latest) {
+    latest.remove(server);
+    latest.put(server, followedAtUs);
+    latest.keySet().removeIf(oldest -> latest.size() > MAX_UNNAMED);
+  }
+
+  /**
+   * A sender may die as its agent restarts, and the server is then only silent or warming up. So is
+   * a new server, which had no sender to lose.
+   */
+  private void followRestarts(MissingMembers missing, List<Page> open, @Nullable Roster roster) {
+    Set<String> absent = new HashSet<>();
+    Set<String> found = new TreeSet<>();
+    if (missing.count() > 0
+        && missing.count() <= MAX_LISTED
+        && open.stream().anyMatch(row -> serversOf(row).isEmpty())) {
+      for (MissingMembers.Part part : missing.parts()) {
+        if (part.hasLapsed() || part.reason() == Reason.WARMING_UP) {
+          Zone earlier = before.zone(part.zone().number());
+          for (String server : part.ids().toList()) {
+            absent.add(server);
+            if (wereMissing.contains(server)
+                ? restarting.contains(server)
+                : earlier != null && earlier.positionOf(server) >= 0) {
+              found.add(server);
+            }
+          }
+        }
+      }
+    }
+    wereMissing = absent;
+    restarting = found;
+    before = requireNonNullElse(roster, before);
   }
 
   /** Takes an active row that the latest answer would end, and asks what it must. */
   Hold holdOn(Page row, Finding found, Catalog catalog) {
     Map<String, Long> suspects = suspectsOf(row);
-    Silence evidence = suspects.isEmpty() ? null : found.evidence();
-    Replayer replayer = evidence == null ? null : Replayer.of(evidence);
+    Silence evidence = found.evidence();
+    if (evidence != null && row.sinceUs() < blindAtUs && row.labels().get(Schema.INSTANCE).isEmpty()) {
+      (row.servers().isEmpty() ? pushedAmong(evidence, catalog) : row.servers()).stream()
+          .filter(server -> !row.excused().contains(server))
+          .forEach(server -> suspects.merge(server, blindAtUs, Math::max));
+    }
+    Replayer replayer = evidence == null || suspects.isEmpty() ? null : Replayer.of(evidence);
     SortedSet<String> holding = new TreeSet<>();
     if (evidence == null || replayer == null) {
       return new Hold(false, holding);
@@ -148,35 +219,79 @@ final class ForgottenSenders {
               ask(question, inquiry);
               isAwaited |= isStale;
             }
-            told.add(inquiry.told);
+            boolean isAnothers =
+                serversOf(row).isEmpty() && rulesOut(server, inquiry.told, row, replayer.query());
+            told.add(isAnothers ? ForgottenValues.NONE : inquiry.told);
           }
         }
         if (!told.stream().allMatch(ForgottenValues::isNone)) {
           Witnesses.Given given =
-              term.read(member, told.stream().map(ForgottenValues::values).toList());
+              told.stream().anyMatch(ForgottenValues::areUnknown)
+                  ? null
+                  : term.read(member, told.stream().map(ForgottenValues::values).toList());
           holding.add(server);
-          areUnknown |= given == null || told.stream().anyMatch(ForgottenValues::areUnknown);
+          areUnknown |= given == null;
           ofTerm.compute(server, (same, none) -> given);
         }
       }
     }
     if (!holding.isEmpty() && !areUnknown) {
       List<UnseenBeat.Heard> heard = evidence.terms().stream().map(UnseenBeat.Heard::of).toList();
-      if (replayer.conditionAt(followedAtUs, heard, added).apply(found.series()) == Truth.FALSE) {
+      Predicate<List<Map<String, Witnesses.Given>>> holds =
+          some ->
+              replayer.conditionAt(followedAtUs, heard, some).apply(found.series()) != Truth.FALSE;
+      if (!holds.test(added)) {
         holding.clear();
+      } else if (holding.size() > 1 && !isAwaited) {
+        // A page has room for few names, which the servers whose senders were well must not take.
+        List<String> enough =
+            holding.stream().filter(server -> holds.test(onlyOf(server, added))).toList();
+        holding.removeIf(server -> !enough.isEmpty() && !enough.contains(server));
       }
     }
     return new Hold(isAwaited, holding);
   }
 
+  private static List<Map<String, Witnesses.Given>> onlyOf(
+      String server, List<Map<String, Witnesses.Given>> byTerm) {
+    return byTerm.stream()
+        .map(all -> all.containsKey(server) ? Map.of(server, all.get(server)) : Map.<String, Witnesses.Given>of())
+        .toList();
+  }
+
+  private Set<String> pushedAmong(Silence evidence, Catalog catalog) {
+    if (pushed == null) {
+      List<String> metrics =
+          evidence.query().expression().terms().stream()
+              .flatMap(term -> term.expression().metrics().stream())
+              .toList();
+      pushed = PushedServers.among(evidence.witnesses(), metrics, catalog.profiles(), MAX_LISTED);
+    }
+    return pushed;
+  }
+
+  /**
+   * Returns whether a reply has no bearing on a page that names nobody. A server that has only
+   * restarted holds it just for a lost sender that may have been of its group.
+   */
+  private boolean rulesOut(String server, ForgottenValues told, Page row, Query query) {
+    if (told.equals(ForgottenValues.UNKNOWN)) {
+      return !unknownAtUs.containsKey(server);
+    }
+    return row.group().entrySet().stream()
+        .filter(label -> !query.expression().replacedLabels().contains(label.getKey()))
+        .anyMatch(label -> told.rulesOut(label.getKey(), label.getValue()));
+  }
+
   private void forgetWhatEnded(List<Page> open) {
-    if (namedAtUs.isEmpty() && unknownAtUs.isEmpty() && inquiries.isEmpty()) {
+    if (namedAtUs.isEmpty() && unknownAtUs.isEmpty() && restartedAtUs.isEmpty() && inquiries.isEmpty()) {
       return;
     }
     NavigableSet<Long> openedAtUs =
         open.stream().map(Page::sinceUs).collect(toCollection(TreeSet::new));
     namedAtUs.values().removeIf(atUs -> openedAtUs.floor(atUs) == null);
     unknownAtUs.values().removeIf(atUs -> openedAtUs.floor(atUs) == null);
+    restartedAtUs.values().removeIf(atUs -> openedAtUs.floor(atUs) == null);
     inquiries.keySet().removeIf(question -> !openedAtUs.contains(question.sinceUs()));
     if (namedAtUs.size()
         > MAX_UNNAMED + open.stream().mapToInt(row -> serversOf(row).size()).sum()) {
@@ -197,6 +312,7 @@ final class ForgottenSenders {
     String own = row.labels().get(Schema.INSTANCE);
     if (own.isEmpty()) {
       suspects.putAll(unknownAtUs);
+      restartedAtUs.forEach((server, atUs) -> suspects.merge(server, atUs, Math::max));
       if (!row.servers().isEmpty()) {
         suspects.keySet().retainAll(row.servers());
         // A server is no longer named once it is heard without its sender, if others are at fault.
@@ -211,7 +327,7 @@ final class ForgottenSenders {
     return suspects;
   }
 
-  private static @Nullable Member memberOf(Witnesses term, int zone, String server) {
+  static @Nullable Member memberOf(Witnesses term, int zone, String server) {
     MemberSet.Slice slice = term.members().slice(zone);
     int position = slice == null ? -1 : slice.zone().positionOf(server);
     return slice != null && position >= 0 && slice.positions().contains(position)
@@ -221,7 +337,7 @@ final class ForgottenSenders {
 
   private void ask(Question question, Inquiry inquiry) {
     long atUs = followedAtUs;
-    if (inquiry.askedAtUs == atUs) {
+    if (inquiry.askedAtUs == atUs || requests++ >= REQUESTS_PER_BEAT) {
       return;
     }
     inquiry.askedAtUs = atUs;

@@ -140,6 +140,17 @@ final class ReplayInquiries {
     }
   }
 
+  /** Makes a request from the share of open pages, and returns whether that had room. */
+  boolean askIfRoom(
+      ReplayRequest request, long instantUs, Timetable timetable, Consumer<Bytes> reader) {
+    advanceTo(instantUs, timetable);
+    boolean hasRoom = !links.isShedding() && budgetOfOpenPages.tryTake(elapsedUs);
+    if (hasRoom) {
+      ask(request, instantUs, timetable, reader);
+    }
+    return hasRoom;
+  }
+
   void send(Placement placement) {
     if (unsentByZone.isEmpty()) {
       return;

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.alert;
 
+import org.jspecify.annotations.Nullable;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Placement;
 import io.leeway.link.evidence.SeriesAsked;
@@ -63,6 +64,19 @@ final class SeriesTurns {
     if (take(new Turn(query, request.zone(), request.source()), atUs)) {
       agents.ask(request, atUs, timetable, reader);
     }
+  }
+
+  /**
+   * Asks an agent for an open page, and returns false if that must wait for a later beat. A request
+   * that is null cannot be made, and counts as lost.
+   */
+  boolean askAgentIfRoom(
+      Function<String, @Nullable ReplayRequest> ofAsker,
+      long atUs,
+      Timetable timetable,
+      Consumer<Bytes> reader) {
+    ReplayRequest request = ofAsker.apply(self);
+    return request == null || agents.askIfRoom(request, atUs, timetable, reader);
   }
 
   private boolean take(Turn turn, long atUs) {

@@ -157,7 +157,7 @@ public final class Summariser {
       combiner.write(Listing.ALL, KeyedSummary.MAX_WEIGHT, values, row);
     } else {
       fitBins(listing.window());
-      combiner.write(listing, wantedKeys, KeyedSummary.MAX_WEIGHT, values, row);
+      combiner.write(listing, wantedKeys, KeyedSummary.MAX_WEIGHT_OF_LONG_KEYS, values, row);
     }
     // A sharp width is not worth sending if it is under a quarter of the whole width.
     boolean isWorthSending =

@@ -91,7 +91,7 @@ public final class SummaryReader {
   /** Adds the row whose values have just been read. */
   private void addRow(int number, Summaries read) {
     require(
-        KeyedSummary.weightOf(read.values(), read.size()) <= KeyedSummary.MAX_WEIGHT,
+        KeyedSummary.canList(read.values(), read.size()),
         "a summary lists too much");
     last.values.copy(read.values(), read.size(), number);
     read.add(

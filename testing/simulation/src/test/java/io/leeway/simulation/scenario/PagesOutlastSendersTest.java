@@ -1,5 +1,7 @@
 package io.leeway.simulation.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +26,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page stays open when the sender at fault dies, and its agent then forgets it. */
 class PagesOutlastSendersTest {
@@ -38,6 +39,15 @@ class PagesOutlastSendersTest {
   private final Map<String, Double> pushed = new TreeMap<>(Map.of("a", 5.0, "b", 5.0));
 
   private Feed feed = newFeed();
+
+  /** The labels that all the worker's series have. */
+  private Labels ofWorker = Labels.NONE;
+
+  /** The series that the other server is pushed, which are all well. */
+  private final List<Labels> pushedByOther = new ArrayList<>();
+
+  private final List<Feed> feedsOfOthers = new ArrayList<>(List.of(newFeedOf(other)));
+  private boolean areOthersUnknown;
 
   PagesOutlastSendersTest() {
     fleet.show(other, "depth", "queue", Map.of("a", 5.0));
@@ -125,11 +135,51 @@ class PagesOutlastSendersTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3080: a page that names nobody does not ask a server that only restarted")
   void aPageThatNamesNobodyOutlastsARebootThatItsSenderDoesNot() {
     pageFor("sum by (queue) (depth) > 100");
     restartWithoutSenders();
     run(16);
+
+    assertThat(pages()).hasSize(1);
+  }
+
+  @Test
+  void aPageThatNamesNobodyOutlastsASilenceThatNoCoordinatorSaw() {
+    pageFor("sum by (queue) (depth) > 100");
+    fleet.world.coordinators().forEach(CoordinatorHost::kill);
+    die("a");
+    run(2);
+    fleet.world.coordinators().forEach(CoordinatorHost::start);
+    run(20);
+
+    assertThat(pages()).hasSize(1);
+  }
+
+  @Test
+  void serversWhoseHealthySendersHaveEndedDoNotCrowdOutTheOneThatHoldsThePage() {
+    List<Feed> bystanders =
+        IntStream.range(0, 6).mapToObj(n -> newFeedOf(fleet.addServer("b" + n, "fra"))).toList();
+    feedsOfOthers.addAll(bystanders);
+    pushedByOther.add(Labels.of("queue", "c"));
+    pageFor("max(depth) > 100");
+    feedsOfOthers.forEach(it -> it.noteForgotten(Set.of("depth"), 1, Long.MIN_VALUE));
+    pushedByOther.clear();
+    areOthersUnknown = true;
+    die("a");
+    areOthersUnknown = false;
+    run(12);
+
+    assertThat(pages()).extracting(Page::servers).containsExactly(List.of("worker"));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3080: a group that borrows series has no agents of its own to ask")
+  void aPageOfAGroupThatBorrowsSeriesOutlastsItsSender() {
+    SourceHost labelled = fleet.addServer("labelled", "ams", config -> config.label("queue", "a"));
+    fleet.show(labelled, "depth", "shard", Map.of("0", 5.0));
+    pageFor("sum by (queue) (depth) > 100");
+    die("a");
+    run(10);
 
     assertThat(pages()).hasSize(1);
   }
@@ -147,13 +197,60 @@ class PagesOutlastSendersTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3241: an agent knows of no successor on another server")
   void aNewerSeriesOnAnotherServerSucceedsTheSender() {
     pageFor("max(depth) > 100");
-    fleet.show(other, "depth", "queue", Map.of("a", 5.0, "new", 5.0));
+    pushedByOther.add(Labels.of("queue", "new"));
     die("a");
     run(16);
 
+    assertThat(pages()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "depth > 100",
+        "sum(depth) > 100",
+        "avg by (queue) (depth) > 100",
+        "max by (pod) (depth) > 100 tolerate 1 missing"
+      })
+  void onlyOneMoreSenderOfItsGroupSucceedsAPod(String rule) {
+    ofWorker = Labels.of("pod", "p1");
+    pushedByOther.add(Labels.of("queue", "a", "pod", "p2"));
+    pageFor(rule);
+    pushed.remove("b");
+    pushedByOther.set(0, Labels.of("queue", "a", "pod", "p3"));
+    pushedByOther.add(Labels.of("queue", "b", "pod", "p3"));
+    die("a");
+    run(20);
+    assertThat(pages()).hasSize(1);
+
+    pushedByOther.add(Labels.of("queue", "a", "pod", "p4"));
+    run(30);
+    assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  void aNewSenderOfAnotherGroupSucceedsNobody() {
+    pageFor("sum by (queue) (depth) > 100");
+    pushedByOther.add(Labels.of("queue", "new"));
+    die("a");
+    run(20);
+
+    assertThat(pages()).hasSize(1);
+  }
+
+  @Test
+  void aSenderThatARebootLosesHoldsNoPageOfAnotherGroup() {
+    fleet.show(other, "depth", "queue", Map.of("a", 5.0, "c", 500.0));
+    fleet.put("q", "sum by (queue) (depth) > 100");
+    run(8);
+    assertThat(pages()).hasSize(1);
+    restartWithoutSenders();
+    run(12);
+
+    fleet.show(other, "depth", "queue", Map.of("a", 5.0, "c", 5.0));
+    run(5);
     assertThat(pages()).isEmpty();
   }
 
@@ -211,7 +308,11 @@ class PagesOutlastSendersTest {
   }
 
   private Feed newFeed() {
-    Feed added = worker.source().series().addFeed(FeedConfig.of(Duration.ofSeconds(3)));
+    return newFeedOf(worker);
+  }
+
+  private static Feed newFeedOf(SourceHost server) {
+    Feed added = server.source().series().addFeed(FeedConfig.of(Duration.ofSeconds(3)));
     added.takeFromSenders("");
     return added;
   }
@@ -249,13 +350,21 @@ class PagesOutlastSendersTest {
   private void run(int beats) {
     for (int beat = 0; beat < beats; beat++) {
       Scrape.Builder scrape = feed.newScrape();
-      pushed.forEach((queue, depth) -> scrape.add("depth", Labels.of("queue", queue), depth));
+      pushed.forEach((queue, depth) -> scrape.add("depth", ofWorker.with("queue", queue), depth));
       feed.noteSent(pushed.isEmpty() ? Set.of() : Set.of("depth"));
       beat(scrape);
     }
   }
 
   private void beat(Scrape.Builder scrape) {
+    for (Feed ofOther : feedsOfOthers) {
+      Scrape.Builder sent = ofOther.newScrape();
+      pushedByOther.forEach(labels -> sent.add("depth", labels, 5));
+      if (areOthersUnknown) {
+        sent.unknown("depth", Unknown.INPUT_FAILED);
+      }
+      ofOther.publish(sent.build(), fleet.world.timeline().nowUs());
+    }
     feed.publish(scrape.build(), fleet.world.timeline().nowUs());
     fleet.runBeats(1);
   }

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +17,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every series at fault has a page, though an answer lists only a few hundred. */
 class WideIncidentsTest {
@@ -193,13 +193,22 @@ class WideIncidentsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3060: such a condition's series must all fit in one summary")
   void everyLongSeriesPagesUnderAConditionThatAlsoNeedsAnAggregate() {
     suffix = "x".repeat(200);
     beginIncident("used > 90 and on() sum(used) > 5");
     fleet.runBeats(24);
 
     assertThat(pages().size()).isEqualTo(SERVERS * DISKS);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3540: an agent is asked for its list only if it judges the whole condition")
+  void aProxyWith600OriginsDownPagesUnderAConditionThatAlsoNeedsAnAggregate() {
+    showOrigins(fleet.addServer("proxy", "a"), 600);
+    fleet.put("q", "is_down == 1 and on() sum(is_down) > 5");
+    fleet.runBeats(10);
+
+    assertThat(pages().size()).isEqualTo(600);
   }
 
   private void showOrigins(SourceHost proxy, int down) {

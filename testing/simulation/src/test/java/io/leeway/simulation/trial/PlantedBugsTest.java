@@ -1,5 +1,6 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.simulation.scenario.TrueSenders;
 import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -135,8 +136,22 @@ class PlantedBugsTest {
         "TrueWideIncidents",
         new Patch(
             "coordinator.alert.UnlistedWaits",
-            "wait.sinceUs = Math.max(wait.sinceUs, asked.heldFromUs());",
-            "")),
+            "Math.max(wait.sinceUs, query.sinceUs()), asked.heldFromUs());",
+            "wait.sinceUs, query.sinceUs());")),
+
+    A_FORGOTTEN_SENDER_COUNTS_FOR_NOTHING(
+        "TrueSenders",
+        new Patch(
+            "agent.series.ForgottenSeries",
+            "if (departure.successorAtUs() <= shortlyBeforeUs) {",
+            "if (false) {")),
+
+    ANY_NEW_SENDER_IN_THE_FLEET_IS_A_SUCCESSOR(
+        "TrueSenders",
+        new Patch(
+            "coordinator.alert.SuccessorSearch",
+            "gain + count.gain()",
+            "gain + (question.server.equals(holder.id()) ? count.gain() : Math.max(0, count.gain()))")),
 
     A_PAGE_IS_NOT_KEPT_FIRING(
         "KeptPages",
@@ -721,6 +736,8 @@ reports[source] = said = new SourceReport(
               entry(
                   Bug.AN_UNLISTED_SERIES_WAITS_FROM_WHEN_ITS_ALERT_WAS_PUT,
                   new TrueWideIncidents()),
+              entry(Bug.A_FORGOTTEN_SENDER_COUNTS_FOR_NOTHING, new TrueSenders()),
+              entry(Bug.ANY_NEW_SENDER_IN_THE_FLEET_IS_A_SUCCESSOR, new TrueSenders()),
               entry(Bug.A_PAUSE_WITHOUT_SAMPLES_HAS_NO_LIMIT, new RareCases.RareSamples()),
               entry(Bug.A_LAST_REPORT_IS_OUTDATED, new RareCases.OffenderThatWasWell()),
               entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
