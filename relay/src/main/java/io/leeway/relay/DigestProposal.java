@@ -142,7 +142,9 @@ final class DigestProposal implements DigestChecker.Proposal {
     if (kind == Kind.WHOLE && maySendChanges(number, filters)) {
       writeChanges(number, filters, probe != null, rows);
       kind =
-          rows.size(number) < filters.size(number) && KeyedSummary.canList(rows, number) ? Kind.CHANGES : kind;
+          rows.size(number) < filters.size(number) && KeyedSummary.canList(rows, number)
+              ? Kind.CHANGES
+              : kind;
     }
     if (kind != Kind.CHANGES) {
       truth.writeListed(number, rows);

@@ -1,6 +1,5 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.agent.series.ClockSlips;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
@@ -14,6 +13,7 @@ import io.leeway.protocol.datagram.ListedSeries;
 import io.leeway.protocol.datagram.ReplayPiece;
 import io.leeway.protocol.datagram.ReplayRequest;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.protocol.datagram.Streak;
 import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.protocol.expression.ServerExpression;

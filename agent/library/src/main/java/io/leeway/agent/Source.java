@@ -1,6 +1,5 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -22,6 +21,7 @@ import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.ReplayRequest;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
+import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.datagram.StreakRequest;
 import io.leeway.protocol.keyed.EncodedReadings;

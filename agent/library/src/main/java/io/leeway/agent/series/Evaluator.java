@@ -1,10 +1,9 @@
 package io.leeway.agent.series;
 
-import java.util.function.Function;
-import io.leeway.protocol.datagram.SenderCensus;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.protocol.datagram.ForgottenValues;
+import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.protocol.expression.NameSeries;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -26,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;

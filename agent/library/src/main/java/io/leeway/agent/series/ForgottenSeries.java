@@ -1,23 +1,23 @@
 package io.leeway.agent.series;
 
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiConsumer;
-import java.util.function.IntPredicate;
-import java.util.function.Predicate;
-import java.util.Collection;
-import java.util.ArrayList;
-import java.util.TreeMap;
 import io.leeway.agent.series.SenderChanges.Pushed;
 import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The series that one leaf has lost since their senders fell silent, with their last values. That
@@ -163,8 +163,8 @@ final class ForgottenSeries {
   }
 
   /**
-   * Counts the senders that it has gained since a time, and gives up the kept ones if it is told to.
-   * It returns null if it no longer knows what it had then.
+   * Counts the senders that it has gained since a time, and gives up the kept ones if it is told
+   * to. It returns null if it no longer knows what it had then.
    */
   @Nullable List<SenderCensus.Count> count(SenderCensus.Scope scope, long atUs, long nowUs) {
     Predicate<Pushed> isMeant = one -> one.isIn(scope, server);
@@ -211,7 +211,8 @@ final class ForgottenSeries {
   }
 
   long cells() {
-    return (long) series.length * CELLS_OF_ONE_HEARD + (long) (kept.size() + changes.size()) * CELLS_OF_ONE_KEPT;
+    return (long) series.length * CELLS_OF_ONE_HEARD
+        + (long) (kept.size() + changes.size()) * CELLS_OF_ONE_KEPT;
   }
 
   /** A process that started during the trouble, or just before it, is a successor too. */

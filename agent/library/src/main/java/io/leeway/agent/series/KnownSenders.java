@@ -1,20 +1,21 @@
 package io.leeway.agent.series;
 
 import static java.util.stream.Collectors.toSet;
-import java.util.stream.Stream;
-import java.util.function.Function;
-import java.util.List;
-import java.util.TreeSet;
-import java.util.Set;
+
+import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * When each metric was last pushed by a sender that is never idle. These times are of the wall
@@ -93,8 +94,8 @@ public final class KnownSenders {
   }
 
   /**
-   * Tells of the senders of some metrics that have not been heard in this run, though an earlier run
-   * heard them within so long of now.
+   * Tells of the senders of some metrics that have not been heard in this run, though an earlier
+   * run heard them within so long of now.
    */
   synchronized ForgottenValues unheardOf(Collection<String> metrics, long withinUs) {
     long fromUs = clock.wallUs() - Math.min(withinUs + SLACK_US, ForgottenSeries.LONGEST_US);

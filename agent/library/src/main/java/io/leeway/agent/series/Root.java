@@ -1,9 +1,7 @@
 package io.leeway.agent.series;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.protocol.datagram.ForgottenValues;
+import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.protocol.datagram.Streak;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
@@ -21,7 +19,9 @@ import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

@@ -1,9 +1,9 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.datagram.SenderCensus;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.datagram.ForgottenValues;
+import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;

@@ -319,9 +319,7 @@ public final class Updates {
     noteFlags(flags);
     require((flags & KIND_MASK) < KINDS.length, "an unknown kind of update");
     reader.read(centres, number, keyOf, values, number);
-    require(
-        KeyedSummary.canList(values, number),
-        "a summary lists too much");
+    require(KeyedSummary.canList(values, number), "a summary lists too much");
     add(
         number,
         KINDS[flags & KIND_MASK],

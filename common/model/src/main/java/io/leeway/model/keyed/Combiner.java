@@ -166,7 +166,7 @@ public final class Combiner {
             || (totals.possibly(Totals.REST) > 0 && !listing.equals(Listing.ALL))
             || (combination != Combination.DISTRIBUTION && !listing.window().contains(Range.ALL))
             || totals.weight() > mostWeight
- || !KeyedSummary.canList(size(), totals.weight());
+            || !KeyedSummary.canList(size(), totals.weight());
     if (leavesOut) {
       lister.write(listing, wantedKeys, mostWeight, into, row);
     } else {

@@ -2,8 +2,8 @@ package io.leeway.protocol.datagram;
 
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
-import java.util.Collection;
 import io.leeway.protocol.keyed.KeyedValue;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 
@@ -12,7 +12,8 @@ import java.util.Map;
  * asked for and sent as past beats are, so an agent that knows nothing of it replies {@link #NONE}.
  *
  * @param areUnknown whether there is such a sender whose values are lost, as after a restart
- * @param values if so, their keys are the names and values of such senders' labels, if those are known
+ * @param values if so, their keys are the names and values of such senders' labels, if those are
+ *     known
  */
 public record ForgottenValues(boolean areUnknown, List<KeyedValue> values) {
   public static final ForgottenValues NONE = new ForgottenValues(false, List.of());

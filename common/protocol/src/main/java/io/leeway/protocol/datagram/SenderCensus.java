@@ -10,9 +10,8 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How the senders of one server expression have changed on a server, within the group of a page.
- * It is asked for and sent as past beats are. An agent that knows nothing of it replies with no
- * bytes.
+ * How the senders of one server expression have changed on a server, within the group of a page. It
+ * is asked for and sent as past beats are. An agent that knows nothing of it replies with no bytes.
  */
 public record SenderCensus(List<Count> counts) {
 

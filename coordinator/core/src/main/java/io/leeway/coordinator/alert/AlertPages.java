@@ -318,7 +318,9 @@ final class AlertPages {
       ForgottenSenders.Hold hold = senders.holdOn(row, found, catalog);
       List<String> servers = hold.servers().stream().limit(MAX_HOLDING_SERVERS).toList();
       servers.forEach(server -> successors.onHeld(row, server, found, catalog));
-      if (!hold.isAwaited() && !row.servers().containsAll(servers) && row.labels().get(Schema.INSTANCE).isEmpty()) {
+      if (!hold.isAwaited()
+          && !row.servers().containsAll(servers)
+          && row.labels().get(Schema.INSTANCE).isEmpty()) {
         named.add(row.naming(servers));
       }
       return hold.keepsPage();

@@ -1,11 +1,7 @@
 package io.leeway.coordinator.alert;
 
-import java.util.function.Predicate;
-import static java.util.Objects.requireNonNullElse;
-import java.util.HashSet;
-import io.leeway.model.roster.Roster;
-import io.leeway.model.query.Query;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
@@ -17,14 +13,17 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.Witnesses;
 import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.ForgottenValues;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +33,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +96,8 @@ final class ForgottenSenders {
   /** The members that may have had senders then, once a page has needed them. */
   private @Nullable Set<String> pushed;
 
-  // These are of the last answer: its roster, who was silent or warming up, and who of those is old.
+  // These are of the last answer: its roster, who was silent or warming up, and who of those is
+  // old.
   private Roster before = Roster.EMPTY;
   private Set<String> wereMissing = Set.of();
   private Set<String> restarting = Set.of();
@@ -184,10 +185,13 @@ final class ForgottenSenders {
   Hold holdOn(Page row, Finding found, Catalog catalog) {
     Map<String, Long> suspects = suspectsOf(row);
     Silence evidence = found.evidence();
-    if (evidence != null && row.sinceUs() < blindAtUs && row.labels().get(Schema.INSTANCE).isEmpty()) {
-      (row.servers().isEmpty() ? pushedAmong(evidence, catalog) : row.servers()).stream()
-          .filter(server -> !row.excused().contains(server))
-          .forEach(server -> suspects.merge(server, blindAtUs, Math::max));
+    if (evidence != null
+        && row.sinceUs() < blindAtUs
+        && row.labels().get(Schema.INSTANCE).isEmpty()) {
+      (row.servers().isEmpty() ? pushedAmong(evidence, catalog) : row.servers())
+          .stream()
+              .filter(server -> !row.excused().contains(server))
+              .forEach(server -> suspects.merge(server, blindAtUs, Math::max));
     }
     Replayer replayer = evidence == null || suspects.isEmpty() ? null : Replayer.of(evidence);
     SortedSet<String> holding = new TreeSet<>();
@@ -255,7 +259,11 @@ final class ForgottenSenders {
   private static List<Map<String, Witnesses.Given>> onlyOf(
       String server, List<Map<String, Witnesses.Given>> byTerm) {
     return byTerm.stream()
-        .map(all -> all.containsKey(server) ? Map.of(server, all.get(server)) : Map.<String, Witnesses.Given>of())
+        .map(
+            all ->
+                all.containsKey(server)
+                    ? Map.of(server, all.get(server))
+                    : Map.<String, Witnesses.Given>of())
         .toList();
   }
 
@@ -284,7 +292,10 @@ final class ForgottenSenders {
   }
 
   private void forgetWhatEnded(List<Page> open) {
-    if (namedAtUs.isEmpty() && unknownAtUs.isEmpty() && restartedAtUs.isEmpty() && inquiries.isEmpty()) {
+    if (namedAtUs.isEmpty()
+        && unknownAtUs.isEmpty()
+        && restartedAtUs.isEmpty()
+        && inquiries.isEmpty()) {
       return;
     }
     NavigableSet<Long> openedAtUs =

@@ -17,7 +17,9 @@ import java.util.stream.Collectors;
 final class PushedServers {
   private PushedServers() {}
 
-  /** Returns no more than so many. It looks through no member unless some profile has such a job. */
+  /**
+   * Returns no more than so many. It looks through no member unless some profile has such a job.
+   */
   static Set<String> among(
       List<Witnesses> terms, Collection<String> metrics, Profiles profiles, int most) {
     Set<Profile> pushed =

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.alert;
 
-import org.jspecify.annotations.Nullable;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Placement;
 import io.leeway.link.evidence.SeriesAsked;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes alerts take turns at asking for series, from the relays of this coordinator's own zones and

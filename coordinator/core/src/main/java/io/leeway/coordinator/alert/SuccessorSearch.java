@@ -1,9 +1,8 @@
 package io.leeway.coordinator.alert;
 
-import io.leeway.catalog.state.Excused;
-import io.leeway.protocol.datagram.SenderCensus.Task;
-import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Witnesses;
 import io.leeway.model.profile.ProfileRecord;
@@ -11,6 +10,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.SenderCensus;
+import io.leeway.protocol.datagram.SenderCensus.Task;
 import io.leeway.protocol.profile.Job;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Bytes;
@@ -160,7 +160,9 @@ final class SuccessorSearch {
     return true;
   }
 
-  /** A member that has gone missing may have lost senders, which would explain new ones elsewhere. */
+  /**
+   * A member that has gone missing may have lost senders, which would explain new ones elsewhere.
+   */
   private void findMembers(MissingMembers missing, Catalog catalog) {
     int seen = 0;
     while (!unsearched.isEmpty() && seen < MEMBERS_PER_BEAT && awaited.size() < MOST_AWAITED) {

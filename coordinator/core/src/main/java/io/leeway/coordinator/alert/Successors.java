@@ -1,11 +1,11 @@
 package io.leeway.coordinator.alert;
 
-import io.leeway.model.query.Schema;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.Witnesses;
+import io.leeway.model.query.Schema;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.SenderCensus;
@@ -44,7 +44,9 @@ final class Successors {
     if (latestUs != beatUs && !(turns.isEmpty() && searches.isEmpty())) {
       searches.removeIf(
           search -> !search.advance(latestUs, answer.result().coverage().missing(), catalog));
-      turns.values().removeIf(turn -> turn.dueAtUs() + ReportTimes.LONGEST_SEARCH_PAUSE_US < latestUs);
+      turns
+          .values()
+          .removeIf(turn -> turn.dueAtUs() + ReportTimes.LONGEST_SEARCH_PAUSE_US < latestUs);
     }
     beatUs = latestUs;
   }
@@ -69,12 +71,12 @@ final class Successors {
             ? ReportTimes.SHORTEST_SEARCH_PAUSE_US
             : Math.min(2 * last.waitUs(), ReportTimes.LONGEST_SEARCH_PAUSE_US);
     turns.put(hold, new Turn(beatUs + waitUs, waitUs));
-    SenderCensus.Scope scope = new SenderCensus.Scope(group, passingLabels, SenderCensus.Task.COUNT);
+    SenderCensus.Scope scope =
+        new SenderCensus.Scope(group, passingLabels, SenderCensus.Task.COUNT);
     for (Witnesses term : evidence.witnesses()) {
       Member holder = ForgottenSenders.memberOf(term, zone.number(), server);
       if (holder != null) {
-        searches.add(
-            new SuccessorSearch(agents, term, holder, zone.number(), scope, row, beatUs));
+        searches.add(new SuccessorSearch(agents, term, holder, zone.number(), scope, row, beatUs));
       }
     }
   }

@@ -90,9 +90,7 @@ public final class SummaryReader {
 
   /** Adds the row whose values have just been read. */
   private void addRow(int number, Summaries read) {
-    require(
-        KeyedSummary.canList(read.values(), read.size()),
-        "a summary lists too much");
+    require(KeyedSummary.canList(read.values(), read.size()), "a summary lists too much");
     last.values.copy(read.values(), read.size(), number);
     read.add(
         last.terms[number],

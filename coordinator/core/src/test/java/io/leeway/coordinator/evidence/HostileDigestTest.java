@@ -44,6 +44,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A digest that no honest relay could send costs that relay its link, or its zone a tally. */
@@ -173,10 +174,11 @@ class HostileDigestTest {
     assertThat(kept).isBetween(Layout.MAX_CELLS / 2, Layout.MAX_CELLS);
   }
 
-  @Test
-  void aRowThatListsMoreThanAnyCombinerWouldIsRefusedInADigestAndInAPartial() {
+  @ParameterizedTest
+  @CsvSource({"2000, 1000", "7001, 30"})
+  void aRowThatListsMoreThanAnyCombinerWouldIsRefusedInADigestAndInAPartial(int keys, int length) {
     List<KeyedValue> large =
-        Collections.nCopies(1_000, KeyedValue.of(Key.of("x".repeat(1_000)), 1, 1));
+        Collections.nCopies(keys, KeyedValue.of(Key.of("x".repeat(length)), 1, 1));
     WireWriter partial = new WireWriter();
     new Summaries()
         .add(1, TermSummary.NOTHING.withValues(new KeyedSummary(large, null)))

@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import org.jspecify.annotations.Nullable;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pods push a gauge. One at a time goes at fault, and then recovers, or dies and is replaced on any

@@ -1,6 +1,5 @@
 package io.leeway.simulation.trial;
 
-import io.leeway.simulation.scenario.TrueSenders;
 import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.leeway.simulation.scenario.RandomTolerances;
 import io.leeway.simulation.scenario.RareCases;
 import io.leeway.simulation.scenario.ShedAlerts;
 import io.leeway.simulation.scenario.SteppedClocks;
+import io.leeway.simulation.scenario.TrueSenders;
 import io.leeway.simulation.scenario.TrueWideIncidents;
 import io.leeway.simulation.scenario.UnlistedOffender;
 import io.leeway.simulation.scenario.WritesBeyondACut;
