@@ -243,7 +243,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     latestAnswers.setObserver(shedding::onAnswers);
     this.briefing = new Briefing(evaluators, health, shedding, sharing.subscribers(), wiring);
     this.retries = new Retries(latestAnswers);
-    this.rounds = new Rounds(wiring, registry, latestAnswers);
+    this.rounds = new Rounds(wiring, registry, latestAnswers, threads.workers());
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
     this.maintenanceTimer = new MaintenanceTimer(replica);
     this.timekeeper = new CatalogTimekeeper(config.id(), replica, health, clock.monotonicUs());

@@ -25,6 +25,7 @@ import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RecordedOutliers;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.SummaryParcel;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.load.BusyTime;
@@ -174,7 +175,7 @@ final class Evaluator implements StateMachine {
     this.latestAnswers = new LatestAnswers(wiring, clock, wallClock::steps);
     this.alerts = new Alerts(replica, pages, latestAnswers);
     this.retries = Retries.ofOthers(latestAnswers);
-    this.rounds = new Rounds(wiring, registry, latestAnswers);
+    this.rounds = new Rounds(wiring, registry, latestAnswers, Workers.NONE);
     // With no zones it plans no filter, but the planner also says when a term's feedback is due.
     this.plans = new ZonePlans(registry, wiring);
     this.planner =

@@ -2,7 +2,7 @@ package io.leeway.server;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.leeway.coordinator.thread.Workers;
+import io.leeway.coordinator.evidence.Workers;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

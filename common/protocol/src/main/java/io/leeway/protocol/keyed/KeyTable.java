@@ -35,8 +35,14 @@ public final class KeyTable {
   private int[] slots = new int[2];
 
   private int size = 1;
+  private boolean isFrozen;
   private long footprint;
   private int largestFootprint;
+
+  /** Any number of threads may use a frozen table. It throws where it would add a key. */
+  public void setFrozen(boolean frozen) {
+    isFrozen = frozen;
+  }
 
   public int size() {
     return size;
@@ -125,7 +131,7 @@ public final class KeyTable {
     int found = find(other, number);
     if (found < 0) {
       found = add(other.keys[number]);
-      other.hints[number] = found;
+      hint(other, number, found);
     }
     return found;
   }
@@ -164,17 +170,26 @@ public final class KeyTable {
     return -1;
   }
 
-  /** Both tables then share one object for the key, which also saves memory. */
   private int findAndHint(KeyTable other, int number) {
     int found = find(other.keys[number]);
     if (found >= 0) {
-      other.keys[number] = keys[found];
-      other.hints[number] = found;
+      hint(other, number, found);
     }
     return found;
   }
 
+  /** Both tables then share one object for the key, which also saves memory. */
+  private void hint(KeyTable other, int number, int found) {
+    if (!other.isFrozen) {
+      other.keys[number] = keys[found];
+      other.hints[number] = found;
+    }
+  }
+
   private int add(Key key) {
+    if (isFrozen) {
+      throw new IllegalStateException("a frozen table takes no key");
+    }
     if (size == keys.length) {
       keys = Arrays.copyOf(keys, 2 * size);
       hints = Arrays.copyOf(hints, 2 * size);

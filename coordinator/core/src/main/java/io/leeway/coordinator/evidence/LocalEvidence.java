@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import static io.leeway.coordinator.evidence.Lanes.TERMS_PER_BLOCK;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
@@ -55,8 +56,6 @@ public final class LocalEvidence {
    * makes. Queries that are within their time have fewer, but none has been measured after a start.
    */
   private static final int MAX_EXTRA_KEYS = 2_000_000;
-
-  private static final int TERMS_PRELOADED = 32;
 
   private final long instantUs;
   private final Roster roster;
@@ -255,13 +254,24 @@ public final class LocalEvidence {
     int cells = requests.stream().mapToInt(request -> request.term().lastCells).sum();
     Summaries fresh = new Summaries(summariser.keys(), requests.size(), cells + cells / 8);
     extraKeys = 0;
+    Lanes lanes =
+        mayShareWork()
+            ? Lanes.run(requests, summariser, cells, MAX_EXTRA_KEYS, new LaneWork())
+            : Lanes.none();
     for (int place = 0; place < requests.size(); place++) {
-      if (place % TERMS_PRELOADED == 0) {
-        preload(requests.subList(place, Math.min(requests.size(), place + TERMS_PRELOADED)));
+      if (lanes.isEmpty() && place % TERMS_PER_BLOCK == 0) {
+        int until = Math.min(requests.size(), place + TERMS_PER_BLOCK);
+        preload(requests.subList(place, until), summariser);
       }
       Request request = requests.get(place);
       int entry = summaries.entryOf(request.term());
-      summariseOrGiveUp(request, fresh, failures);
+      if (isFolded(request.term())) {
+        sharpened.clear(request.term().number);
+      }
+      if (!lanes.copyTo(fresh, place)) {
+        summariseOrGiveUp(request, fresh, failures);
+      }
+      extraKeys += fresh.extraKeysOfLast();
       summaries.offerLast(entry, fresh);
       progress.onStep();
     }
@@ -273,7 +283,7 @@ public final class LocalEvidence {
     return overflow.isEmpty() ? fresh : fresh.only(row -> summaries.isLatest(fresh, row));
   }
 
-  private void preload(List<Request> some) {
+  private void preload(List<Request> some, Summariser sum) {
     int read = 0;
     for (Request request : some) {
       read +=
@@ -281,7 +291,7 @@ public final class LocalEvidence {
               ? requireNonNull(parts).preload(request.term().number, byZone)
               : 0;
     }
-    summariser.keep(read);
+    sum.keep(read);
   }
 
   /** Returns the descriptions that are new or have changed. */
@@ -321,7 +331,9 @@ public final class LocalEvidence {
 
   private void summariseOrGiveUp(Request request, Summaries into, FailureListener failures) {
     try {
-      summarise(request, into);
+      if (!summarise(request, summariser, into)) {
+        giveUp(request.term(), Reason.OVER_LIMIT, into);
+      }
     } catch (RuntimeException e) {
       failures.onFailure("summarising " + request.term().term(), e);
       into.values().discard();
@@ -335,38 +347,61 @@ public final class LocalEvidence {
     summariser.finish(term, Listing.ALL, 0, into);
   }
 
-  private void summarise(Request request, Summaries into) {
+  /** Adds a term's row and returns true, unless the term is over the limit. */
+  private boolean summarise(Request request, Summariser sum, Summaries into) {
     ResolvedTerm term = request.term();
-    if (isFolded(term)) {
-      sharpened.clear(term.number);
-    }
-    summariser.begin(term, request.listing());
-    boolean hasTotal = isFolded(term) && requireNonNull(parts).addTotal(term.number, summariser);
+    sum.begin(term, request.listing());
+    boolean hasTotal = isFolded(term) && requireNonNull(parts).addTotal(term.number, sum);
     forEachPart(
         term,
         hasTotal,
-        (zone, number, members) -> add(term, zone, number, members),
-        summariser::addAbsent);
-    if (isOverLimit()) {
-      giveUp(term, Reason.OVER_LIMIT, into);
-      return;
+        (zone, number, members) -> {
+          if (!isOverLimit(sum)) {
+            zone.summarise(term, number, members, sum);
+          }
+        },
+        sum::addAbsent);
+    if (isOverLimit(sum)) {
+      return false;
     }
+
     if (request.isCoarse()) {
-      summariser.markCoarse();
+      sum.markCoarse();
     }
-    summariser.finish(term, request.listing(), request.demand(), into);
+    sum.finish(term, request.listing(), request.demand(), into);
     int listed = into.values().size(into.size() - 1);
     term.lastCells = listed == 1 ? 1 : listed + 1;
-    extraKeys += Math.max(0, listed - TermSummary.ORDINARY_KEYS);
+    term.lastCellsAdded = sum.cellsAdded();
+    return true;
   }
 
-  private boolean isOverLimit() {
-    return summariser.cellsAdded() > TermSummary.ORDINARY_KEYS && extraKeys > MAX_EXTRA_KEYS;
+  private boolean isOverLimit(Summariser sum) {
+    return sum.cellsAdded() > TermSummary.ORDINARY_KEYS && extraKeys > MAX_EXTRA_KEYS;
   }
 
-  private void add(ResolvedTerm term, ZoneEvidence zone, int number, int members) {
-    if (!isOverLimit()) {
-      zone.summarise(term, number, members, summariser);
+  /** Reading a tally whose keys are in another table would write to that table. */
+  private boolean mayShareWork() {
+    return summariser.workers().count() > 0
+        && heardZones.stream()
+            .allMatch(zone -> heard(zone).tallies().values().keys() == summariser.keys());
+  }
+
+  /** The members of a term that is not folded are searched for, which writes to the roster. */
+  private final class LaneWork implements Lanes.Work {
+    @Override
+    public void preload(List<Request> block, Summariser sum) {
+      LocalEvidence.this.preload(block, sum);
+    }
+
+    @Override
+    public boolean summarise(Request request, Summariser sum, Summaries into) {
+      try {
+        return isFolded(request.term()) && LocalEvidence.this.summarise(request, sum, into);
+      } catch (RuntimeException needsItsTurn) {
+        // If it is a bug, it is met again then, and is reported.
+        into.values().discard();
+        return false;
+      }
     }
   }
 

@@ -77,6 +77,9 @@ public class ResolvedTerm {
   /** How many cells its last summary had, which the next partial makes room for. */
   int lastCells = 1;
 
+  /** How many cells went into its last summary, which shows how much work the next will be. */
+  int lastCellsAdded;
+
   KnownReports.@Nullable Added lastAdded;
 
   /** What a member evaluates over its series, apart from any tests of labels. */

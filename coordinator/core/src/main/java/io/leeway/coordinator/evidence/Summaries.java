@@ -209,6 +209,11 @@ public final class Summaries {
         from.demands[row]);
   }
 
+  /** Returns how many keys the last row lists beyond the ordinary. */
+  int extraKeysOfLast() {
+    return Math.max(0, values.size(size - 1) - TermSummary.ORDINARY_KEYS);
+  }
+
   void removeLast() {
     size--;
   }

@@ -30,7 +30,9 @@ public final class Summariser {
 
   private static final int FEW_BINS = 100;
 
-  private final KeyTable keys = new KeyTable();
+  private final KeyTable keys;
+  private final Workers workers;
+  private final List<Summariser> ofLanes = new ArrayList<>(0);
   private final Combiner combiner = new Combiner();
   private final List<Absence> absences = new ArrayList<>();
   private Combination combination = Combination.SUM;
@@ -49,10 +51,36 @@ public final class Summariser {
 
   private long neededKeyBytes;
 
+  /** Makes one that has no help. */
+  public Summariser() {
+    this(Workers.NONE);
+  }
+
+  public Summariser(Workers workers) {
+    this(workers, new KeyTable());
+  }
+
+  private Summariser(Workers workers, KeyTable keys) {
+    this.workers = workers;
+    this.keys = keys;
+  }
+
+  Workers workers() {
+    return workers;
+  }
+
+  /** Returns another that has the same keys, for one of some {@link Lanes}. */
+  Summariser ofLane(int lane) {
+    while (ofLanes.size() <= lane) {
+      ofLanes.add(new Summariser(Workers.NONE, keys));
+    }
+    return ofLanes.get(lane);
+  }
+
   /** Returns this one, or a new one if most of its keys are likely to be dead. */
   public Summariser forNextBeat() {
     neededKeyBytes = beats++ == 0 ? keys.footprint() : neededKeyBytes;
-    return isCrowded() || beats > MOST_BEATS ? new Summariser() : this;
+    return isCrowded() || beats > MOST_BEATS ? new Summariser(workers) : this;
   }
 
   boolean isCrowded() {

@@ -381,7 +381,7 @@ public final class ZoneEvidence {
   }
 
   /** Once the session has turned to another version of the zone, its groups are no guide. */
-  private int likelyNumberOf(Subject subject) {
+  private synchronized int likelyNumberOf(Subject subject) {
     if (relaySession.zone() == zone) {
       return relaySession.numberOf(subject);
     }
@@ -411,7 +411,8 @@ public final class ZoneEvidence {
     return absences;
   }
 
-  private List<Absence> absentOf(Positions group, BitSet present) {
+  /** {@link Lanes} may call this at once, and {@link #likelyNumberOf} too. */
+  private synchronized List<Absence> absentOf(Positions group, BitSet present) {
     Function<Positions, List<Absence>> find =
         sources -> explain(sources.where(source -> !present.get(source)));
     return present.equals(latest.presence().present())

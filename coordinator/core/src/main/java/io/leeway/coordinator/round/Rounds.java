@@ -9,6 +9,7 @@ import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.Summariser;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
@@ -47,7 +48,7 @@ public final class Rounds {
   private final TermRegistry registry;
   private final LatestAnswers latestAnswers;
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
-  private Summariser summariser = new Summariser();
+  private Summariser summariser;
   private long scheduledUntilUs = Long.MIN_VALUE;
   private long admittedBeatUs;
   private Timetable knownTimetable = Timetable.DEFAULT;
@@ -56,7 +57,9 @@ public final class Rounds {
   /** By then the relays have heard of the last change of the lease. */
   private long unobservedUntilUs;
 
-  public Rounds(RoundContext context, TermRegistry registry, LatestAnswers latestAnswers) {
+  public Rounds(
+      RoundContext context, TermRegistry registry, LatestAnswers latestAnswers, Workers workers) {
+    this.summariser = new Summariser(workers);
     this.context = context;
     this.registry = registry;
     this.latestAnswers = latestAnswers;

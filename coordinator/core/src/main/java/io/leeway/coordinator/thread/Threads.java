@@ -1,5 +1,6 @@
 package io.leeway.coordinator.thread;
 
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.model.roster.Progress;
 import io.leeway.protocol.time.StateMachine;
 import java.util.function.Function;

@@ -1,6 +1,6 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.coordinator.thread.Workers;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.Stamp;
@@ -17,9 +17,6 @@ import java.util.Map;
  * sessions side by side. The frames are then handled one at a time, in the order of each link.
  */
 public final class DigestBatch {
-  /** Waking a thread is worth it for about a millisecond of work. */
-  private static final long STEPS_PER_HELPER = 10_000;
-
   /** No heartbeat is sent while the workers are waited for, so they take only so many at once. */
   private static final int DIGESTS_PER_THREAD = 8;
 
@@ -88,6 +85,6 @@ public final class DigestBatch {
       tasks.add(read == null ? () -> {} : read);
       steps += read == null ? 0 : read.expectedSteps();
     }
-    return workers.runAll(tasks, (int) Math.min(workers.count(), steps / STEPS_PER_HELPER));
+    return workers.runAll(tasks, workers.helpersFor(steps));
   }
 }

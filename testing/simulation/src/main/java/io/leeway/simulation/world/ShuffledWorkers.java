@@ -1,6 +1,6 @@
 package io.leeway.simulation.world;
 
-import io.leeway.coordinator.thread.Workers;
+import io.leeway.coordinator.evidence.Workers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +18,12 @@ public final class ShuffledWorkers implements Workers {
 
   @Override
   public int count() {
+    return count;
+  }
+
+  /** A simulated fleet is small, so they all help with any work. */
+  @Override
+  public int helpersFor(long cells) {
     return count;
   }
 

@@ -10,7 +10,7 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.Partial;
-import io.leeway.coordinator.thread.Workers;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.protocol.wire.MessageCodec.Message;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.CoordinatorHost;

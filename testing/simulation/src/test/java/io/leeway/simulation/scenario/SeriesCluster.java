@@ -4,7 +4,7 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.agent.SourceConfig;
-import io.leeway.coordinator.thread.Workers;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.simulation.truth.Page;
 import io.leeway.simulation.truth.Page.Line;
 import io.leeway.simulation.world.SourceHost;
@@ -43,6 +43,8 @@ final class SeriesCluster {
       cluster.put("max-" + site, "max(%s) within 5%%".formatted(ofSite));
     }
     cluster.put("by", "sum by (customer) (sessions) within 5%");
+    cluster.put("median", "quantile(0.5, sessions) within 5%");
+    cluster.put("leaders", "topk(3, sessions) within 5%");
     cluster.put("top", "topk(2, sum by (customer) (sessions)) within 5%");
     cluster.run(5 * BEAT_US);
   }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.Summariser;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.terms.TermStatistics;
-import io.leeway.coordinator.thread.Workers;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.simulation.world.CoordinatorHost;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,15 +39,25 @@ class ThreadIsolationTest {
   /** Threads may race to fill this cache of values, as its comment says. */
   private static final String HARMLESS = "Slack > Slack[]";
 
-  /** Runs each task alone, and notes what it writes that the task of another zone could reach. */
+  /** A lane may also write to its own terms and their parts, and to two caches under a lock. */
+  private static final String FOR_LANES =
+      ".*(LiveTerm|TermParts > (int|Subject)\\[]|ZoneEvidence > HashMap| Zone)";
+
+  /** Runs each task alone, and notes what it writes that another task could reach. */
   private static final class WatchedWorkers implements Workers {
     final Set<String> races = new TreeSet<>();
     List<Object> roots = List.of();
     Consumer<ObjectGraph> plantedWrite = all -> {};
     int objectsWritten;
+    int lanes;
 
     @Override
     public int count() {
+      return 1;
+    }
+
+    @Override
+    public int helpersFor(long cells) {
       return 1;
     }
 
@@ -67,13 +79,23 @@ class ThreadIsolationTest {
               .map(WatchedWorkers::ownedBy)
               .toList();
 
+      List<Object> ofLane =
+          new ObjectGraph(List.of(task), next -> !(next instanceof Summariser))
+              .all(Summariser.class::isInstance);
+      ObjectGraph ownedByLane = new ObjectGraph(ofLane, KeyTable.class::isInstance);
+      lanes += ofLane.size();
+
       task.run();
       plantedWrite.accept(instances);
       for (Object written : instances.changed()) {
         objectsWritten++;
-        ofOthers.stream()
-            .filter(other -> other.has(written))
-            .forEach(other -> races.add(other.pathTo(written)));
+        if (ofLane.isEmpty()) {
+          ofOthers.stream()
+              .filter(other -> other.has(written))
+              .forEach(other -> races.add(other.pathTo(written)));
+        } else if (!ownedByLane.has(written) && !instances.pathTo(written).matches(FOR_LANES)) {
+          races.add(instances.pathTo(written));
+        }
       }
       statics.changed().forEach(written -> races.add(statics.pathTo(written)));
       races.remove(HARMLESS);
@@ -88,9 +110,10 @@ class ThreadIsolationTest {
   private final WatchedWorkers workers = new WatchedWorkers();
 
   @Test
-  void aZonesTaskWritesNothingThatAnotherZonesCanReach() {
+  void aTaskWritesNothingThatAnotherCanReach() {
     watchOneOwnerOfAllZones().run(3 * BEAT_US);
 
+    assertThat(workers.lanes).isPositive();
     assertThat(workers.objectsWritten).isGreaterThan(100);
     assertThat(workers.races).isEmpty();
   }
@@ -106,6 +129,41 @@ class ThreadIsolationTest {
     cluster.run(BEAT_US);
 
     assertThat(workers.races).anyMatch(path -> path.endsWith("TermStatistics"));
+  }
+
+  @Test
+  void realThreadsGiveTheSameAnswersAsOne() {
+    assertThat(answersWith(3)).hasSizeGreaterThan(100).isEqualTo(answersWith(0));
+  }
+
+  private static List<String> answersWith(int helpers) {
+    Workers threads =
+        new Workers() {
+          @Override
+          public int count() {
+            return 3;
+          }
+
+          @Override
+          public int helpersFor(long cells) {
+            return helpers;
+          }
+
+          @Override
+          public long[] runAll(List<Runnable> tasks, int wanted) {
+            (wanted == 0 ? tasks.stream() : tasks.parallelStream()).forEach(Runnable::run);
+            return new long[tasks.size()];
+          }
+        };
+    SeriesCluster threaded = new SeriesCluster(0, threads);
+    // There must be more terms than one lane takes at a time.
+    for (int number = 0; number < 100; number++) {
+      threaded.cluster.put(
+          "q" + number, "sum by (customer) (sessions{site!=\"x%d\"}) within 5%%".formatted(number));
+    }
+    threaded.cluster.run(2 * BEAT_US);
+    threaded.kill("b9");
+    return threaded.cluster.run(3 * BEAT_US).stream().map(Object::toString).toList();
   }
 
   /** An answer is left out, since the threads of the API read it too, and it is made for that. */

@@ -1,4 +1,4 @@
-package io.leeway.coordinator.thread;
+package io.leeway.coordinator.evidence;
 
 import java.util.List;
 
@@ -24,6 +24,15 @@ public interface Workers {
 
   /** Returns how many threads can help the caller's. */
   int count();
+
+  /**
+   * Returns how many helpers some work is worth. Each should have about a millisecond of it.
+   *
+   * @param cells how many it goes through
+   */
+  default int helpersFor(long cells) {
+    return (int) Math.min(count(), cells / 10_000);
+  }
 
   /**
    * Runs each task once, in any order, and returns when all have ended. If any has thrown, so does
