@@ -103,6 +103,11 @@ class PlantedBugsTest {
             "Range range = ofAll.hull(each);",
             "if (!hasOneKey()) return KeyedSummary.EMPTY; Range range = ofAll.hull(each);")),
 
+    A_RANKING_LEAVES_OUT_A_KEY_THAT_MAY_LEAD(
+        "TrueSeries",
+        new Patch(
+            "coordinator.answer.Contenders", "reported.hi(cell) < least", "reported.lo(cell) < least")),
+
     /** A missing server may hold a group that nobody reported, and that is over the threshold. */
     AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE(
         "TrueSeriesAlerts",
