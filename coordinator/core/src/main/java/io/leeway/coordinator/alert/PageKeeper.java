@@ -111,11 +111,10 @@ public final class PageKeeper implements AnsweredQueries.Pages {
 
   /** Returns an alert's answer as clients may be given it. */
   public Answer review(Answer answer) {
-    if (replica.catalog().questions().containsKey(answer.query())) {
+    StandingQuery query = replica.catalog().queryOrQuestion(answer.query());
+    if (query != null && query.isQuestion()) {
       return answer;
-    }
-    StandingQuery query = replica.catalog().queries().get(answer.query());
-    if (query == null
+    } else if (query == null
         || query.revision() != answer.revision()
         || answer.timestampUs() < query.sinceUs()) {
       return undecided(answer);

@@ -54,9 +54,11 @@ final class HomeOffers {
     }
   }
 
-  /** Forgets the offers of the coordinators that have left the cluster. */
-  void keepThoseIn(Placement placement) {
-    offers.removeIf(offer -> placement.coordinator(offer.coordinator()) == null);
+  /** Forgets the offers of the peers that have left the cluster. A new link brings them again. */
+  void keepThoseIn(Placement placement, String self) {
+    offers.removeIf(
+        offer ->
+            !offer.coordinator().equals(self) && placement.coordinator(offer.coordinator()) == null);
   }
 
   /**

@@ -230,7 +230,7 @@ final class Homes {
         placement.coordinators().stream().limit(1).anyMatch(first -> first.id().equals(self));
     BitSet owned = new BitSet();
     BitSet succeeded = new BitSet();
-    offers.keepThoseIn(placement);
+    offers.keepThoseIn(placement, self);
     Set<String> activeBefore = active;
     active =
         placement.coordinators().stream()

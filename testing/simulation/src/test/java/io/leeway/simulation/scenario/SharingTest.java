@@ -101,6 +101,24 @@ class SharingTest {
   }
 
   @Test
+  void aReaderThatWasForgottenIsTheHomeAgainOnceItIsBack() {
+    CoordinatorHost idle = withoutAnswers();
+    idle.request(api -> api.keepAnswering(Set.of("all")));
+    scene.run(3 * BEAT_US);
+
+    Runnable resume = idle.pause();
+    scene.run(2 * BEAT_US);
+    scene.submit(new Command.Forget(idle.config().id()));
+    resume.run();
+    scene.run(10 * BEAT_US);
+
+    assertThat(scene.catalog().placement().isActive(idle.config().id())).isTrue();
+    assertThat(withoutAnswers().coordinatorApi().overview().answers())
+        .containsEntry(Status.BOUNDED, 5);
+    assertThat(answerers(scene.run(BEAT_US), "all")).containsExactly(idle);
+  }
+
+  @Test
   void aFarReaderLeavesTheHomeWhereItIs() {
     List<Host> owner = answerers(scene.run(BEAT_US), "all");
     CoordinatorHost idle = withoutAnswers();
