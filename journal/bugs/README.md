@@ -760,3 +760,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3222](bug-3222-partner-of-a-few-agents.md) | A page ends on an old value if a partner relay heard only a few agents. |
 | [3223](bug-3223-fallbacks-are-not-admitted.md) | Admission does not count what the fallbacks of recorded names cost. |
 | [3224](bug-3224-silent-zones-histograms.md) | Only a silent zone's owner knew which histograms it had. |
+| [3420](bug-3420-a-held-probe-names-a-removed-subject.md) | A probe that was held for 15 ms named a subject that a plan had removed. |

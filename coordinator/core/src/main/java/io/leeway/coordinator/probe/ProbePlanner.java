@@ -47,12 +47,15 @@ public final class ProbePlanner {
 
   private record Attempt(int passes, long nextAtUs) {}
 
+  /** A request has no number until it is sent, since a plan may remove its subject meanwhile. */
+  private record Wanted(Subject subject, Listing listing) {}
+
   private final LocalAggregator own;
   private final SubjectNumbers numbers;
   private final PassListener listener;
   private final Map<LiveTerm, Attempt> attempts = new LinkedHashMap<>();
   private final Map<RelaySession, Map<Subject, Listing>> asked = new HashMap<>();
-  private final Map<RelaySession, List<Probe.Request>> unsent = new LinkedHashMap<>();
+  private final Map<RelaySession, List<Wanted>> unsent = new LinkedHashMap<>();
 
   public ProbePlanner(LocalAggregator own, SubjectNumbers numbers, PassListener listener) {
     this.listener = listener;
@@ -111,7 +114,19 @@ public final class ProbePlanner {
 
   /** Sends what has been chosen since the last call, as one probe for each zone. */
   public void flush(long instantUs, BiConsumer<RelaySession, Frame> relays) {
-    unsent.forEach((session, requests) -> relays.accept(session, new Probe(instantUs, requests)));
+    unsent.forEach(
+        (session, all) -> {
+          List<Probe.Request> requests = new ArrayList<>(all.size());
+          for (Wanted wanted : all) {
+            int number = numbers.numberOf(session, wanted.subject());
+            if (number >= 0) {
+              requests.add(new Probe.Request(number, wanted.listing()));
+            }
+          }
+          if (!requests.isEmpty()) {
+            relays.accept(session, new Probe(instantUs, requests));
+          }
+        });
     unsent.clear();
   }
 
@@ -206,13 +221,9 @@ public final class ProbePlanner {
   }
 
   private void ask(RelaySession session, Subject subject, Listing listing) {
-    int number = numbers.numberOf(session, subject);
-    if (number >= 0
-        && !listing.equals(
-            asked.computeIfAbsent(session, first -> new HashMap<>()).put(subject, listing))) {
-      unsent
-          .computeIfAbsent(session, first -> new ArrayList<>())
-          .add(new Probe.Request(number, listing));
+    if (!listing.equals(
+        asked.computeIfAbsent(session, first -> new HashMap<>()).put(subject, listing))) {
+      unsent.computeIfAbsent(session, first -> new ArrayList<>()).add(new Wanted(subject, listing));
     }
   }
 }

@@ -58,7 +58,8 @@ final class HomeOffers {
   void keepThoseIn(Placement placement, String self) {
     offers.removeIf(
         offer ->
-            !offer.coordinator().equals(self) && placement.coordinator(offer.coordinator()) == null);
+            !offer.coordinator().equals(self)
+                && placement.coordinator(offer.coordinator()) == null);
   }
 
   /**

@@ -21,10 +21,12 @@ import io.leeway.link.Probe;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
+import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -35,8 +37,10 @@ import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -174,6 +178,36 @@ class ProbePlannerTest {
     own.add(relays.get(1).say(BEAT_US, false, update(relays.get(1).numberOf(sum), 7)), 0);
 
     narrow(sum, 0, 0);
+
+    assertThat(probes).containsOnlyKeys(0, 2);
+  }
+
+  /** Bug 3420. */
+  @Test
+  void aSubjectThatLeavesWhileItsProbeWaitsIsNotAskedFor() {
+    Set<RelaySession> left = new HashSet<>();
+    SubjectNumbers numbers =
+        new SubjectNumbers() {
+          @Override
+          public int require(RelaySession session, LiveTerm term, Positions sources) {
+            return plans.require(session, term, sources);
+          }
+
+          @Override
+          public int numberOf(RelaySession session, Subject subject) {
+            return left.contains(session) ? -1 : plans.numberOf(session, subject);
+          }
+
+          @Override
+          public void send() {}
+        };
+    ProbePlanner waiting = new ProbePlanner(own, numbers, (term, pass, nowUs) -> {});
+    own.amend(registry.terms(), 0);
+    waiting.narrow(
+        sum, new ProbeTarget(Key.NONE, Range.ALL, 0), new ProbePlanner.Pacing(0, 1, DEADLINE_US));
+
+    left.add(relays.get(1).session);
+    waiting.flush(BEAT_US, (session, probe) -> probes.put(session.zone().number(), (Probe) probe));
 
     assertThat(probes).containsOnlyKeys(0, 2);
   }

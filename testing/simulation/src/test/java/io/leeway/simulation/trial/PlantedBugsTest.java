@@ -106,7 +106,9 @@ class PlantedBugsTest {
     A_RANKING_LEAVES_OUT_A_KEY_THAT_MAY_LEAD(
         "TrueSeries",
         new Patch(
-            "coordinator.answer.Contenders", "reported.hi(cell) < least", "reported.lo(cell) < least")),
+            "coordinator.answer.Contenders",
+            "reported.hi(cell) < least",
+            "reported.lo(cell) < least")),
 
     /** A missing server may hold a group that nobody reported, and that is over the threshold. */
     AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE(
