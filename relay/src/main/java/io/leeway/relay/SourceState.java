@@ -94,6 +94,7 @@ final class SourceState {
   private long excusedForUs = NEVER;
   private boolean canEcho;
   private boolean leaving;
+  private boolean recorded;
   private boolean ready;
   private long firstRun = RunId.UNKNOWN;
 
@@ -401,8 +402,9 @@ final class SourceState {
   }
 
   /** Takes whether the run that is being served is ready. */
-  void noteReady(boolean isReady) {
+  void noteReady(boolean isReady, boolean hasRecord) {
     ready = isReady;
+    recorded = hasRecord;
   }
 
   /**
@@ -416,9 +418,9 @@ final class SourceState {
     return isNews;
   }
 
-  /** An agent that is leaving must go on reporting for as long as the roster has its source. */
+  /** An agent that is leaving must go on reporting while the roster or the catalog has its source. */
   private boolean counts() {
-    return leaving ? position >= 0 : ready;
+    return leaving ? position >= 0 || recorded : ready;
   }
 
   TrackedSource tracked() {

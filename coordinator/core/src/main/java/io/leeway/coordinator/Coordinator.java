@@ -275,7 +275,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             statisticsRequests,
             surveyor,
             pages,
-            new EvidenceRouter(rounds, outliers, lastReports),
+            new EvidenceRouter(replica, rounds, outliers, lastReports),
             evaluators,
             delegation);
     this.catalogChanges =
@@ -435,6 +435,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     return Stream.of(
             knownOfAllZones(),
             shedding.greeting(),
+            relayManager.greeting(),
             lastReports.greeting().stream(),
             published.stream())
         .<Frame>flatMap(frames -> frames)
@@ -496,6 +497,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
       profiles.onBeatClosed(
           beatUs, relayManager::isPresent, relayManager::presentIn, now.monotonicUs());
     }
+    relayManager.amendZones(now);
     silenceRetirer.observe(rounds.silentSources(), now.monotonicUs());
 
     if (now.time().earliestUs() - beatUs > PlanningTimes.LAST_MOVE_US) {

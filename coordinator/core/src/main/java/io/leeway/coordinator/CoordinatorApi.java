@@ -330,6 +330,11 @@ public final class CoordinatorApi {
         .collect(Collectors.toSet());
   }
 
+  /** Returns the roster that the answers for an instant go by, while that is being worked on. */
+  public @Nullable Roster rosterAt(long instantUs) {
+    return rounds.rosterAt(instantUs);
+  }
+
   /** Returns an unavailable answer unless this coordinator {@link #answers} the query. */
   public Answer latest(StandingQuery query) {
     return latestAnswers.serve(query, wallClock.read().time());

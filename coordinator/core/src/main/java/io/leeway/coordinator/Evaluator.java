@@ -185,7 +185,7 @@ final class Evaluator implements StateMachine {
             plans,
             new MovePlanner(registry, plans, () -> {}),
             wiring);
-    this.evidence = new EvidenceRouter(rounds, outliers, lastReports);
+    this.evidence = new EvidenceRouter(replica, rounds, outliers, lastReports);
     this.queryChanges =
         new QueryChangeRouter(
             replica, clock, () -> {}, isOfLot, registry, rounds, latestAnswers, alerts, pages);

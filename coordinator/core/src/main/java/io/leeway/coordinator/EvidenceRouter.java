@@ -1,5 +1,7 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.frame.ZoneAmendment;
+import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.evidence.LastTallies;
 import io.leeway.coordinator.evidence.OutlierRegistry;
@@ -18,13 +20,14 @@ import java.util.Set;
  * Takes the frames, other than partials, in which a coordinator tells what answers depend on. A
  * coordinator's {@link Evaluator}s are sent a copy of each that it gets or broadcasts.
  */
-record EvidenceRouter(Rounds rounds, OutlierRegistry outliers, LastReportStore lastReports) {
+record EvidenceRouter(CatalogReplica replica, Rounds rounds, OutlierRegistry outliers, LastReportStore lastReports) {
   private static final Set<Class<?>> KINDS =
       Set.of(
           ReportChanges.class,
           LastTallies.class,
           UnservedZones.class,
           ListOfRuns.class,
+          ZoneAmendment.class,
           RecordedZones.class,
           DarkZones.class,
           Refresh.class);
@@ -55,6 +58,8 @@ record EvidenceRouter(Rounds rounds, OutlierRegistry outliers, LastReportStore l
   private void onFrameOfRoster(String sender, Frame frame, TimeFix now) {
     if (frame instanceof LastTallies tallies) {
       lastReports.onTallies(sender, tallies);
+    } else if (frame instanceof ZoneAmendment amendment) {
+      amendment.applyTo(replica.catalog().rosters().amendments(), sender);
     } else if (frame instanceof ListOfRuns list) {
       rounds.onListOfRuns(list, now);
     } else if (frame instanceof RecordedZones recorded) {

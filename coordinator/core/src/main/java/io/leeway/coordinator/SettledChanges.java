@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import java.util.Optional;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.RosterHistory;
@@ -43,7 +44,7 @@ final class SettledChanges {
   /** After a window has ended unrecorded, a change keeps its beat however late it is committed. */
   private static long overdueAtUs(RosterHistory rosters) {
     long fromUs = rosters.unsettledFromUs();
-    return fromUs == Long.MAX_VALUE || rosters.inForceAt(fromUs) != rosters.settledAt(fromUs)
+    return fromUs == Long.MAX_VALUE || Optional.ofNullable(rosters.settledAt(fromUs)).filter(roster -> roster.hasExpiredAt(fromUs)).isPresent()
         ? fromUs
         : fromUs + CatalogTimes.SETTLING_WAIT_US;
   }

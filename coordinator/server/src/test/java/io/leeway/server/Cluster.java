@@ -148,12 +148,12 @@ final class Cluster implements AutoCloseable {
   void closeCatalogWithACoordinatorDown(CoordinatorHost... running) throws Exception {
     String address = "127.0.0.1:" + freePorts(1).getPort();
     try (DirectWriter writer = new DirectWriter(this)) {
-      writer.write(new Command.Announce("absent", address, address), 1);
+      writer.write(new Command.Announce("vanished", address, address), 1);
     }
     for (CoordinatorHost host : running) {
       await(
           () -> new Http(host.httpAddress()).get("/v1/status").text(),
-          status -> status.contains("absent"));
+          status -> status.contains("vanished"));
     }
     catalog.close();
   }

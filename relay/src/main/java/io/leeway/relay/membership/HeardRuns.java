@@ -307,6 +307,12 @@ public final class HeardRuns {
     return ofId != null && run != null && ofId.isReady(run, nowUs);
   }
 
+  /** Returns whether the catalog has a record of an id, as far as this relay has been told. */
+  public boolean hasRecord(String id) {
+    RunsOfId ofId = byId.get(id);
+    return ofId != null && ofId.hasRecord();
+  }
+
   /** Returns whether the catalog has made the first record of an id for this run. */
   public boolean isFirst(String id, long number) {
     RunsOfId ofId = byId.get(id);

@@ -427,6 +427,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   private void replaceBy(Catalog read) {
     conversion.onCurrentSnapshot();
+    read.rosters().succeed(catalog.rosters());
     catalog = read;
     writeSequence = catalog.writeSequence();
     compaction.onSnapshot();

@@ -48,6 +48,19 @@ public final class RecordedRuns {
   RecordedRuns(RosterHistory rosters, Map<String, Member> inventory) {
     this.rosters = rosters;
     this.inventory = inventory;
+    rosters.follow(
+        new DerivedRosters.Records() {
+          @Override
+          public boolean hasReturned(String id, long run) {
+            return rosters.isEnrolled(id) && of(id).number() != run;
+          }
+
+          @Override
+          public boolean rulesOut(RunClaim claim, int zone) {
+            Zone home = rosters.zoneOf(claim.member().id());
+            return (home != null && home.number() != zone) || hasEnded(claim);
+          }
+        });
   }
 
   /** Returns the run that a source's record names, which is unknown if it has no record. */
@@ -108,6 +121,11 @@ public final class RecordedRuns {
         && of(record.id()).equals(claim.run());
   }
 
+  /** Returns whether a run has ended, or its source been retired, since a claim was made. */
+  public boolean hasEnded(RunClaim claim) {
+    return !endedAtUs.isEmpty() && claim.heardUs() < endedAtUs(claim.run(), Long.MAX_VALUE);
+  }
+
   /** Returns whether a source has lately been retired, other than by its own goodbye. */
   public boolean wasRetired(String source) {
     return endedAtUs.containsKey(RunId.anyOf(source));
@@ -122,7 +140,7 @@ public final class RecordedRuns {
    * Returns whether a claim may replace or end the record of its id. A record that names no run
    * goes to the first that it describes.
    */
-  boolean namesRecord(String zone, RunClaim claim) {
+  public boolean namesRecord(String zone, RunClaim claim) {
     Member record = recordIn(zone, claim.member().id());
     if (record == null || !SourceStatus.admits(record.salt(), claim.member().salt())) {
       return false;
@@ -140,6 +158,7 @@ public final class RecordedRuns {
       end(last, atUs);
     }
     numbers.put(run);
+    rosters.amendments().onRecordsChanged();
     restored.remove(run.source());
   }
 
@@ -166,6 +185,7 @@ public final class RecordedRuns {
   void end(RunId run, long atUs) {
     endedAtUs.remove(run);
     endedAtUs.put(run, atUs);
+    rosters.amendments().onRecordsChanged();
     if (endedAtUs.size() > ENDINGS_KEPT) {
       endedAtUs.remove(endedAtUs.keySet().iterator().next());
     }

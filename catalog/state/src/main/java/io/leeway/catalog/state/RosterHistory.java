@@ -1,5 +1,8 @@
 package io.leeway.catalog.state;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.BitSet;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
@@ -24,7 +27,9 @@ public final class RosterHistory {
   private RosterSchedule schedule;
   private final Map<String, Integer> zoneByName = new HashMap<>();
   private final Map<String, Integer> zoneBySource;
-  private final LapsedRosters lapsed = new LapsedRosters();
+  private final DerivedRosters derived = new DerivedRosters();
+  private Amendments amendments = new Amendments();
+  private DerivedRosters.@Nullable Records records;
 
   /** The revision that a change would be, and the beat from which it would count. */
   record Effect(long revision, long stampUs, long beatUs) {
@@ -61,18 +66,52 @@ public final class RosterHistory {
   }
 
   /**
-   * Returns the roster that answers go by. That is the settled one, without the maintenance that
-   * has ended by the instant.
+   * Returns the roster that answers go by. That is the settled one with its amendments, and without the maintenance that has ended by the instant.
    */
   public @Nullable Roster inForceAt(long instantUs) {
     Roster settled = settledAt(instantUs);
-    return settled == null ? null : lapsed.at(settled, instantUs);
+    return settled == null ? null : derived.at(settled, instantUs, amendments, requireNonNull(records));
   }
 
   /** Returns the same with the changes that are proposed, unless the first has missed its beat. */
   public @Nullable Roster expectedAt(long beatUs) {
     Roster expected = unsettledFromUs() < beatUs ? settledAt(beatUs) : at(beatUs);
-    return expected == null ? null : lapsed.at(expected, beatUs);
+    return expected == null ? null : derived.at(expected, beatUs, amendments, requireNonNull(records));
+  }
+
+  public Amendments amendments() {
+    return amendments;
+  }
+
+  /** Returns a zone of the latest roster, with the latest of its amendments. */
+  public Zone amended(Zone zone) {
+    return amendments.latestOf(zone.number()).isEmpty()
+        ? zone
+        : derived.latest(zone, amendments, requireNonNull(records));
+  }
+
+  /** Returns the {@link #amended} zone of a server, which may have joined it unrecorded. */
+  public @Nullable Zone homeOf(String source) {
+    Zone recorded = zoneOf(source);
+    int joined = recorded == null ? amendments.zoneJoinedBy(source) : -1;
+    Zone home = joined < 0 ? null : latest().zone(joined);
+    return home == null || amended(home).positionOf(source) < 0 ? recorded : amended(home);
+  }
+
+  /** Returns the slots of a zone that are occupied at any instant whose roster is still known. */
+  public BitSet slotsInUse(Zone zone) {
+    return schedule.slotsInUse(zone);
+  }
+
+  /** Takes the records by which amendments are judged. */
+  void follow(DerivedRosters.Records latest) {
+    records = latest;
+  }
+
+  /** Takes over the amendments of the history that this one replaces, since no snapshot has them. */
+  void succeed(RosterHistory replaced) {
+    amendments = replaced.amendments;
+    amendments.onRecordsChanged();
   }
 
   /** Whether no change that is only proposed could count at this instant. */
@@ -226,6 +265,7 @@ public final class RosterHistory {
   private void advance(Roster roster, Effect effect) {
     long startUs = Math.max(effect.beatUs(), latestStartUs());
     schedule.propose(effect.revision(), startUs, roster);
+    amendments.onRecordsChanged();
   }
 
   private Outcome done(Effect effect) {

@@ -40,9 +40,8 @@ public final class Roster {
 
   private static final int SOURCES_FOR_ONE_CORE = 20_000;
 
-  private static final int REVISION_BITS = 44;
-
   private final long version;
+  private long revision;
   private final List<Metric> metrics;
   private final Zone[] byNumber;
   private final List<Zone> zones;
@@ -63,6 +62,7 @@ public final class Roster {
 
   Roster(long version, List<Metric> metrics, Zone[] byNumber) {
     this.version = version;
+    this.revision = version;
     this.metrics = metrics;
     this.byNumber = byNumber;
     this.zones = Collections.unmodifiableList(Arrays.asList(byNumber));
@@ -181,17 +181,16 @@ public final class Roster {
     return here != null ? here : Zone.empty(zone.number(), zone.name());
   }
 
-  /**
-   * Returns the version of a roster or a zone once so many ends of its maintenance have come, and
-   * the catalog has not recorded them. No revision is as large.
-   */
-  public static long lapsedVersion(long revision, int ends) {
-    return revision | ((long) ends << REVISION_BITS);
+  /** Returns the catalog's revision that this version is, or is derived from. */
+  public long revision() {
+    return revision;
   }
 
-  /** Returns the catalog's revision that a version comes from, by which versions are ordered. */
-  public static long revisionOf(long version) {
-    return version < 0 ? version : version & ((1L << REVISION_BITS) - 1);
+  /** Returns the same with some zones {@linkplain Zone#derived derived}, under another version. */
+  public Roster derived(long newVersion, List<Zone> others) {
+    Roster next = withZones(newVersion, others);
+    next.revision = revision;
+    return next;
   }
 
   /**

@@ -203,7 +203,7 @@ public final class RosterScanner {
   /** In this roster or a newer one, so that the indexes never move back. */
   private MemberSet search(Selector selector, Roster roster) {
     searched =
-        Roster.revisionOf(roster.version()) >= Roster.revisionOf(searched.version())
+        roster.revision() >= searched.revision()
             ? roster
             : searched;
     List<Holders> indexed = new ArrayList<>();

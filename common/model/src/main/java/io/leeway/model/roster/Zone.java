@@ -89,6 +89,7 @@ public final class Zone {
   private final String name;
   private final boolean isOfUnenrolled;
   private final long version;
+  private long revision;
   private final @Nullable Member[] bySlot;
 
   /** The occupied slots, in the order of their members' ids. */
@@ -146,6 +147,7 @@ public final class Zone {
     this.name = name;
     this.isOfUnenrolled = name.startsWith(NOT_ENROLLED);
     this.version = version;
+    this.revision = version;
     this.bySlot = bySlot;
     this.slotsById = slotsById;
     for (int slot : slotsById) {
@@ -226,6 +228,41 @@ public final class Zone {
             maintenanceUntilUs);
     handOverTo(next);
     return next;
+  }
+
+  /**
+   * Returns a version that the catalog does not have, and that has no place in the order of its
+   * versions.
+   *
+   * @param seated the servers that join, by the slots that they take
+   */
+  public Zone derived(
+      long derivedVersion,
+      BitSet vacated,
+      SortedMap<Integer, Member> seated,
+      Map<String, Long> maintenanceUntilUs) {
+    @Nullable Member[] slots =
+        Arrays.copyOf(bySlot, Math.max(slots(), seated.isEmpty() ? 0 : seated.lastKey() + 1));
+    IntList order = new IntArrayList(slotsById);
+    order.removeIf((int slot) -> vacated.get(slot));
+    vacated.stream().forEach(slot -> slots[slot] = null);
+    seated.forEach(
+        (slot, member) -> {
+          slots[slot] = member;
+          order.add(slot.intValue());
+        });
+    order.sort(
+        (int one, int other) ->
+            requireNonNull(slots[one]).id().compareTo(requireNonNull(slots[other]).id()));
+    Zone next = new Zone(number, name, derivedVersion, slots, order.toIntArray(), maintenanceUntilUs);
+    next.revision = revision;
+    handOverTo(next);
+    return next;
+  }
+
+  /** Returns the catalog's revision that this version is, or is derived from. */
+  public long revision() {
+    return revision;
   }
 
   /**

@@ -130,7 +130,7 @@ final class Absentees {
    */
   static @Nullable Zone zoneOf(String server, Roster roster, Catalog catalog) {
     Stream<Zone> likely =
-        Stream.ofNullable(catalog.rosters().zoneOf(server)).map(roster::versionOf);
+        Stream.ofNullable(catalog.rosters().homeOf(server)).map(roster::versionOf);
     return Stream.concat(likely, roster.zones().stream())
         .filter(zone -> zone.positionOf(server) >= 0)
         .findFirst()

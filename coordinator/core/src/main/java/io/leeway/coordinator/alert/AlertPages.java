@@ -422,7 +422,7 @@ final class AlertPages {
         return row;
       }
       String server = row.labels().get(Schema.INSTANCE);
-      Zone zone = catalog.rosters().zoneOf(server);
+      Zone zone = catalog.rosters().homeOf(server);
       if (zone == null) {
         return row;
       }

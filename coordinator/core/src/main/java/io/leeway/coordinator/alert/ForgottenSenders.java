@@ -206,7 +206,7 @@ final class ForgottenSenders {
       Map<String, Witnesses.Given> ofTerm = new TreeMap<>();
       added.add(ofTerm);
       for (String server : suspects.keySet()) {
-        Zone zone = catalog.rosters().zoneOf(server);
+        Zone zone = catalog.rosters().homeOf(server);
         Member member = zone == null ? null : memberOf(term, zone.number(), server);
         if (zone == null || member == null) {
           continue;

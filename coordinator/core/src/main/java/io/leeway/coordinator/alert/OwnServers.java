@@ -98,7 +98,7 @@ final class OwnServers {
 
   /** A server that has had a page, and is now known only from the inventory, has been retired. */
   private boolean isOnlyExpected(String server, Roster roster) {
-    Zone latest = catalog.rosters().zoneOf(server);
+    Zone latest = catalog.rosters().homeOf(server);
     return latest != null
         && latest.isOfUnenrolled()
         && roster.versionOf(latest).positionOf(server) >= 0;

@@ -157,7 +157,7 @@ final class Sightings {
   }
 
   private boolean isMember(String server) {
-    Zone zone = catalog.rosters().zoneOf(server);
+    Zone zone = catalog.rosters().homeOf(server);
     return zone != null && !zone.maintenance().containsKey(server);
   }
 }

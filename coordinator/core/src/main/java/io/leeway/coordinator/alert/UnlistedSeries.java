@@ -181,7 +181,7 @@ final class UnlistedSeries {
   private List<Offender> read(int zone, SeriesTold reply, Catalog catalog) {
     Set<String> servers = new HashSet<>();
     for (String server : reply.servers()) {
-      Zone home = catalog.rosters().zoneOf(server);
+      Zone home = catalog.rosters().homeOf(server);
       if (home != null && home.number() == zone) {
         servers.add(server);
       }

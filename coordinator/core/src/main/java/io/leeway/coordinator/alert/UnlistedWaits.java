@@ -76,7 +76,7 @@ final class UnlistedWaits {
     for (Iterator<Wait> waits = byGroup.values().iterator(); waits.hasNext(); ) {
       Wait wait = waits.next();
       Offender offender = wait.offender;
-      Zone zone = catalog.rosters().zoneOf(offender.server());
+      Zone zone = catalog.rosters().homeOf(offender.server());
       Gap asked = wait.asked;
       if (zone == null
           || zone.maintenance().containsKey(offender.server())

@@ -29,7 +29,7 @@ public final class HeardBeyondRoster {
       return digest.undescribed();
     }
     boolean isLater =
-        Roster.revisionOf(inSession.version()) > Roster.revisionOf(inRoster.version());
+        inSession.revision() >= inRoster.revision();
     List<UndescribedRun> others = new ArrayList<>();
     for (Member member : inSession.members()) {
       int recorded = inRoster.positionOf(member.id());

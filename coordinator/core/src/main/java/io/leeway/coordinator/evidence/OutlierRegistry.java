@@ -371,7 +371,7 @@ public final class OutlierRegistry {
       entries.put(zone.number(), new Entry(zone, instantUs, false, told));
     } else if (!told.isEmpty()) {
       Zone newest =
-          Roster.revisionOf(zone.version()) > Roster.revisionOf(known.zone().version())
+          zone.revision() >= known.zone().revision()
               ? zone
               : known.zone();
       Map<Metric, Outliers> all = new HashMap<>();

@@ -81,7 +81,7 @@ public final class SpikeNotifier {
   private static boolean wasMember(Spike spike, LiveTerm term, RosterHistory rosters) {
     Roster roster = rosters.inForceAt(spike.when().earliestUs());
     Roster later = rosters.inForceAt(spike.when().latestUs());
-    Zone home = rosters.zoneOf(spike.source());
+    Zone home = rosters.homeOf(spike.source());
     if (roster == null || later == null || home == null || !term.existsIn(roster)) {
       return false;
     }

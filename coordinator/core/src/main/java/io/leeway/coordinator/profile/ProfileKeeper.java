@@ -74,7 +74,7 @@ public final class ProfileKeeper implements ProfileView {
   public void onBeatClosed(
       long beatUs, BiPredicate<Zone, String> wasHeard, Function<Zone, BitSet> present, long nowUs) {
     Catalog catalog = replica.catalog();
-    Roster counting = catalog.rosters().settledAt(beatUs);
+    Roster counting = catalog.rosters().inForceAt(beatUs);
     if (counting == null) {
       return;
     }
@@ -83,7 +83,7 @@ public final class ProfileKeeper implements ProfileView {
     for (Zone zone : ownedZones()) {
       KeptZone kept = keep(zone, nowUs);
       kept.followRoster(
-          zone, counting.versionOf(zone), beatUs, server -> wasHeard.test(zone, server), resting);
+          catalog.rosters().amended(zone), counting.versionOf(zone), beatUs, server -> wasHeard.test(zone, server), resting);
       if (!resting.isEmpty()) {
         kept.noteHeard(present.apply(zone), beatUs);
       }

@@ -198,6 +198,11 @@ public final class Rounds {
     return rounds.values().stream().filter(Round::isBeat).flatMap(Round::listsInForce);
   }
 
+  public @Nullable Roster rosterAt(long instantUs) {
+    Round round = rounds.get(instantUs);
+    return round == null ? null : round.roster();
+  }
+
   /** The roster that relays should have: the present beat's until its deadline, then the next's. */
   public Roster rosterInFocus(TimeFix now) {
     long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
@@ -271,6 +276,7 @@ public final class Rounds {
     open(beatUs - timetable().beatUs(), now);
     Round beat = open(beatUs, now);
     context.retries().onBeat(beatUs);
+    context.catalog().rosters().amendments().forgetLapsed(beatUs - timetable().answerLifetimeUs());
     long nextUs = now.monotonicAfter(scheduleFrequent(now));
     rounds.values().removeIf(round -> !isAlive(round.instantUs(), now));
     for (Round round : rounds.values()) {

@@ -78,6 +78,7 @@ public final class OwnedZone {
   private final Predicate<String> wasRetired;
   private final long ownedSinceUs;
   private final RelayChoice choice;
+  private final ZoneAmender amender;
 
   private final OverheardSources overheard = new OverheardSources();
   private final Set<RelayConnection> assigned = new HashSet<>();
@@ -121,6 +122,7 @@ public final class OwnedZone {
     this.digestBudget = new TokenBucket(STEPS_AT_ONCE, STEPS_PER_SECOND, nowUs);
     this.spreadUs = spreadUs;
     this.sessionNumbers = sessionNumbers;
+    this.amender = new ZoneAmender(number);
     this.choice = new RelayChoice(decisions);
     this.ownedSinceUs = nowUs;
   }
@@ -255,6 +257,10 @@ public final class OwnedZone {
 
   boolean mayStandbyHear(String source, long nowUs) {
     return relays().size() > 1 && overheard.mayInclude(source, timetable, nowUs);
+  }
+
+  ZoneAmender amender() {
+    return amender;
   }
 
   long ownedSinceUs() {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.coordinator.frame.ZoneAmendment;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -104,6 +105,7 @@ public final class RelayManager {
   private final long spreadUs;
   private final CatalogReplica replica;
 
+  private final Peers peers;
   private final Health health;
   private final Decisions decisions;
   private final RosterUpdater rosterUpdater;
@@ -148,6 +150,7 @@ public final class RelayManager {
     this.spreadUs = spreadUs;
     this.replica = replica;
 
+    this.peers = peers;
     this.health = health;
     this.decisions = decisions;
     this.rosterUpdater = rosterUpdater;
@@ -344,6 +347,37 @@ public final class RelayManager {
     unsettled = true;
   }
 
+  /** Tells every coordinator who has joined and left its zones without the catalog. */
+  public void amendZones(TimeFix now) {
+    if (!health.trustsClock()) {
+      return;
+    }
+    for (OwnedZone ownedZone : ownedZones.values()) {
+      Zone zone = latest(ownedZone);
+      Pins pins = ownedZone.pins();
+      ZoneAmendment news =
+          ownedZone
+              .amender()
+              .afterBeat(
+                  replica.catalog(),
+                  ownedZone.relaySession() != null && health.mayWrite(),
+                  claim ->
+                      (pins == null || pins.allows(claim.member()))
+                          && rosterUpdater.wouldRecord(zone, claim, now),
+                  now);
+      if (news != null) {
+        news.applyTo(replica.catalog().rosters().amendments(), self);
+        peers.broadcast(news);
+      }
+    }
+  }
+
+  /** Returns what a peer on a new link needs to know of its zones. */
+  public Stream<ZoneAmendment> greeting() {
+    return ownedZones.values().stream()
+        .flatMap(ownedZone -> ownedZone.amender().greeting(replica.catalog()));
+  }
+
   /** Sends heartbeats, routes and assignments, and returns when to be called again. */
   public long poll(TimeFix now, Roster roster) {
     while (!unsettledNews.isEmpty()
@@ -442,6 +476,7 @@ public final class RelayManager {
 
   private void onClaims(
       OwnedZone ownedZone, RelayConnection from, List<RunClaim> claims, TimeFix now) {
+    ownedZone.amender().onClaims(claims, replica.catalog(), health.mayAnswer() && !health.mayWrite());
     if (mayPropose(ownedZone) && recordPins(ownedZone)) {
       from.link().send(rosterUpdater.answer(latest(ownedZone), claims, now));
       rosterUpdater.propose(latest(ownedZone), claims, now);
@@ -500,7 +535,7 @@ public final class RelayManager {
     } else if (frame instanceof Unanswering unanswering) {
       ownedZone.onUnanswering(connection, unanswering, nowUs);
     } else if (frame instanceof HeardProfiles news && ownedZone.isActive(connection)) {
-      listener.onProfiles(latest(ownedZone), news);
+      listener.onProfiles(replica.catalog().rosters().amended(latest(ownedZone)), news);
     } else if (frame instanceof KinshipAsked asked) {
       Profiles profiles = replica.catalog().profiles();
       connection.link().send(new KinshipTold(jobs.replyTo(asked.request(), profiles, nowUs)));
@@ -626,7 +661,7 @@ public final class RelayManager {
   private boolean hasTrueRoster(Roster roster, long beatUs) {
     if (!hasAssigned && health.hasLoaded()) {
       Roster due = replica.catalog().rosters().settledAt(beatUs);
-      hasAssigned = due == null || Roster.revisionOf(roster.version()) >= due.version();
+      hasAssigned = due == null || roster.revision() >= due.version();
     }
     return hasAssigned;
   }

@@ -234,6 +234,10 @@ public final class RosterUpdater {
    * told of such a record, since it would make its agent ready.
    */
   private boolean isSettled(String source, Zone zone) {
+    // Such a server is on its relay's roster already, and would be ready before its record counts.
+    if (replica.catalog().rosters().amendments().latestOf(zone.number()).joined().containsKey(source)) {
+      return false;
+    }
     Zone settled =
         requireNonNull(replica.catalog().rosters().settledAt(Long.MAX_VALUE)).versionOf(zone);
     int position = zone.positionOf(source);
@@ -245,6 +249,13 @@ public final class RosterUpdater {
   /** A zone is told nothing of another zone's records. */
   private RunId recordOf(String source, Zone zone) {
     return zone.positionOf(source) >= 0 ? runs().of(source) : RunId.anyOf(source);
+  }
+
+  /** Returns whether the catalog would make a record for a run that is not leaving. */
+  boolean wouldRecord(Zone zone, RunClaim claim, TimeFix now) {
+    return claim.number() != RunId.UNKNOWN
+        && RosterLimits.fitsAHello(claim.member())
+        && judge(replica.catalog().rosters().amended(zone), claim, now) == RunState.RECORDED;
   }
 
   private boolean isNews(Zone zone, RunClaim claim, TimeFix now) {

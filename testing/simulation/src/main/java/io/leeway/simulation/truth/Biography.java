@@ -39,6 +39,8 @@ public final class Biography {
 
   long goodbyeHeardUs = NEVER;
 
+  boolean saidGoodbye;
+
   /** Whether a relay has been told that the run's id belongs to another server. */
   boolean wasRefused;
 
@@ -57,6 +59,11 @@ public final class Biography {
 
   public String id() {
     return run.config().id();
+  }
+
+  /** Returns whether any relay has had its goodbye. */
+  public boolean hasSaidGoodbye() {
+    return saidGoodbye;
   }
 
   public long startedUs() {
@@ -79,7 +86,7 @@ public final class Biography {
     return isSelectedBy(term) && (gauge == null || run.config().gauges().contains(gauge));
   }
 
-  Map<String, String> labels() {
+  public Map<String, String> labels() {
     return run.config().labels();
   }
 

@@ -1,5 +1,10 @@
 package io.leeway.simulation.truth;
 
+import io.leeway.model.roster.Member;
+import org.jspecify.annotations.Nullable;
+import java.util.SortedMap;
+import java.util.LinkedHashMap;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -63,6 +68,10 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   private final Map<Long, Long> settledUs = new HashMap<>(Map.of(0L, Long.MIN_VALUE));
 
   private final Map<List<Object>, Roster> afterMaintenance = new HashMap<>();
+
+  /** By instant, and then by the version that coordinators give them, the amended rosters. */
+  private final NavigableMap<Long, Map<Long, Roster>> amended = new TreeMap<>();
+
   private long clusterChangedUs = Long.MIN_VALUE;
 
   CatalogHistory(World world) {
@@ -125,9 +134,48 @@ public final class CatalogHistory implements CatalogReplica.Observer {
         if (enrolment.roster().hasExpiredAt(instantUs)) {
           rosters.add(afterMaintenance(enrolment.roster(), instantUs));
         }
+        rosters.addAll(amendedAt(instantUs, enrolment.roster()));
       }
     }
     return rosters;
+  }
+
+  /** Returns the committed roster that has a version. */
+  public Roster rosterOf(long version) {
+    return enrolments.stream()
+        .map(Enrolment::roster)
+        .filter(roster -> roster.version() == version)
+        .findAny()
+        .orElseThrow();
+  }
+
+  /** Returns whether the roster of an instant has already been {@linkplain #amend amended} so. */
+  public boolean hasAmendment(long instantUs, long version) {
+    return amended.getOrDefault(instantUs, Map.of()).containsKey(version);
+  }
+
+  /**
+   * Allows an instant the members of a roster that a coordinator has derived from a committed one.
+   * Who is in maintenance is still worked out here.
+   */
+  public void amend(long instantUs, Roster derived) {
+    Roster recorded = afterMaintenance(rosterOf(derived.revision()), instantUs);
+    List<Zone> zones = new ArrayList<>();
+    for (Zone zone : recorded.zones()) {
+      SortedMap<String, @Nullable Member> changes = new TreeMap<>();
+      zone.members().forEach(member -> changes.put(member.id(), null));
+      derived.versionOf(zone).members().forEach(member -> changes.put(member.id(), member));
+      zones.add(zone.next(zone.version(), changes, new BitSet(), zone.maintenance()));
+    }
+    amended
+        .computeIfAbsent(instantUs, first -> new LinkedHashMap<>())
+        .put(derived.version(), recorded.withZones(recorded.version(), zones));
+  }
+
+  List<Roster> amendedAt(long instantUs, Roster recorded) {
+    return amended.getOrDefault(instantUs, Map.of()).values().stream()
+        .filter(roster -> roster.version() == recorded.version())
+        .toList();
   }
 
   /** Returns a roster in which each server counts whose window has ended by an instant. */
@@ -160,8 +208,12 @@ public final class CatalogHistory implements CatalogReplica.Observer {
             one -> one.roster().version() <= knownVersion && one.startUs() <= answer.timestampUs())
         .map(Enrolment::roster)
         .reduce((earlier, later) -> later)
-        .map(roster -> afterMaintenance(roster, answer.timestampUs()))
         .stream()
+        .flatMap(
+            roster ->
+                Stream.concat(
+                    Stream.of(afterMaintenance(roster, answer.timestampUs())),
+                    amendedAt(answer.timestampUs(), roster).stream()))
         .toList();
   }
 
@@ -184,6 +236,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     enrolments.stream()
         .filter(enrolment -> fromUs < enrolment.startUs() && enrolment.startUs() <= untilUs)
         .forEach(enrolment -> rosters.add(enrolment.roster()));
+    amended.tailMap(fromUs, false).headMap(Math.max(fromUs, untilUs) + 1).values().forEach(ofInstant -> rosters.addAll(ofInstant.values()));
     return rosters;
   }
 

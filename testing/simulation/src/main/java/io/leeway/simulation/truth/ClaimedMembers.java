@@ -103,13 +103,13 @@ public final class ClaimedMembers {
     MissingMembers all =
         new MissingMembers(
             told.missing().count(),
-            parts.stream().map(part -> renamed(part, ofAnswer, roster, fleet)).toList());
+            parts.stream().map(part -> renamed(part, ofAnswer, roster, answer.timestampUs(), fleet)).toList());
     return result.withCoverage(
         new Coverage(told.members(), all, told.tolerated(), told.excluded()));
   }
 
   private MissingMembers.Part renamed(
-      MissingMembers.Part part, List<MissingMembers.Part> all, Roster roster, FleetModel fleet) {
+      MissingMembers.Part part, List<MissingMembers.Part> all, Roster roster, long instantUs, FleetModel fleet) {
     Zone zone = part.zone();
     if (zone.number() < roster.zones().size()) {
       return part;
@@ -119,7 +119,7 @@ public final class ClaimedMembers {
       Member one = zone.member(position);
       String greeted = zoneOf(one, fleet);
       boolean isAtHome =
-          zonesOf(one, fleet).anyMatch(homeOf(one.id(), zone, roster, fleet)::equals);
+          zonesOf(one, fleet).anyMatch(homeOf(one.id(), zone, roster, instantUs, fleet)::equals);
       boolean isRival = fleet.wasRefused(one.id()) && isBesideInventory(one, part, all);
       String name =
           (isAtHome && !isRival) || greeted.isEmpty() ? one.id() : one.id() + "@" + greeted;
@@ -137,10 +137,11 @@ public final class ClaimedMembers {
    * Returns the zone that has or gets the record of an id, or else the first that lists a run of
    * it.
    */
-  private String homeOf(String id, Zone undescribed, Roster roster, FleetModel fleet) {
+  private String homeOf(String id, Zone undescribed, Roster roster, long instantUs, FleetModel fleet) {
     Stream<String> ofRecords =
-        history.enrolments().stream()
-            .map(CatalogHistory.Enrolment::roster)
+        Stream.concat(
+                history.amendedAt(instantUs, roster).stream(),
+                history.enrolments().stream().map(CatalogHistory.Enrolment::roster))
             .filter(later -> later.version() >= roster.version())
             .flatMap(later -> later.zones().stream())
             .filter(zone -> !zone.isOfUnenrolled() && zone.positionOf(id) >= 0)

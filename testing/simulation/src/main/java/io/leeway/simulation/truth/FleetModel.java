@@ -146,6 +146,9 @@ public final class FleetModel implements Wiretap {
         byIncarnation.get(move.incarnation()).noteMove(move, nowUs);
       }
       Biography leaver = leaverIn(message);
+      if (leaver != null) {
+        leaver.saidGoodbye = true;
+      }
       if (leaver != null && wasServing(RelayLife.of(relay), nowUs)) {
         leaver.goodbyeHeardUs = Math.min(leaver.goodbyeHeardUs, nowUs);
       }

@@ -80,6 +80,7 @@ class AutoscalingTest {
 
   @Test
   void aJoinDuringAnOutageOfTheCatalogLeavesItsZonesReports() {
+    scene.world.listAbsentCoordinator();
     scene.world.log().impair((host, way) -> true, Conditions.CUT);
     scene.run(5 * BEAT_US);
 

@@ -71,12 +71,15 @@ class PagesWithoutRowsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"leeway_source_up == 0 for 5s", "up == 0 for 5s or silent"})
-  void aServerThatDiesPages(String rule) {
+  void aServerThatDiesPagesAndOneThatSaysGoodbyeDoesNot(String rule) {
     List<SourceHost> all = List.of(server, other, fleet.addServer("c", "ams"));
     all.forEach(one -> fleet.show(one, "up", "job", Map.of("node", 1.0)));
     fleet.put("hot", rule + " tolerate 2 missing");
     fleet.runBeats(8);
     cutTheCatalog();
+    other.source().leave();
+    fleet.runBeats(1);
+    other.kill();
     server.kill();
 
     fleet.runBeats(10);

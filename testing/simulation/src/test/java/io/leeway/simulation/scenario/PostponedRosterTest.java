@@ -47,6 +47,8 @@ class PostponedRosterTest {
   @Test
   void itsZoneKeepsItsSession() {
     List<MessageCodec.Message> sent = new ArrayList<>();
+    // Otherwise the owner would amend the zone meanwhile, which is one more change.
+    scene.world.listAbsentCoordinator();
     scene.runPastBeat(100_000);
     scene
         .world

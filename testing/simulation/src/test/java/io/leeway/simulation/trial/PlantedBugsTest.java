@@ -439,6 +439,9 @@ layout.apply(
             "coordinator.CoordinatorApi",
             "catalog -> catalog.placement().isEstablished(id)",
             "catalog -> true")),
+    A_SERVER_THAT_STILL_RUNS_IS_AMENDED_OUT(
+        "TrueAmendments",
+        new Patch("coordinator.zone.ZoneAmender", "followRecorded(id, claims, living.isEmpty());", "added.left().put(id, catalog.fleet().runs().of(id).number());")),
     ANSWERS_NEED_THE_CATALOG(
         "Recovery",
         new Patch("coordinator.cluster.PeerLog", "peers.broadcast(", "java.util.Objects.hash(")),
@@ -620,7 +623,7 @@ reports[source] = said = new SourceReport(
         new Patch("model.roster.Zone", "&& !maintenance.containsKey(member.id())", "")),
 
     AN_EXPIRED_ROSTER_IS_RELIED_ON(
-        "MaintenanceEnds", new Patch("catalog.state.LapsedRosters", "endUs <= instantUs", "false")),
+        "MaintenanceEnds", new Patch("catalog.state.DerivedRosters", "untilUs -> untilUs <= instantUs", "untilUs -> false")),
 
     MAINTENANCE_NEVER_ENDS(
         "Recovery",
@@ -825,7 +828,7 @@ reports[source] = said = new SourceReport(
     } else if (bug.caughtBy.matches("TrueDeadHosts|TruePartialWindows|KeptPages")) {
       return Set.of(Hardship.CHURN, Hardship.RULES);
     }
-    return bug.caughtBy.equals("WhoCounts") ? Set.of(Hardship.CHURN) : Set.of();
+    return bug.caughtBy.matches("WhoCounts|TrueAmendments") ? Set.of(Hardship.CHURN) : Set.of();
   }
 
   static Stream<Bug> bugsForTheSeeds() {

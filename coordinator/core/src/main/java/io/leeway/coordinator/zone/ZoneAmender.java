@@ -1,0 +1,222 @@
+package io.leeway.coordinator.zone;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.Amendment;
+import io.leeway.catalog.state.Amendment.Seat;
+import io.leeway.catalog.state.Catalog;
+import io.leeway.coordinator.frame.ZoneAmendment;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one zone's {@link Amendment}, as its owner. While the catalog takes no writes, a new run
+ * counts and one that has said goodbye does not, as their records would have it. Neither agent is
+ * told so, since nothing here is durable. Each entry lasts until the roster says the same, or the
+ * relay stops claiming it.
+ */
+final class ZoneAmender {
+  /** An amendment counts for so many beats without being renewed. */
+  private static final int BEATS_VALID = 8;
+
+  /** A relay repeats a claim twice a beat, but a new one must first hear the agents. */
+  private static final int BEATS_UNCLAIMED = 4;
+
+  /** The whole amendment is sent this often, in case a peer has taken another owner's last. */
+  private static final int BEATS_BETWEEN_WHOLES = 32;
+
+  private final int number;
+
+  /** By id, the latest claims that the amendment may have to follow. */
+  private final Map<String, List<RunClaim>> unreviewed = new TreeMap<>();
+
+  /** For each id of the amendment, the beats that have closed since it was last claimed. */
+  private final Map<String, Integer> unclaimedBeats = new HashMap<>();
+
+  private long toldUntilUs = Long.MIN_VALUE;
+  private int untilWhole;
+
+  ZoneAmender(int number) {
+    this.number = number;
+  }
+
+  /** Takes a relay's claims. Unless the catalog is stalled, they can only undo an entry. */
+  void onClaims(List<RunClaim> claims, Catalog catalog, boolean isStalled) {
+    Amendment present = catalog.rosters().amendments().latestOf(number);
+    if (!isStalled && present.isEmpty()) {
+      return;
+    }
+    Map<String, List<RunClaim>> byId = new HashMap<>();
+    claims.forEach(
+        claim -> byId.computeIfAbsent(claim.member().id(), id -> new ArrayList<>(1)).add(claim));
+    byId.forEach(
+        (id, ofId) -> {
+          boolean isAmended = present.joined().containsKey(id) || present.left().containsKey(id);
+          if (isAmended) {
+            unclaimedBeats.remove(id);
+          }
+          if (isAmended || (isStalled && unreviewed.size() < 2 * Zone.MAX_SOURCES)) {
+            unreviewed.put(id, ofId);
+          }
+        });
+  }
+
+  /**
+   * Returns what every coordinator is to be told, once a beat, or null if there is nothing.
+   *
+   * @param isHeard whether the zone has an active relay, whose claims the catalog can take
+   * @param wouldBeRecorded tests whether the catalog would record a new run
+   */
+  @Nullable ZoneAmendment afterBeat(
+      Catalog catalog, boolean isHeard, Predicate<RunClaim> wouldBeRecorded, TimeFix now) {
+    Amendment present = catalog.rosters().amendments().latestOf(number);
+    Roster settled = catalog.rosters().settledAt(now.time().earliestUs());
+    if (settled == null || (present.isEmpty() && unreviewed.isEmpty())) {
+      return null;
+    }
+    Review review = new Review(catalog, settled, present, now.time().earliestUs());
+    review.dropWhatIsOver(isHeard);
+    unreviewed.forEach((id, claims) -> review.follow(id, claims, wouldBeRecorded));
+    unreviewed.clear();
+    Amendment next = present.with(review.dropped, review.added);
+    if (present.isEmpty() && next.isEmpty()) {
+      return null;
+    }
+    Timetable timetable = catalog.settings().timetable();
+    long fromUs = timetable.beatAfter(now.time().latestUs() + CatalogTimes.ROSTER_NOTICE_US);
+    boolean isWhole = untilWhole-- == 0 || next.isEmpty() || fromUs >= toldUntilUs;
+    untilWhole = isWhole ? BEATS_BETWEEN_WHOLES + number % BEATS_BETWEEN_WHOLES : untilWhole;
+    toldUntilUs = fromUs + BEATS_VALID * timetable.beatUs();
+    return isWhole
+        ? new ZoneAmendment(number, fromUs, toldUntilUs, true, List.of(), next)
+        : new ZoneAmendment(number, fromUs, toldUntilUs, false, review.dropped, review.added);
+  }
+
+  /** Returns what a peer on a new link is to be told. */
+  Stream<ZoneAmendment> greeting(Catalog catalog) {
+    return catalog.rosters().amendments().historyOf(number).entrySet().stream()
+        .filter(any -> toldUntilUs != Long.MIN_VALUE)
+        .map(
+            one ->
+                new ZoneAmendment(
+                    number, one.getKey(), toldUntilUs, true, List.of(), one.getValue()));
+  }
+
+  /** Works out one beat's change of the amendment. */
+  private final class Review {
+    final List<String> dropped = new ArrayList<>();
+    final Amendment added = new Amendment(new TreeMap<>(), new TreeMap<>());
+    private final Catalog catalog;
+    private final Roster settled;
+    private final Zone latest;
+    private final Zone recorded;
+    private final Amendment present;
+    private final long nowUs;
+
+    /** The slots that a roster or an amendment has lately used. */
+    private final BitSet taken;
+
+    Review(Catalog catalog, Roster settled, Amendment present, long nowUs) {
+      this.catalog = catalog;
+      this.settled = settled;
+      this.latest = requireNonNull(catalog.rosters().latest().zone(number));
+      this.recorded = settled.versionOf(latest);
+      this.present = present;
+      this.nowUs = nowUs;
+      this.taken = catalog.rosters().slotsInUse(latest);
+      for (Amendment kept : catalog.rosters().amendments().historyOf(number).values()) {
+        kept.joined().values().forEach(seat -> taken.set(seat.slot()));
+      }
+    }
+
+    void dropWhatIsOver(boolean isHeard) {
+      for (Seat seat : present.joined().values()) {
+        String id = seat.member().id();
+        boolean isOnItsWay = latest.positionOf(id) >= 0;
+        if (recorded.positionOf(id) >= 0
+            || catalog.fleet().runs().hasEnded(seat.claim())
+            || (!isOnItsWay && (isUnclaimed(id, isHeard) || isResting(id)))) {
+          drop(id);
+        }
+      }
+      for (String id : present.left().keySet()) {
+        if (recorded.positionOf(id) < 0
+            || (latest.positionOf(id) >= 0 && isUnclaimed(id, isHeard))) {
+          drop(id);
+        }
+      }
+    }
+
+    /** What a relay has said stays in force until another could have had it recorded. */
+    private boolean isUnclaimed(String id, boolean isHeard) {
+      return isHeard && unclaimedBeats.merge(id, 1, Integer::sum) > BEATS_UNCLAIMED;
+    }
+
+    private void drop(String id) {
+      dropped.add(id);
+      unclaimedBeats.remove(id);
+    }
+
+    void follow(String id, List<RunClaim> claims, Predicate<RunClaim> wouldBeRecorded) {
+      List<RunClaim> living = claims.stream().filter(claim -> !claim.leaving()).toList();
+      Seat seat = present.joined().get(id);
+      if (recorded.positionOf(id) >= 0) {
+        followRecorded(id, claims, living.isEmpty());
+      } else if (seat != null && living.stream().noneMatch(one -> isOf(seat, one))) {
+        drop(id);
+      } else if (seat == null && living.size() == 1 && mayJoin(living.get(0), wouldBeRecorded)) {
+        int slot = taken.nextClearBit(0);
+        taken.set(slot);
+        added.joined().put(id, new Seat(living.get(0), slot));
+      }
+    }
+
+    /** A server that the inventory expects stays a member after its goodbye. */
+    private void followRecorded(String id, List<RunClaim> claims, boolean areAllLeaving) {
+      if (present.left().containsKey(id)) {
+        if (!areAllLeaving) {
+          drop(id);
+        }
+      } else if (areAllLeaving
+          && !catalog.fleet().inventory().containsKey(id)
+          && (latest.positionOf(id) < 0
+              || claims.stream()
+                  .anyMatch(goodbye -> catalog.fleet().runs().namesRecord(latest.name(), goodbye)))) {
+        added.left().put(id, catalog.fleet().runs().of(id).number());
+      }
+    }
+
+    private boolean isOf(Seat seat, RunClaim claim) {
+      return seat.member().equals(claim.member());
+    }
+
+    private boolean mayJoin(RunClaim claim, Predicate<RunClaim> wouldBeRecorded) {
+      Member member = claim.member();
+      int size = latest.size() - present.left().size() + present.joined().size();
+      return size + added.joined().size() < Zone.MAX_SOURCES
+          && taken.nextClearBit(0) < Zone.MAX_SLOTS / 2
+          && wouldBeRecorded.test(claim)
+          && !isResting(member.id())
+          && catalog.rosters().amendments().zoneJoinedBy(member.id()) < 0
+          && settled.zones().stream().allMatch(zone -> zone.positionOf(member.id()) < 0);
+    }
+
+    private boolean isResting(String id) {
+      return catalog.fleet().maintenance().holds(id, nowUs);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.leeway.simulation.invariant;
+
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.simulation.truth.Biography;
+import io.leeway.simulation.truth.CatalogHistory;
+import io.leeway.simulation.truth.Truth;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * A roster that the catalog has not recorded differs from a recorded one only by what agents have
+ * done. It gains only a server that has started and that it lacks, and loses only one that has said
+ * goodbye. The other invariants then hold answers to it.
+ */
+final class TrueAmendments {
+  private final Truth truth;
+
+  TrueAmendments(Truth truth) {
+    this.truth = truth;
+  }
+
+  void check(Roster derived, long instantUs) {
+    CatalogHistory history = truth.catalogHistory();
+    if (history.hasAmendment(instantUs, derived.version())) {
+      return;
+    }
+    Roster recorded = history.rosterOf(derived.revision());
+    Set<String> ids = new HashSet<>();
+    for (Zone zone : derived.zones()) {
+      Zone before = recorded.versionOf(zone);
+      for (Member member : zone.members()) {
+        int position = before.positionOf(member.id());
+        require(ids.add(member.id()), "has two of", member);
+        if (position >= 0) {
+          require(before.member(position).equals(member), "changes the record of", member);
+        } else {
+          require(hasStarted(member, instantUs), "has no run for", member);
+        }
+      }
+      for (Member member : before.members()) {
+        require(zone.positionOf(member.id()) >= 0 || hasLeft(member), "leaves out", member);
+      }
+    }
+    history.amend(instantUs, derived);
+  }
+
+  private boolean hasStarted(Member member, long instantUs) {
+    return truth.fleet().runsOf(member.id()).stream()
+        .anyMatch(run -> run.startedUs() < instantUs && run.labels().equals(member.labels()));
+  }
+
+  private boolean hasLeft(Member member) {
+    return truth.fleet().runsOf(member.id()).stream().anyMatch(Biography::hasSaidGoodbye);
+  }
+
+  private void require(boolean holds, String complaint, Member member) {
+    if (!holds) {
+      throw new Violation(this, "an amended roster " + complaint + " " + member);
+    }
+  }
+}
