@@ -2,11 +2,12 @@
 
 import math
 import time
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 
 from . import workload
 from .cluster import MEMBERS
 from .drills import BEAT_S, Drill
+from .faults import each
 
 
 class Absences(Drill):
@@ -17,6 +18,7 @@ class Absences(Drill):
         self._leave_the_range()
         self._overflow()
         self._stop_the_catalog()
+        self._stop_the_catalog_and_a_coordinator()
 
     def _lose_two_servers(self):
         dead = [self._limited.pop(), self._plain.pop()]
@@ -49,9 +51,24 @@ class Absences(Drill):
         time.sleep(BEAT_S)
 
     def _stop_the_catalog(self):
-        """A server dies meanwhile, so that `reported` has somebody to leave out."""
-        dead = [self.dice.choice(sorted(workload.servers()))]
-        with self.ordering(dead, "cut", "mend"):
-            self.pause(self.dice.sample(MEMBERS, 2), seconds=8, no_quorum=True, alone=True)
+        """The coordinators agree among themselves, so no answer suffers."""
+        self.pause(self.dice.sample(MEMBERS, 2), seconds=8, no_quorum=True, harms_only={})
         self.cluster.await_catalog()
         self.settle()
+
+    def _stop_the_catalog_and_a_coordinator(self):
+        """A server dies meanwhile, so that `reported` has somebody to leave out."""
+        dead = [self.dice.choice(sorted(workload.servers()))]
+        coordinator, members = self.dice.choice(self.coordinators), self.dice.sample(MEMBERS, 2)
+        fault, hosts = self._stopping(coordinator, members, dead), [coordinator, *members]
+        self.hold("pause", fault, hosts, 8, no_quorum=True, no_agreement=True)
+        self.cluster.await_catalog()
+        self.settle()
+
+    @contextmanager
+    def _stopping(self, coordinator, members, dead):
+        with each([coordinator], self.cluster.pause, self.cluster.resume):
+            time.sleep(4 * BEAT_S)  # Its zones can move only while there is a catalog.
+            with self.ordering(dead, "cut", "mend"):
+                with each(members, self.cluster.pause, self.cluster.resume):
+                    yield

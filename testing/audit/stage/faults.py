@@ -85,7 +85,8 @@ class Coordinators(Lane):
         return [
             *(partial(fault, some(n)) for fault in (self.kill, self.pause) for n in counts),
             partial(self.cut, shuffled[:half], shuffled[half:], seconds=5),
-            partial(self.cut, some(1), MEMBERS, seconds=5, unconfirmed=True),
+            partial(self.cut, some(1), MEMBERS, seconds=5, no_catalog=True),
+            partial(self.cut, [last], MEMBERS + shuffled[:-1], seconds=5, unconfirmed=True),
             partial(self.cut, some(1), ALL_RELAYS + [CLIENTS, WEST_CLIENTS]),
             partial(self.mute, [third], [c for c in shuffled if c != third]),
             partial(self.mute, shuffled[:-1], [last]),

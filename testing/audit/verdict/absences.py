@@ -288,7 +288,8 @@ def unconfirmed_answers_are_open(record):
 
 def no_quorum_is_not_blind(record):
     """At each beat, each watcher gets `reported` for each query, over all but the dead server."""
-    for fault in record.faults_with("alone"):
+    for fault in record.faults_with("no_agreement"):
+        watchers = set(record.watchers()) - {f"watcher-{host}" for host in fault["hosts"]}
         shown = set()
         for answer in record.answers_during(fault["from_us"], fault["at_us"]):
             data = answer["data"]
@@ -297,5 +298,5 @@ def no_quorum_is_not_blind(record):
                 beat_us = data["timestamp_us"] - data["timestamp_us"] % BEAT_US
                 shown.add((answer["actor"], data["query"], beat_us))
         for beat_us in _beats_of(fault):
-            for key in ((w, id, beat_us) for w in record.watchers() for id in record.end["steady"]):
+            for key in ((w, id, beat_us) for w in watchers for id in record.end["steady"]):
                 yield key in shown, key

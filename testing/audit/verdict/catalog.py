@@ -127,11 +127,19 @@ def full_disks_stop_members(record):
 
 
 def _blackouts(record, coordinator):
-    """When a coordinator certainly could not reach a quorum that may vote."""
+    """When a coordinator could certainly reach neither a quorum that may vote nor all its peers."""
+    return _spans(record, coordinator, "no_agreement", {"unconfirmed"})
+
+
+def _without_quorum(record, coordinator):
+    return _spans(record, coordinator, "no_quorum", {"unconfirmed", "no_catalog"})
+
+
+def _spans(record, coordinator, of_all, of_its_hosts):
     return [
         (fault["from_us"], fault["at_us"])
         for fault in record.faults
-        if "no_quorum" in fault or ("unconfirmed" in fault and coordinator in fault["hosts"])
+        if of_all in fault or (fault.keys() & of_its_hosts and coordinator in fault["hosts"])
     ]
 
 
@@ -149,7 +157,8 @@ def no_quorum_no_reply(record):
     acknowledged = set()
     for call in record.calls:
         if call["path"].startswith("/v1/queries") and call["key"] not in acknowledged:
-            for from_us, until_us in _blackouts(record, call["to"]):
+            spans = _blackouts if call["method"] == "GET" else _without_quorum
+            for from_us, until_us in spans(record, call["to"]):
                 if from_us < call["sent_us"] and call["at_us"] < until_us:
                     yield call["status"] not in (200, 404), call
         if call["key"] and call["status"] == 200:

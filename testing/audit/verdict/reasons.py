@@ -142,7 +142,7 @@ def _gravest(reasons, named):
 
 def no_quorum_is_said(record):
     true_reasons = ("catalog_unconfirmed", "no_current_answer")
-    for fault in (fault for fault in record.faults if "no_quorum" in fault):
+    for fault in (fault for fault in record.faults if "no_agreement" in fault):
         for answer in record.answers_during(fault["from_us"], fault["at_us"]):
             yield answer["data"].get("reason") in true_reasons, answer
 
