@@ -139,6 +139,7 @@ These explain today's design.
 | [metric-deletion](metric-deletion.md) | A deleted metric leaves a placeholder, and is refused while a query uses it. |
 | [writes-name-what-they-replace](writes-name-what-they-replace.md) | A write that replaces or deletes names the sequence that its client saw, and no coordinator guesses or retries. |
 | [catalog-growth](catalog-growth.md) | Everything that clients' writes make the catalog hold has a limit. |
+| [without-the-catalog](without-the-catalog.md) | Coordinators that all agree answer and page without the catalog, and owners amend the roster meanwhile. |
 
 ## Scale and speed
 

@@ -399,3 +399,15 @@ These await a second reader. A relay now refuses such agents, so what these test
 | `StandbyTest` | `agentsOfVersionFiveHoldUpNoRollingUpgrade` and `oneUpgradedAgentIsEnoughForAStandby` are removed. |
 | `PacketCodecTest`, `DatagramTest` | Each required that such an agent is read, and now requires a refusal that names the version. |
 | `testing/upgrade/upgrade.py` | It upgrades such agents at once, and then requires their series too. |
+
+## With answers without the catalog
+
+These await a second reader. [The entry](without-the-catalog.md) tells of the change.
+
+| check | change |
+| --- | --- |
+| `CurrentRevision`, `Usable`, `CatalogHistory` (3e74caf5f) | A change counted from its commit. It now counts from when an established coordinator first had it, since none could acknowledge it sooner. An answer may go by the earlier roster while a later one is overdue and unsettled. |
+| `CatalogHistory`, `ClaimedMembers` | An answer may go by an amended roster, once `TrueAmendments` has held the amendment to what agents did. |
+| `AwaitedInstantsTest`, `LateListTest`, `LateRetirementTest`, both `MissingMembersTest`, `ScenariosTest`, `UnsettledRosterTest`, `PageDeliveryTest`, `CutOffCoordinatorTest`, `AutoscalingTest`, `PostponedRosterTest` | Their cases of unconfirmed answers stopped only the catalog. A listed coordinator is now down as well, and the assertions are the same. |
+| `CatalogTimeTest`, the server's `OverloadTest` | The first admits its coordinator before it starts. The second requires that a coordinator may not write, where it required that it was unhealthy. |
+| The audit's `no_quorum_no_bound`, `no_quorum_no_reply`, `no_quorum_is_said` and `no_quorum_is_not_blind` | They held whenever the catalog had no quorum. That is still so of writes. For answers and reads they now hold when a coordinator is out of reach too, which two new faults arrange. The old drill now requires that every answer stays bounded. |

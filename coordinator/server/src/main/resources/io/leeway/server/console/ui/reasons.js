@@ -120,7 +120,7 @@ const REASONS = {
     title: "Catalog unconfirmed",
     meaning:
       "The coordinator could not confirm that it knows the latest queries and servers. What is shown is over the servers that it last knew.",
-    advice: "Check that most of the catalog's members are running and can be reached.",
+    advice: "Check that most of the catalog's members can be reached, or else every coordinator.",
   },
   no_current_answer: {
     title: "No current answer",

@@ -1,0 +1,48 @@
+# Answers and pages without the catalog
+
+## The problem
+
+Every beat needed a write to the catalog's majority, to prove that its coordinator knew the latest queries and roster. So the loss of two small
+processes left every answer open and every new alert unpaged, though all the evidence still arrived.
+
+## The options
+
+| proof that a copy is current | what it needs | why, or why not |
+| --- | --- | --- |
+| a write after the beat | the catalog's majority | It stays. It needs no other coordinator. |
+| every listed coordinator says how far it has read | all coordinators | **Added.** Only coordinators acknowledge, so it needs no clock and slows no write. |
+| acknowledgements wait for a lease that a coordinator holds | clocks, and slower writes | It would outlast the loss of a coordinator too. It is not built. |
+
+Both proofs run at every beat and the first to arrive counts, so an outage starts with no gap. [The argument](../docs/internals/soundness.md#the-argument) has the rules (9a, 9b), and
+[the manual](../docs/operating.md#without-the-catalog) what an operator sees.
+
+## What else needed the catalog
+
+- **A roster that is proposed but not settled** would have stopped answers for the whole outage. It is passed over after 450 ms.
+- **Maintenance** ends in a roster that each coordinator derives for itself.
+- **A page** is posted without its row once the write has waited a second. None ends until its row is written, since only a row remembers who was at fault. For the same
+  reason a tolerant alert that starts meanwhile is answered as `unknown`: a `firing` that a restart could forget would break `AlertsEndOnEvidence`.
+- **Servers that come and go** would all be missing, so at 1% a minute a tolerance of 1% lasted a minute, and a goodbye paged as a death. A zone's owner now amends the roster.
+
+## The numbers
+
+With real processes and a real Alertmanager, through a 60 s outage, in one run before amendments: every answer was bounded, a new alert paged in 1.0 s,
+a dead server was named in 2.2 s, no timestamp went back, and all was normal within 10 s of the end.
+
+Replays of `planet` with 6,000 sources and two seeds, from 0c237e072 to the build before amendments:
+
+| | before | after |
+| --- | --- | --- |
+| age of an answer, 99th percentile | 0.430 s, 0.420 s | 0.289 s, 0.293 s |
+| its median | 0.19 s | 0.19 s |
+| bounded in a calm | 99.92%, 99.99% | 99.91%, 99.98% |
+| bounded while a region is cut off | 30.4%, 26.6% | 26.7%, 26.6% |
+| messages between coordinators | 1.50, 1.50 | 1.55, 1.54 |
+
+The fall in one seed's cut was not traced.
+
+## Wrong guesses
+
+- That taking the write off the critical path would bound more answers on long links. It only shortens the tail.
+- That all listed coordinators are enough. One that joins behind the cut is in nobody's list, and could acknowledge a write. Hence `Newcomers`.
+- That an amendment can wait for its run's record. A run that was recorded and retired between two looks stayed in it, which the simulation found.
