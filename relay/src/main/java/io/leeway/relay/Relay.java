@@ -413,7 +413,8 @@ public final class Relay implements StateMachine, Link.Listener {
     sourceTable.locate(source, from, nowUs);
     source.onHeard(hello.sentAtUs(), nowUs);
     source.noteLeaving(hello.leaving());
-    source.noteReady(runs.isReady(source.id(), hello.incarnation(), nowUs), runs.hasRecord(source.id()));
+    source.noteReady(
+        runs.isReady(source.id(), hello.incarnation(), nowUs), runs.hasRecord(source.id()));
     source.await(nowUs, assigned.timetable());
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     source.lease().renew(now, assigned.timetable());
@@ -473,7 +474,8 @@ public final class Relay implements StateMachine, Link.Listener {
     if (runs.onValues(said, nowUs)) {
       source.twins().markTwinned(nowUs, assigned.timetable());
     }
-    source.noteReady(runs.isReady(source.id(), report.incarnation(), nowUs), runs.hasRecord(source.id()));
+    source.noteReady(
+        runs.isReady(source.id(), report.incarnation(), nowUs), runs.hasRecord(source.id()));
     long stalledUs = stalls.stalledUs(nowUs);
     boolean collected = collectors.onReport(source, said, now, stalledUs);
     boolean credible = source.mayCount(report, now, assigned.timetable());

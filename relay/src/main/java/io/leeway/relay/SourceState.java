@@ -418,7 +418,9 @@ final class SourceState {
     return isNews;
   }
 
-  /** An agent that is leaving must go on reporting while the roster or the catalog has its source. */
+  /**
+   * An agent that is leaving must go on reporting while the roster or the catalog has its source.
+   */
   private boolean counts() {
     return leaving ? position >= 0 || recorded : ready;
   }

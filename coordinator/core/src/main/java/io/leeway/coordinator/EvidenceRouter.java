@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.frame.ZoneAmendment;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.evidence.LastTallies;
@@ -11,6 +10,7 @@ import io.leeway.coordinator.frame.ListOfRuns;
 import io.leeway.coordinator.frame.RecordedZones;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.frame.UnservedZones;
+import io.leeway.coordinator.frame.ZoneAmendment;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.link.Frame;
 import io.leeway.protocol.time.TimeFix;
@@ -20,7 +20,8 @@ import java.util.Set;
  * Takes the frames, other than partials, in which a coordinator tells what answers depend on. A
  * coordinator's {@link Evaluator}s are sent a copy of each that it gets or broadcasts.
  */
-record EvidenceRouter(CatalogReplica replica, Rounds rounds, OutlierRegistry outliers, LastReportStore lastReports) {
+record EvidenceRouter(
+    CatalogReplica replica, Rounds rounds, OutlierRegistry outliers, LastReportStore lastReports) {
   private static final Set<Class<?>> KINDS =
       Set.of(
           ReportChanges.class,

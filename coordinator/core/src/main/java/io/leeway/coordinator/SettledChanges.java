@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import java.util.Optional;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.RosterHistory;
@@ -8,6 +7,7 @@ import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.WallClock;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -44,7 +44,10 @@ final class SettledChanges {
   /** After a window has ended unrecorded, a change keeps its beat however late it is committed. */
   private static long overdueAtUs(RosterHistory rosters) {
     long fromUs = rosters.unsettledFromUs();
-    return fromUs == Long.MAX_VALUE || Optional.ofNullable(rosters.settledAt(fromUs)).filter(roster -> roster.hasExpiredAt(fromUs)).isPresent()
+    return fromUs == Long.MAX_VALUE
+            || Optional.ofNullable(rosters.settledAt(fromUs))
+                .filter(roster -> roster.hasExpiredAt(fromUs))
+                .isPresent()
         ? fromUs
         : fromUs + CatalogTimes.SETTLING_WAIT_US;
   }

@@ -134,7 +134,8 @@ final class DerivedRosters {
    *
    * @param joined the ids that have joined earlier zones, to which this one's are added
    */
-  private Zone derive(Zone zone, long instantUs, Amendment amendment, Set<String> joined, Records records) {
+  private Zone derive(
+      Zone zone, long instantUs, Amendment amendment, Set<String> joined, Records records) {
     if (amendment.isEmpty() && zone.maintenance().isEmpty()) {
       return zone;
     }

@@ -2,7 +2,6 @@ package io.leeway.catalog.state;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.BitSet;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
@@ -12,6 +11,7 @@ import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,17 +66,22 @@ public final class RosterHistory {
   }
 
   /**
-   * Returns the roster that answers go by. That is the settled one with its amendments, and without the maintenance that has ended by the instant.
+   * Returns the roster that answers go by. That is the settled one with its amendments, and without
+   * the maintenance that has ended by the instant.
    */
   public @Nullable Roster inForceAt(long instantUs) {
     Roster settled = settledAt(instantUs);
-    return settled == null ? null : derived.at(settled, instantUs, amendments, requireNonNull(records));
+    return settled == null
+        ? null
+        : derived.at(settled, instantUs, amendments, requireNonNull(records));
   }
 
   /** Returns the same with the changes that are proposed, unless the first has missed its beat. */
   public @Nullable Roster expectedAt(long beatUs) {
     Roster expected = unsettledFromUs() < beatUs ? settledAt(beatUs) : at(beatUs);
-    return expected == null ? null : derived.at(expected, beatUs, amendments, requireNonNull(records));
+    return expected == null
+        ? null
+        : derived.at(expected, beatUs, amendments, requireNonNull(records));
   }
 
   public Amendments amendments() {
@@ -108,7 +113,9 @@ public final class RosterHistory {
     records = latest;
   }
 
-  /** Takes over the amendments of the history that this one replaces, since no snapshot has them. */
+  /**
+   * Takes over the amendments of the history that this one replaces, since no snapshot has them.
+   */
   void succeed(RosterHistory replaced) {
     amendments = replaced.amendments;
     amendments.onRecordsChanged();

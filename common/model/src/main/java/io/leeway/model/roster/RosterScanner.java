@@ -202,10 +202,7 @@ public final class RosterScanner {
 
   /** In this roster or a newer one, so that the indexes never move back. */
   private MemberSet search(Selector selector, Roster roster) {
-    searched =
-        roster.revision() >= searched.revision()
-            ? roster
-            : searched;
+    searched = roster.revision() >= searched.revision() ? roster : searched;
     List<Holders> indexed = new ArrayList<>();
     int[] zones = findCandidateZones(selector, indexed);
     if (indexed.size() == selector.matchers().stream().filter(this::mayFailAServer).count()) {

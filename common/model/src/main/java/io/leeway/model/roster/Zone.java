@@ -254,7 +254,8 @@ public final class Zone {
     order.sort(
         (int one, int other) ->
             requireNonNull(slots[one]).id().compareTo(requireNonNull(slots[other]).id()));
-    Zone next = new Zone(number, name, derivedVersion, slots, order.toIntArray(), maintenanceUntilUs);
+    Zone next =
+        new Zone(number, name, derivedVersion, slots, order.toIntArray(), maintenanceUntilUs);
     next.revision = revision;
     handOverTo(next);
     return next;

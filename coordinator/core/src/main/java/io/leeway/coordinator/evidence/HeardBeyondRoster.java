@@ -9,7 +9,6 @@ import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +27,7 @@ public final class HeardBeyondRoster {
     if (inSession.version() == inRoster.version()) {
       return digest.undescribed();
     }
-    boolean isLater =
-        inSession.revision() >= inRoster.revision();
+    boolean isLater = inSession.revision() >= inRoster.revision();
     List<UndescribedRun> others = new ArrayList<>();
     for (Member member : inSession.members()) {
       int recorded = inRoster.positionOf(member.id());

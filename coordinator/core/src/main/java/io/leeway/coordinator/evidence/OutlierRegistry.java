@@ -370,10 +370,7 @@ public final class OutlierRegistry {
         || (instantUs == known.instantUs() && !known.hasLateNews())) {
       entries.put(zone.number(), new Entry(zone, instantUs, false, told));
     } else if (!told.isEmpty()) {
-      Zone newest =
-          zone.revision() >= known.zone().revision()
-              ? zone
-              : known.zone();
+      Zone newest = zone.revision() >= known.zone().revision() ? zone : known.zone();
       Map<Metric, Outliers> all = new HashMap<>();
       known
           .byMetric()

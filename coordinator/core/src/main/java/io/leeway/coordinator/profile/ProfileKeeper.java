@@ -83,7 +83,11 @@ public final class ProfileKeeper implements ProfileView {
     for (Zone zone : ownedZones()) {
       KeptZone kept = keep(zone, nowUs);
       kept.followRoster(
-          catalog.rosters().amended(zone), counting.versionOf(zone), beatUs, server -> wasHeard.test(zone, server), resting);
+          catalog.rosters().amended(zone),
+          counting.versionOf(zone),
+          beatUs,
+          server -> wasHeard.test(zone, server),
+          resting);
       if (!resting.isEmpty()) {
         kept.noteHeard(present.apply(zone), beatUs);
       }

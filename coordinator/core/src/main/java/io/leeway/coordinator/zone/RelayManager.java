@@ -1,6 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.coordinator.frame.ZoneAmendment;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -16,6 +15,7 @@ import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.SurveyReply.RelayReport;
+import io.leeway.coordinator.frame.ZoneAmendment;
 import io.leeway.coordinator.profile.FleetJobs;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Frame;
@@ -476,7 +476,9 @@ public final class RelayManager {
 
   private void onClaims(
       OwnedZone ownedZone, RelayConnection from, List<RunClaim> claims, TimeFix now) {
-    ownedZone.amender().onClaims(claims, replica.catalog(), health.mayAnswer() && !health.mayWrite());
+    ownedZone
+        .amender()
+        .onClaims(claims, replica.catalog(), health.mayAnswer() && !health.mayWrite());
     if (mayPropose(ownedZone) && recordPins(ownedZone)) {
       from.link().send(rosterUpdater.answer(latest(ownedZone), claims, now));
       rosterUpdater.propose(latest(ownedZone), claims, now);

@@ -235,7 +235,13 @@ public final class RosterUpdater {
    */
   private boolean isSettled(String source, Zone zone) {
     // Such a server is on its relay's roster already, and would be ready before its record counts.
-    if (replica.catalog().rosters().amendments().latestOf(zone.number()).joined().containsKey(source)) {
+    if (replica
+        .catalog()
+        .rosters()
+        .amendments()
+        .latestOf(zone.number())
+        .joined()
+        .containsKey(source)) {
       return false;
     }
     Zone settled =

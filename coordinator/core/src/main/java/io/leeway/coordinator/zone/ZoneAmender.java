@@ -195,7 +195,8 @@ final class ZoneAmender {
           && !catalog.fleet().inventory().containsKey(id)
           && (latest.positionOf(id) < 0
               || claims.stream()
-                  .anyMatch(goodbye -> catalog.fleet().runs().namesRecord(latest.name(), goodbye)))) {
+                  .anyMatch(
+                      goodbye -> catalog.fleet().runs().namesRecord(latest.name(), goodbye)))) {
         added.left().put(id, catalog.fleet().runs().of(id).number());
       }
     }

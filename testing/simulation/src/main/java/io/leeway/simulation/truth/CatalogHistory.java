@@ -1,10 +1,5 @@
 package io.leeway.simulation.truth;
 
-import io.leeway.model.roster.Member;
-import org.jspecify.annotations.Nullable;
-import java.util.SortedMap;
-import java.util.LinkedHashMap;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -17,6 +12,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
@@ -30,12 +26,16 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog's whole history, from a replica that hears of each entry as it is committed. */
 public final class CatalogHistory implements CatalogReplica.Observer {
@@ -236,7 +236,11 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     enrolments.stream()
         .filter(enrolment -> fromUs < enrolment.startUs() && enrolment.startUs() <= untilUs)
         .forEach(enrolment -> rosters.add(enrolment.roster()));
-    amended.tailMap(fromUs, false).headMap(Math.max(fromUs, untilUs) + 1).values().forEach(ofInstant -> rosters.addAll(ofInstant.values()));
+    amended
+        .tailMap(fromUs, false)
+        .headMap(Math.max(fromUs, untilUs) + 1)
+        .values()
+        .forEach(ofInstant -> rosters.addAll(ofInstant.values()));
     return rosters;
   }
 

@@ -103,13 +103,19 @@ public final class ClaimedMembers {
     MissingMembers all =
         new MissingMembers(
             told.missing().count(),
-            parts.stream().map(part -> renamed(part, ofAnswer, roster, answer.timestampUs(), fleet)).toList());
+            parts.stream()
+                .map(part -> renamed(part, ofAnswer, roster, answer.timestampUs(), fleet))
+                .toList());
     return result.withCoverage(
         new Coverage(told.members(), all, told.tolerated(), told.excluded()));
   }
 
   private MissingMembers.Part renamed(
-      MissingMembers.Part part, List<MissingMembers.Part> all, Roster roster, long instantUs, FleetModel fleet) {
+      MissingMembers.Part part,
+      List<MissingMembers.Part> all,
+      Roster roster,
+      long instantUs,
+      FleetModel fleet) {
     Zone zone = part.zone();
     if (zone.number() < roster.zones().size()) {
       return part;
@@ -137,7 +143,8 @@ public final class ClaimedMembers {
    * Returns the zone that has or gets the record of an id, or else the first that lists a run of
    * it.
    */
-  private String homeOf(String id, Zone undescribed, Roster roster, long instantUs, FleetModel fleet) {
+  private String homeOf(
+      String id, Zone undescribed, Roster roster, long instantUs, FleetModel fleet) {
     Stream<String> ofRecords =
         Stream.concat(
                 history.amendedAt(instantUs, roster).stream(),

@@ -31,10 +31,7 @@ public final class WritesBeyondACut {
       ScenarioCluster scene = new ScenarioCluster();
       CoordinatorHost writer = scene.world.coordinators().get(0);
       isolate(scene, writer);
-      for (String site : List.of("a", "b", "c", "d")) {
-        Command delete = new Command.DeleteQuery(site);
-        writer.request(api -> api.submit(site, delete, outcome -> {}));
-      }
+      deleteEachZonesQuery(writer);
       scene.run(6 * BEAT_US);
     }
   }
@@ -47,7 +44,7 @@ public final class WritesBeyondACut {
       CoordinatorHost writer = scene.world.coordinators().get(0);
       scene.world.log().impair((host, way) -> host != writer, Conditions.CUT);
       int before = scene.world.log().length();
-      writer.request(api -> api.submit("tighten", TIGHTEN, outcome -> {}));
+      deleteEachZonesQuery(writer);
       scene.run(SECOND_US / 20);
       scene.world.log().impair((host, way) -> way == Way.WRITING, Conditions.CUT);
       writer.kill();
@@ -77,6 +74,14 @@ public final class WritesBeyondACut {
                           && answer.revision() < outcomes.get(0).revision())) {
         throw new Violation(this, "an answer is bounded by a revision that has been replaced");
       }
+    }
+  }
+
+  /** Some of these need nothing from the writer's own zones. */
+  private static void deleteEachZonesQuery(CoordinatorHost writer) {
+    for (String site : List.of("a", "b", "c", "d")) {
+      Command delete = new Command.DeleteQuery(site);
+      writer.request(api -> api.submit(site, delete, outcome -> {}));
     }
   }
 

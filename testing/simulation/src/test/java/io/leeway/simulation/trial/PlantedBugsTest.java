@@ -441,7 +441,10 @@ layout.apply(
             "catalog -> true")),
     A_SERVER_THAT_STILL_RUNS_IS_AMENDED_OUT(
         "TrueAmendments",
-        new Patch("coordinator.zone.ZoneAmender", "followRecorded(id, claims, living.isEmpty());", "added.left().put(id, catalog.fleet().runs().of(id).number());")),
+        new Patch(
+            "coordinator.zone.ZoneAmender",
+            "followRecorded(id, claims, living.isEmpty());",
+            "added.left().put(id, catalog.fleet().runs().of(id).number());")),
     ANSWERS_NEED_THE_CATALOG(
         "Recovery",
         new Patch("coordinator.cluster.PeerLog", "peers.broadcast(", "java.util.Objects.hash(")),
@@ -623,7 +626,9 @@ reports[source] = said = new SourceReport(
         new Patch("model.roster.Zone", "&& !maintenance.containsKey(member.id())", "")),
 
     AN_EXPIRED_ROSTER_IS_RELIED_ON(
-        "MaintenanceEnds", new Patch("catalog.state.DerivedRosters", "untilUs -> untilUs <= instantUs", "untilUs -> false")),
+        "MaintenanceEnds",
+        new Patch(
+            "catalog.state.DerivedRosters", "untilUs -> untilUs <= instantUs", "untilUs -> false")),
 
     MAINTENANCE_NEVER_ENDS(
         "Recovery",
