@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class ProfileCollector {
   private static final int SHARE_OF_HEAP = 16;
 
+  /** An agent with inputs sends a part with its first report for a beat. */
+  private static final int BEATS_TO_AWAIT = 3;
+
   /** What one run of an agent has sent. */
   private static final class Heard {
     final long incarnation;
@@ -36,6 +39,7 @@ final class ProfileCollector {
     long serial;
     @Nullable Profile profile;
     boolean isTold;
+    int beatsAwaited;
 
     /** The run that was heard before, which may be a twin that outlives this one. */
     @Nullable Heard other;
@@ -98,6 +102,17 @@ final class ProfileCollector {
     if (heard != null && heard.other != null && heard.other.incarnation == incarnation) {
       heardOf(source, incarnation);
     }
+  }
+
+  /**
+   * Takes such a run's report for a beat, if it has inputs. Returns true once if it has sent no
+   * profile for some beats, as when this relay has forgotten one that it had acknowledged.
+   */
+  boolean mustAskAgain(String source, long incarnation) {
+    Heard heard = bySource.get(source);
+    heard =
+        heard != null && heard.incarnation == incarnation ? heard : heardOf(source, incarnation);
+    return heard.profile == null && heard.parts.isEmpty() && ++heard.beatsAwaited == BEATS_TO_AWAIT;
   }
 
   /**

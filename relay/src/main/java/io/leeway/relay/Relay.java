@@ -505,6 +505,11 @@ public final class Relay implements StateMachine, Link.Listener {
     boolean counts = collected && credible && source.isTrusted(report.incarnation(), nowUs);
     if (counts) {
       profiles.onTrustedReport(source.id(), report.incarnation());
+      if (incarnation.member().metrics().inputs()
+          && assigned.timetable().isBeat(report.instantUs())
+          && profiles.mustAskAgain(source.id(), report.incarnation())) {
+        collectors.askToIntroduce(source, assigned.timetable().beatAfter(report.instantUs()));
+      }
     }
     if (moves != null && counts && !source.isRelabelled(assigned.sources())) {
       moves.onReport(source.tracked(), incarnation.gauges(), report, now);

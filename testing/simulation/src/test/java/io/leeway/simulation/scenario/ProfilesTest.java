@@ -13,8 +13,11 @@ import io.leeway.model.profile.SoughtSeries;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.MetricList;
+import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.ProfilePart;
+import io.leeway.protocol.datagram.ProfileRequest;
 import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Network;
 import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
@@ -22,6 +25,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -129,6 +133,39 @@ class ProfilesTest {
     }
 
     assertThat(sent).hasSize(2);
+  }
+
+  /** Here the relay never takes the first profile, and the agent is told that it has. */
+  @Test
+  void aRelayThatHasLostAnAcknowledgedProfileAsksForItAgain() {
+    List<ProfilePart> lost = new ArrayList<>();
+    AtomicBoolean isAcknowledged = new AtomicBoolean();
+    fleet
+        .world
+        .network()
+        .corrupt(
+            db,
+            message ->
+                message instanceof ProfilePart part && !isAcknowledged.get() && lost.add(part)
+                    ? List.of()
+                    : List.of(message));
+    Network.Lie acknowledging =
+        message ->
+            message instanceof Order order
+                    && order.source().equals("db")
+                    && !lost.isEmpty()
+                    && !isAcknowledged.getAndSet(true)
+                ? List.of(message, new ProfileRequest("db", lost.get(lost.size() - 1).key(), 1))
+                : List.of(message);
+    fleet
+        .world
+        .relaysOf("ams")
+        .forEach(relay -> fleet.world.network().corrupt(relay, acknowledging));
+    fleet.show(db, "lag", "job", Map.of("db", 1.0));
+    fleet.runBeats(14);
+
+    assertThat(isAcknowledged).isTrue();
+    assertThat(holdersOf("sum(lag)")).containsExactly("db");
   }
 
   @Test
