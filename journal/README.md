@@ -37,6 +37,7 @@ These explain today's design.
 | --- | --- |
 | [cells](cells.md) | Gauges and series share one pipeline, in which a relay filters one number for each key of each group. |
 | [one-stretch](one-stretch.md) | A sum's keys have weights that all zones share, and each subject buys one number. A formula's width goes to its noisier terms. |
+| [steps](steps.md) | Values go as steps from what both ends hold, under a checksum. Probes are spaced out, and a report fits one datagram. |
 | [forecasts](forecasts.md) | A relay lays a sum's new filter where it expects the value to go. |
 | [last-reports](last-reports.md) | Maxes, heartbeats, estimates and probes of quantiles each gave up a few reports. No setting for sums did. |
 | [readings-in-every-report](readings-in-every-report.md) | Every report carries the exact value, so probes and relays' filters need nothing more from agents. |

@@ -39,6 +39,17 @@ An agent of version 11 or 12 sets the bit 0x04, and is opened and answered as be
 | RFC 5297 itself | Java has no CMAC, so it would be our own code, and each source would keep two ciphers. Its tag would also differ from the one that old agents need. |
 | AES-ECB over counters, as in the prototype | It is counter mode written by hand. The JDK's own skips the key's expansion when it is given the same key again. |
 
+## What it gains
+
+These are the median of 15 alternate rounds of `Packet.open`, by the thread's processor time, on a crowded machine. With many keys, each packet finds its source's cipher out of the cache.
+
+| sources | bytes | before | now |
+| --- | --- | --- | --- |
+| 250 | 70 | 2.87 µs, 2.7 kB of garbage | 0.65 µs, 0.7 kB |
+| 250 | 1,000 | 3.49 µs | 1.52 µs |
+| 15,000 | 70 | 3.24 µs | 1.83 µs |
+| 15,000 | 1,000 | 4.50 µs | 3.07 µs |
+
 A relay also hashed each packet's body, a byte at a time, to tell a clone from a replay. It now uses two bytes of the tag.
 
 ## The review

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * The format in which a {@link StepWriter} gives a row as steps from a <i>base</i>, which is a row
- * that its {@link StepReader} holds too. A cell then takes about ten bits.
+ * that its {@link StepReader} holds too. A cell then takes about two bytes.
  *
  * <pre>
  * row = the grid's bits, as a step from the last row's | kept cells | new cells | the rest
