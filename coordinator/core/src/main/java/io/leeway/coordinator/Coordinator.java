@@ -38,6 +38,7 @@ import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RecordedOutliers;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.Confirmation;
@@ -114,6 +115,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final Failover failover;
   private final SilenceRetirer silenceRetirer;
   private final RelayManager relayManager;
+  private final Workers workers;
   private final DigestBatch digests;
   private final ProfileKeeper profiles;
   private final BusyHeartbeats busyHeartbeats;
@@ -187,6 +189,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.clock = clock;
     this.failures = failures;
     this.wallClock = new WallClock(clock, config.clockError());
+    this.workers = threads.workers();
     this.peers = new Peers(config.id(), dialer);
     this.peerLog = new PeerLog(config.id(), log, peers, clock, random.nextLong());
     this.replica = new CatalogReplica(peerLog, clock, random, wiring);
@@ -212,7 +215,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             decisions,
             new RosterUpdater(replica, clock.monotonicUs()),
             wiring);
-    this.digests = new DigestBatch(relayManager, threads.workers(), wallClock, wiring::onProgress);
+    this.digests = new DigestBatch(relayManager, workers, wallClock, wiring::onProgress);
     this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager, steps);
     QueryBudget budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
     this.timeBudget = budget.time();
@@ -243,7 +246,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     latestAnswers.setObserver(shedding::onAnswers);
     this.briefing = new Briefing(evaluators, health, shedding, sharing.subscribers(), wiring);
     this.retries = new Retries(latestAnswers);
-    this.rounds = new Rounds(wiring, registry, latestAnswers, threads.workers());
+    this.rounds = new Rounds(wiring, registry, latestAnswers, workers);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
     this.maintenanceTimer = new MaintenanceTimer(replica);
     this.timekeeper = new CatalogTimekeeper(config.id(), replica, health, clock.monotonicUs());
@@ -785,6 +788,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public RosterScanner scanner() {
       return replica.scanner();
+    }
+
+    @Override
+    public Workers workers() {
+      return workers;
     }
 
     @Override

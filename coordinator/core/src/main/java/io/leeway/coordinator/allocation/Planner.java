@@ -96,7 +96,7 @@ public final class Planner {
     }
     if (isReview || registry.version() != sweptVersion) {
       sweptVersion = registry.version();
-      tasks.forEach(plans.all(), ZONES_PER_TASK, zone -> sweep(zone, isReview));
+      tasks.forSome(plans.all(), ZONES_PER_TASK, zones -> sweep(zones, isReview));
     }
     List<SumRules> sums = new ArrayList<>();
     tasks.forEach(
@@ -109,16 +109,17 @@ public final class Planner {
         });
     tasks.then(() -> share(sums, timetable.beatUs()));
     moves.plan(tasks, roster, settings);
-    tasks.forEach(plans.all(), ZONES_PER_TASK, plans::send);
+    tasks.forSome(plans.all(), ZONES_PER_TASK, plans::send);
   }
 
-  private void sweep(ZonePlan zone, boolean isReview) {
-    plans.send(zone);
-    zone.dropUnused();
+  private void sweep(List<ZonePlan> zones, boolean isReview) {
+    plans.send(zones);
+    tasks.attemptEach(zones, ZonePlan::dropUnused);
     if (isReview) {
-      zone.recharge();
+      long subjects = zones.stream().mapToLong(ZonePlan::subjectsToRecharge).sum();
+      tasks.attempt(() -> plans.forEach(zones.size(), subjects, at -> zones.get(at).recharge()));
     }
-    plans.send(zone);
+    plans.send(zones);
   }
 
   private static boolean isDue(LiveTerm term, Predicate<LiveTerm> hasTurn) {
@@ -160,9 +161,24 @@ public final class Planner {
     }
   }
 
+  private void enter(List<SumRules> sums, long beatUs) {
+    tasks.attemptEach(sums, SumRules::findBudgets);
+    long subjects = sums.stream().mapToLong(SumRules::subjects).sum();
+    int lanes = plans.lanesFor(subjects);
+    if (lanes > 1) {
+      tasks.attempt(() -> plans.forEach(lanes, subjects, lane -> findStakes(sums, lane, lanes)));
+    }
+    tasks.attemptEach(sums, sum -> sum.enter(market, index, plannedBeatUs, beatUs));
+  }
+
+  private static void findStakes(List<SumRules> sums, int lane, int lanes) {
+    RowIndex ofLane = new RowIndex();
+    sums.forEach(sum -> sum.findStakesAhead(zone -> zone % lanes == lane, ofLane));
+  }
+
   private void share(List<SumRules> sums, long beatUs) {
     market.clear();
-    tasks.forEach(sums, TERMS_PER_TASK, sum -> sum.enter(market, index, plannedBeatUs, beatUs));
+    tasks.forSome(sums, TERMS_PER_TASK, some -> enter(some, beatUs));
     tasks.then(market::shareEqually);
     if (allocator == Allocator.PRICED) {
       tasks.then(market::open);

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,19 @@ final class SumRules {
   private static final float MOST_FOR_OTHERS = 0.25f;
 
   private static final Rule OF_ONE_CELL = new Rule(Map.of(), Slack.weighing(1), Listing.ALL);
+
+  /** What {@link #fillStakes} finds and returns. */
+  private static final class Stakes {
+    final double[] byBudget;
+    double size;
+
+    @SuppressWarnings("UnusedVariable") // As for the sum's own.
+    int preloaded;
+
+    Stakes(int budgets) {
+      this.byBudget = new double[budgets];
+    }
+  }
 
   private final LiveTerm term;
   private final List<PlannedSubject> subjects;
@@ -69,6 +83,9 @@ final class SumRules {
   /** Whether it is of histograms that have other labels than their edges. */
   private final boolean hasManyHistograms;
 
+  /** By a subject's place, its stakes if they have been found ahead of its turn. */
+  private final @Nullable Stakes[] stakesAhead;
+
   private double demand;
 
   @SuppressWarnings("UnusedVariable") // It keeps preloading reads from being left out.
@@ -77,6 +94,7 @@ final class SumRules {
   SumRules(LiveTerm term, List<PlannedSubject> subjects, MemberSet members, KeyedSummary latest) {
     this.term = term;
     this.subjects = subjects;
+    this.stakesAhead = new Stakes[subjects.size()];
     this.members = members;
     this.latest = latest;
     this.allowance = term.allowance();
@@ -98,30 +116,46 @@ final class SumRules {
     }
   }
 
-  /** Adds its budgets to a market, and the stakes that its subjects have in them. */
+  int subjects() {
+    return subjects.size();
+  }
+
+  /** Does the part of {@link #enter} that changes only some zones, given by their numbers. */
+  void findStakesAhead(IntPredicate zones, RowIndex index) {
+    for (int place = 0; place < subjects.size() && !allowed.isEmpty(); place++) {
+      PlannedSubject subject = subjects.get(place);
+      if (zones.test(subject.zone().zone().number())) {
+        stakesAhead[place] = findStakes(subject, index, new Stakes(allowed.size()));
+      }
+    }
+  }
+
+  /** Adds the budgets that it has found to a market, and its subjects' stakes in them. */
   void enter(Market market, RowIndex index, long nowUs, long beatUs) {
-    findBudgets();
     if (allowed.isEmpty()) {
       return;
     }
     int first = market.addBudgets(allowed.size());
     boolean isRelative = !term.term().hasKeys() && allowance.isRelative();
-    double[] stakes = new double[allowed.size()];
+    Stakes reused = new Stakes(allowed.size());
     for (PlannedSubject subject : subjects) {
       preloaded += subject.preload();
     }
-    for (PlannedSubject subject : subjects) {
-      double size = findStakes(subject, index, stakes);
-      if (size >= 0) {
+    for (int place = 0; place < subjects.size(); place++) {
+      PlannedSubject subject = subjects.get(place);
+      Stakes ahead = stakesAhead[place];
+      stakesAhead[place] = null;
+      Stakes stakes = ahead != null ? ahead : findStakes(subject, index, reused);
+      if (stakes.size >= 0) {
         Buyer buyer = subject.findOrCreateBuyer();
         if (!market.has(buyer)) {
-          buyer.begin(size, nowUs, beatUs);
+          buyer.begin(stakes.size, nowUs, beatUs);
           market.add(buyer, subject.group(), mostSlackOf(subject, buyer, nowUs));
         }
         if (!isRelative) {
           buyer.forbidRelativeSlack();
         }
-        addStakes(buyer, stakes, first, market);
+        addStakes(buyer, stakes.byBudget, first, market);
       }
     }
     double share = bookedShare();
@@ -188,7 +222,8 @@ final class SumRules {
     return watched == null || watched.contains(key);
   }
 
-  private void findBudgets() {
+  /** Comes before {@link #enter}. */
+  void findBudgets() {
     for (int cell = 0; cell < latest.size(); cell++) {
       double half = allowance.widthOf(latest, cell) / 2;
       Key key = budgetKeyOf(latest.key(cell));
@@ -204,18 +239,24 @@ final class SumRules {
     return hasManyHistograms ? HistogramCells.histogramOf(key) : isOfHistogram ? Key.NONE : key;
   }
 
+  private Stakes findStakes(PlannedSubject subject, RowIndex index, Stakes into) {
+    into.size = fillStakes(subject, index, into);
+    return into;
+  }
+
   /**
    * Finds what one unit of a subject's slack takes of each budget. Returns the size of its largest
    * cell that has one, or a negative number if none has.
    */
-  private double findStakes(PlannedSubject subject, RowIndex index, double[] stakes) {
+  private double fillStakes(PlannedSubject subject, RowIndex index, Stakes into) {
+    double[] stakes = into.byBudget;
     Arrays.fill(stakes, 0);
     double size = -1;
     int row = subject.number();
     Rows centres = subject.zoneCentres();
     if (!isOfHistogram && centres.size(row) > stakes.length) {
       // Few of a ranking's cells have budgets.
-      preloaded = centres.preload(row);
+      into.preloaded = centres.preload(row);
       index.index(centres, row);
       for (int budget = 0; budget < stakes.length; budget++) {
         int cell = index.find(centres.keys().find(budgetKeys.get(budget)));

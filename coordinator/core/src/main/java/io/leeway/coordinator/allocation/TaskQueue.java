@@ -29,10 +29,19 @@ final class TaskQueue {
   }
 
   <T> void forEach(List<T> items, int atOnce, Consumer<T> action) {
+    forSome(items, atOnce, some -> attemptEach(some, action));
+  }
+
+  <T> void forSome(List<T> items, int atOnce, Consumer<List<T>> action) {
     for (int from = 0; from < items.size(); from += atOnce) {
       List<T> some = items.subList(from, Math.min(items.size(), from + atOnce));
-      added.add(() -> some.forEach(item -> attempt(() -> action.accept(item))));
+      then(() -> action.accept(some));
     }
+  }
+
+  /** Acts on all the items now, and leaves out any for which that throws. */
+  <T> void attemptEach(List<T> items, Consumer<T> action) {
+    items.forEach(item -> attempt(() -> action.accept(item)));
   }
 
   boolean isEmpty() {
@@ -46,7 +55,7 @@ final class TaskQueue {
     waiting.remove().run();
   }
 
-  private void attempt(Runnable task) {
+  void attempt(Runnable task) {
     try {
       task.run();
     } catch (RuntimeException e) {

@@ -303,6 +303,10 @@ public final class ZonePlan {
     }
   }
 
+  int subjectsToRecharge() {
+    return toRecharge.cardinality();
+  }
+
   private void addTokensOf(LiveTerm term, TokenSet needers) {
     term.queries()
         .mapToInt(it -> tokens.computeIfAbsent(it.standing().owner(), ZonePlan::numberOfToken))
@@ -531,6 +535,11 @@ public final class ZonePlan {
     if (!added.isEmpty()) {
       addedSinceUs = Math.min(addedSinceUs, instantUs);
     }
+  }
+
+  /** Returns about how many subjects {@link #takeChanges} will look at. */
+  int subjectsToSend() {
+    return withNewRules.cardinality() + withNewDemand.cardinality();
   }
 
   /**

@@ -3,6 +3,7 @@ package io.leeway.coordinator.allocation;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.probe.SubjectNumbers;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -25,7 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +53,14 @@ public final class ZonePlans implements SubjectNumbers {
     long latestTimeUs();
 
     Progress progress();
+
+    default Workers workers() {
+      return Workers.NONE;
+    }
   }
+
+  /** Work on a subject takes about as long as on so many cells of a digest. */
+  private static final int CELLS_PER_SUBJECT = 5;
 
   private final TermRegistry registry;
   private final Context context;
@@ -114,17 +124,53 @@ public final class ZonePlans implements SubjectNumbers {
 
   @Override
   public void send() {
-    byZone.values().forEach(this::send);
+    send(List.copyOf(byZone.values()));
   }
 
-  void send(ZonePlan zone) {
-    zone.setUntrusted(context.isUntrusted(zone.zone()));
-    zone.wantAdditionsBy(context.latestTimeUs());
-    Plan plan = zone.takeChanges();
-    if (plan != null) {
-      context.sendToRelay(zone.session(), plan);
-      context.progress().onStep();
+  /** Draws up the changes of some zones side by side. A plan that has been recorded is sent. */
+  void send(List<ZonePlan> some) {
+    long latestUs = context.latestTimeUs();
+    for (ZonePlan zone : some) {
+      zone.setUntrusted(context.isUntrusted(zone.zone()));
+      zone.wantAdditionsBy(latestUs);
     }
+    @Nullable Plan[] plans = new Plan[some.size()];
+    try {
+      forEach(
+          some.size(),
+          some.stream().mapToLong(ZonePlan::subjectsToSend).sum(),
+          index -> plans[index] = some.get(index).takeChanges());
+    } finally {
+      for (int index = 0; index < plans.length; index++) {
+        Plan plan = plans[index];
+        if (plan != null) {
+          context.sendToRelay(some.get(index).session(), plan);
+          context.progress().onStep();
+        }
+      }
+    }
+  }
+
+  /**
+   * Runs so many tasks, side by side if they go through enough subjects in all. No two of them may
+   * change the same zone, and none may change anything else that another reads.
+   */
+  void forEach(int tasks, long subjects, IntConsumer task) {
+    int helpers = context.workers().helpersFor(CELLS_PER_SUBJECT * subjects);
+    if (helpers == 0) {
+      IntStream.range(0, tasks).forEach(task);
+    } else {
+      context
+          .workers()
+          .runAll(
+              IntStream.range(0, tasks).<Runnable>mapToObj(at -> () -> task.accept(at)).toList(),
+              helpers);
+    }
+  }
+
+  /** Returns among how many threads it is worth sharing some work on so many subjects. */
+  int lanesFor(long subjects) {
+    return 1 + context.workers().helpersFor(CELLS_PER_SUBJECT * subjects);
   }
 
   /**
@@ -258,9 +304,9 @@ public final class ZonePlans implements SubjectNumbers {
   private void reassign(ZonePlan zone, Roster roster) {
     Map<LiveTerm, Positions> members =
         membersChangedBetween(zone.zone(), zone.session().zone(), roster);
-    send(zone);
+    send(List.of(zone));
     zone.reassign(members);
-    send(zone);
+    send(List.of(zone));
   }
 
   private static Positions membersOf(LiveTerm term, Zone zone, Roster roster) {

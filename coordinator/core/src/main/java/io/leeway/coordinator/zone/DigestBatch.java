@@ -7,10 +7,13 @@ import io.leeway.link.Stamp;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Progress;
 import io.leeway.protocol.time.WallClock;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.stream.Stream;
 
 /**
  * Holds the digests that come between two polls, so that {@link Workers} can apply them to their
@@ -25,8 +28,8 @@ public final class DigestBatch {
   private final WallClock clock;
   private final Progress progress;
 
-  /** Each list has a digest, and then whatever its link has brought since. */
-  private Map<Link, List<Frame>> held = new LinkedHashMap<>();
+  /** Each queue has a digest, and then whatever its link has brought since. */
+  private Map<Link, Queue<Frame>> held = new LinkedHashMap<>();
 
   public DigestBatch(RelayManager relays, Workers workers, WallClock clock, Progress progress) {
     this.progress = progress;
@@ -37,12 +40,12 @@ public final class DigestBatch {
 
   /** Returns whether it has kept a relay's frame for later. A stamp may overtake any other. */
   public boolean hold(Link link, Frame frame) {
-    List<Frame> frames = held.get(link);
+    Queue<Frame> frames = held.get(link);
     if (frames != null && !(frame instanceof Stamp)) {
       frames.add(frame);
       return true;
     } else if (workers.count() > 0 && frame instanceof Digest) {
-      held.put(link, new ArrayList<>(List.of(frame)));
+      held.put(link, new ArrayDeque<>(List.of(frame)));
       return true;
     }
     return false;
@@ -53,35 +56,41 @@ public final class DigestBatch {
     if (held.isEmpty()) {
       return;
     }
-    List<Map.Entry<Link, List<Frame>>> all = List.copyOf(held.entrySet());
+    Queue<Map.Entry<Link, Queue<Frame>>> waiting = new ArrayDeque<>(held.entrySet());
     held = new LinkedHashMap<>();
     int most = DIGESTS_PER_THREAD * (1 + workers.count());
-    for (int from = 0; from < all.size(); from += most) {
-      release(all.subList(from, Math.min(all.size(), from + most)));
-    }
-  }
-
-  private void release(List<Map.Entry<Link, List<Frame>>> batch) {
-    long[] spentUs = applyFirstDigests(batch);
-    int index = 0;
-    for (Map.Entry<Link, List<Frame>> ofLink : batch) {
-      Link link = ofLink.getKey();
-      long unchargedUs = spentUs[index++];
-      for (Frame frame : ofLink.getValue()) {
-        link.resume(unchargedUs, () -> relays.onFrame(link, frame, clock.read()));
-        unchargedUs = 0;
-        progress.onStep();
+    while (!waiting.isEmpty()) {
+      List<Map.Entry<Link, Queue<Frame>>> wave =
+          Stream.generate(waiting::remove).limit(Math.min(most, waiting.size())).toList();
+      long[] spentUs = applyNextDigests(wave);
+      for (int index = 0; index < wave.size(); index++) {
+        Map.Entry<Link, Queue<Frame>> ofLink = wave.get(index);
+        handleUntilAnotherDigest(ofLink.getKey(), ofLink.getValue(), spentUs[index]);
+        if (!ofLink.getValue().isEmpty()) {
+          waiting.add(ofLink);
+        }
       }
     }
   }
 
+  private void handleUntilAnotherDigest(Link link, Queue<Frame> frames, long spentUs) {
+    long unchargedUs = spentUs;
+    do {
+      Frame frame = frames.remove();
+      link.resume(unchargedUs, () -> relays.onFrame(link, frame, clock.read()));
+      unchargedUs = 0;
+      progress.onStep();
+    } while (!frames.isEmpty() && !(frames.peek() instanceof Digest));
+  }
+
   /** A zone has one session and a session has one link, so no two tasks share a zone. */
-  private long[] applyFirstDigests(List<Map.Entry<Link, List<Frame>>> batch) {
+  private long[] applyNextDigests(List<Map.Entry<Link, Queue<Frame>>> wave) {
     long nowUs = clock.read().monotonicUs();
     List<Runnable> tasks = new ArrayList<>();
     long steps = 0;
-    for (Map.Entry<Link, List<Frame>> ofLink : batch) {
-      EarlyRead read = relays.readEarly(ofLink.getKey(), (Digest) ofLink.getValue().get(0), nowUs);
+    for (Map.Entry<Link, Queue<Frame>> ofLink : wave) {
+      EarlyRead read =
+          relays.readEarly(ofLink.getKey(), (Digest) ofLink.getValue().element(), nowUs);
       tasks.add(read == null ? () -> {} : read);
       steps += read == null ? 0 : read.expectedSteps();
     }

@@ -99,6 +99,7 @@ public final class OwnedZone {
 
   private @Nullable EarlyRead earlyRead;
   private long stepsOfFirstDigest;
+  private long stepsOfLaterDigest;
   private long assignedAtUs;
   private long soughtAtBeatUs;
   private long agentsFoundAtUs = Long.MIN_VALUE / 2;
@@ -319,7 +320,8 @@ public final class OwnedZone {
 
   /** Returns the task that does the costly part of the next {@link #read}, of the same digest. */
   EarlyRead readEarly(RelaySession session, Digest digest, long nowUs) {
-    earlyRead = new EarlyRead(session, stepsOfFirstDigest, () -> apply(session, digest, nowUs));
+    long steps = digest.first() ? stepsOfFirstDigest : stepsOfLaterDigest;
+    earlyRead = new EarlyRead(session, steps, () -> apply(session, digest, nowUs));
     return earlyRead;
   }
 
@@ -331,6 +333,7 @@ public final class OwnedZone {
     long steps = session.steps() - stepsBefore;
     digestBudget.take(steps, nowUs);
     stepsOfFirstDigest = digest.first() ? steps : stepsOfFirstDigest;
+    stepsOfLaterDigest = digest.first() ? stepsOfLaterDigest : steps;
     return claims;
   }
 

@@ -11,7 +11,9 @@ import io.leeway.coordinator.terms.TermStatistics;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.simulation.world.CoordinatorHost;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -46,6 +48,10 @@ class ThreadIsolationTest {
   /** Runs each task alone, and notes what it writes that another task could reach. */
   private static final class WatchedWorkers implements Workers {
     final Set<String> races = new TreeSet<>();
+
+    /** By session, the task of the present batch that has written to its zone. */
+    final Map<Object, Runnable> writers = new IdentityHashMap<>();
+
     List<Object> roots = List.of();
     Consumer<ObjectGraph> plantedWrite = all -> {};
     int objectsWritten;
@@ -63,6 +69,7 @@ class ThreadIsolationTest {
 
     @Override
     public long[] runAll(List<Runnable> tasks, int helpers) {
+      writers.clear();
       tasks.forEach(roots.isEmpty() ? Runnable::run : this::watch);
       return new long[tasks.size()];
     }
@@ -70,14 +77,8 @@ class ThreadIsolationTest {
     private void watch(Runnable task) {
       ObjectGraph instances = new ObjectGraph(roots, object -> false);
       ObjectGraph statics = new ObjectGraph(instances.classes(), object -> false);
-      List<Object> ofTask =
-          new ObjectGraph(List.of(task), next -> !(next instanceof RelaySession))
-              .all(RelaySession.class::isInstance);
-      List<ObjectGraph> ofOthers =
-          instances.all(RelaySession.class::isInstance).stream()
-              .filter(session -> !ofTask.contains(session))
-              .map(WatchedWorkers::ownedBy)
-              .toList();
+      Map<Object, ObjectGraph> zones = new IdentityHashMap<>();
+      instances.all(RelaySession.class::isInstance).forEach(one -> zones.put(one, ownedBy(one)));
 
       List<Object> ofLane =
           new ObjectGraph(List.of(task), next -> !(next instanceof Summariser))
@@ -90,15 +91,26 @@ class ThreadIsolationTest {
       for (Object written : instances.changed()) {
         objectsWritten++;
         if (ofLane.isEmpty()) {
-          ofOthers.stream()
-              .filter(other -> other.has(written))
-              .forEach(other -> races.add(other.pathTo(written)));
+          noteWrite(task, written, zones);
         } else if (!ownedByLane.has(written) && !instances.pathTo(written).matches(FOR_LANES)) {
           races.add(instances.pathTo(written));
         }
       }
       statics.changed().forEach(written -> races.add(statics.pathTo(written)));
       races.remove(HARMLESS);
+    }
+
+    /** An object may be of only one zone, and a zone of only one task. */
+    private void noteWrite(Runnable task, Object written, Map<Object, ObjectGraph> zones) {
+      long reaching = zones.values().stream().filter(zone -> zone.has(written)).count();
+      zones.forEach(
+          (session, zone) -> {
+            if (zone.has(written)
+                && (reaching > 1
+                    || !writers.computeIfAbsent(session, first -> task).equals(task))) {
+              races.add(zone.pathTo(written));
+            }
+          });
     }
 
     private static ObjectGraph ownedBy(Object root) {
