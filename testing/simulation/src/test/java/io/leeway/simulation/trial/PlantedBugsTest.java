@@ -343,6 +343,10 @@ layout.apply(
             "return range.lo() <= range.hi() ? range : Range.ALL;",
             "return range.isOpen() ? range : Range.exactly(range.lo());")),
 
+    A_RANKED_KEY_IS_TAKEN_TO_BE_UNDER_ITS_ZONES_CEILINGS(
+        "TrueSeries.*",
+        new Patch("model.keyed.Totals", "double excess = excesses.of(key);", "double excess = 0;")),
+
     A_TALLY_LEAVES_OUT_A_MEMBER(
         "Containment",
         new Patch(
