@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import org.jspecify.annotations.Nullable;
+
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Digest;
@@ -280,6 +282,11 @@ public final class RelaySession {
   /** Returns a negative number if the relay's latest digest knew no such subject. */
   public int numberOf(Subject subject) {
     return layout.numberOf(subject);
+  }
+
+  /** Returns the subject with a number if the relay leaves it out of its digests, or else null. */
+  @Nullable Subject pausedSubject(int number) {
+    return number >= 0 && layout.isPaused(number) ? layout.subject(number) : null;
   }
 
   private void check(Digest digest) {

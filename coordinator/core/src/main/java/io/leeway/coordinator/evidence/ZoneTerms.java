@@ -83,16 +83,34 @@ final class ZoneTerms {
   }
 
   /** Returns the number of a term's tally in some evidence, or -1 if it has none. */
+  @SuppressWarnings("ReferenceEquality") // An equal subject is only searched for.
   int findTally(int entry, ZoneEvidence evidence) {
     if (!evidence.has(tallyNumbers[entry], subjects[entry])) {
-      int number = evidence.numberOf(subjects[entry]);
+      RelaySession session = evidence.relaySession();
+      boolean isKnownToLack =
+          evidence.tallies().subject(tallyNumbers[entry]) == null
+              && session.pausedSubject(tallyNumbers[entry]) == subjects[entry];
+      int number = isKnownToLack ? -1 : evidence.numberOf(subjects[entry]);
       if (number < 0) {
+        if (!isKnownToLack) {
+          followIfPaused(entry, session);
+        }
         return -1;
       }
       tallyNumbers[entry] = number;
       subjects[entry] = evidence.subject(number);
     }
     return tallyNumbers[entry];
+  }
+
+  /** A paused subject may never have had a tally, and must not be searched for at every beat. */
+  private void followIfPaused(int entry, RelaySession session) {
+    int number = session.numberOf(subjects[entry]);
+    Subject paused = session.pausedSubject(number);
+    if (paused != null) {
+      tallyNumbers[entry] = number;
+      subjects[entry] = paused;
+    }
   }
 
   private void keepUnchanged(TermIndex<?> index, BitSet changed) {
