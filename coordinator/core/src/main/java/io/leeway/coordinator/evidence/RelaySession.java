@@ -1,7 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import org.jspecify.annotations.Nullable;
-
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Digest;
@@ -29,6 +27,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's copy of what a relay has passed on in one session. It starts empty, so a new

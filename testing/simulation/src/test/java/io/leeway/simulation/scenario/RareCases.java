@@ -12,13 +12,46 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.RetirementLimits;
+import io.leeway.simulation.invariant.Violation;
 import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.SourceHost;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Scripts of what few random trials have. Each catches a planted bug whatever the seeds do. */
 public final class RareCases {
   private RareCases() {}
+
+  /** The keys that a ranking watches all fall at once, below one that has stayed in its filters. */
+  public static final class FallenLeaders implements Runnable {
+    @Override
+    public void run() {
+      ExporterFleet fleet = new ExporterFleet(3);
+      List<SourceHost> servers =
+          IntStream.range(0, 3).mapToObj(n -> fleet.addServer("s" + n, "site" + n)).toList();
+      Map<String, Double> bytes =
+          new HashMap<>(Map.of("a", 1_000.0, "b", 900.0, "c", 800.0, "steady", 500.0, "e", 1.0));
+      servers.forEach(server -> fleet.show(server, "bytes", "customer", bytes));
+      fleet.runBeats(5);
+      fleet.put("top", "topk(1, sum by (customer) (bytes)) within 2%");
+      fleet.runBeats(8);
+
+      bytes.putAll(Map.of("a", 400.0, "b", 300.0, "c", 250.0));
+      servers.forEach(server -> fleet.show(server, "bytes", "customer", bytes));
+      List<Answer> answers = fleet.answers("top", 3);
+
+      for (Answer answer : answers) {
+        if (answer.status() == Status.BOUNDED
+            && answer.result().ranking().stream().anyMatch(leader -> leader.range().hi() < 1_500)) {
+          throw new Violation(this, "a key leads with less than the steady one has: " + answer);
+        }
+      }
+      assertThat(answers).last().extracting(Answer::status).isEqualTo(Status.BOUNDED);
+    }
+  }
 
   /** A value is high for three beats at a time, and unknown for longer than a wait in between. */
   public static final class RareSamples implements Runnable {

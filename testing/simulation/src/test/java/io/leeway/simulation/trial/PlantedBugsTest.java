@@ -344,7 +344,7 @@ layout.apply(
             "return range.isOpen() ? range : Range.exactly(range.lo());")),
 
     A_RANKED_KEY_IS_TAKEN_TO_BE_UNDER_ITS_ZONES_CEILINGS(
-        "TrueSeries.*",
+        "FallenLeaders",
         new Patch("model.keyed.Totals", "double excess = excesses.of(key);", "double excess = 0;")),
 
     A_TALLY_LEAVES_OUT_A_MEMBER(
@@ -769,6 +769,9 @@ reports[source] = said = new SourceReport(
                   Bug.A_VALUE_HEARD_ABOVE_ITS_LIMIT_IS_ASSUMED_BELOW_IT_ONCE_MISSING,
                   new RareCases.DeathAboveALimit()),
               entry(Bug.A_KEYS_NAME_OUTLASTS_ITS_SESSIONS_DICTIONARY, new RenewedKeys()),
+              entry(
+                  Bug.A_RANKED_KEY_IS_TAKEN_TO_BE_UNDER_ITS_ZONES_CEILINGS,
+                  new RareCases.FallenLeaders()),
               entry(Bug.A_SUM_WITH_A_HUGE_VALUE_IS_CLOSED, new RareCases.OverflowingSum()),
               entry(
                   Bug.RETIREMENTS_ARE_LIMITED_ONLY_AT_A_TIME,
