@@ -65,6 +65,8 @@ A report may be lost, so it cannot be steps from the last one.
 | Rounding to 10 bits | Sources sent 12.2% in a prototype, but no bound under 0.4% could be met. |
 | **Three bytes for a value with a width (`PackedCells`), and a lone value without its count, key and grid** | Fragments fell from 6.75 to 0.55% of streaming, and sources send 11.8% against 14.9. A value is rounded as before, or by a 32nd of its width. |
 
+The room that this frees lets 100 lone values be exact on a busy server, where 16 were. The others have 21 bits, which kept sums of 10^11 bytes too wide in two simulated overloads.
+
 ## Relays' time
 
 To time a relay alone, we recorded every event of a replay's relays, and played them back to 30 copies in one thread, so that each found cold caches. The machine was crowded, and equal runs differed by 10%.

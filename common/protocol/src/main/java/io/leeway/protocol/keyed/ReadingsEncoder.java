@@ -24,8 +24,11 @@ public final class ReadingsEncoder {
   /** Up to this many values fit one datagram at the finest precision. */
   private static final int FEW_VALUES = 100;
 
-  /** So many expressions with one value are exact among many values, for about 4 bytes each. */
-  private static final int FEW_SINGLE_VALUES = 16;
+  /**
+   * So many expressions with one value are exact among many values. Each takes 4 bytes more, unless
+   * it has a width.
+   */
+  private static final int FEW_SINGLE_VALUES = 100;
 
   /** For an expression with one value, among many values. It takes one more byte. */
   private static final int SINGLE_VALUE_BITS = RowCodec.COARSEST_BITS + 7;

@@ -106,6 +106,22 @@ class ReadingsCodecTest {
   }
 
   @Example
+  void aHundredLoneValuesAreExactAmongManyOthers() {
+    Random random = new Random(1);
+    Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
+    for (long id = 0; id < 100; id++) {
+      double value = 1e11 * random.nextDouble();
+      readings.put(id, ExpressionReading.of(List.of(KeyedValue.of(Key.NONE, value, value))));
+    }
+    Map<Long, ExpressionReading> all = new LinkedHashMap<>(readings);
+    all.put(100L, series("customer-", 200, random));
+    EncodedReadings encoded = new ReadingsEncoder().encode(all);
+
+    assertThat(Decoded.of(requireNonNull(new ReadingsDecoder().accept(encoded))))
+        .containsAllEntriesOf(readings);
+  }
+
+  @Example
   void anExplosionOfLabelsCostsOnlyItsOwnExpression() {
     Random random = new Random(1);
     Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
