@@ -33,6 +33,9 @@ final class DerivedRosters {
 
     /** Returns whether a claim's run has since ended, or its id has enrolled in another zone. */
     boolean rulesOut(RunClaim claim, int zone);
+
+    /** Returns whether these records are of this version of a zone. */
+    boolean describe(Zone zone);
   }
 
   private static final int KEPT = 8;
@@ -109,11 +112,15 @@ final class DerivedRosters {
       return recorded;
     }
     List<Zone> zones = new ArrayList<>();
-    Set<String> joined = new HashSet<>();
+    Set<String> placed = new HashSet<>();
+    // The records rule out only those that are in another zone now, and not at the instant.
+    recorded.zones().stream()
+        .filter(zone -> !amendments.isEmpty() && !records.describe(zone))
+        .forEach(zone -> zone.members().forEach(member -> placed.add(member.id())));
     WireWriter content = new WireWriter().unsigned(recorded.version());
     for (Zone zone : recorded.zones()) {
       Amendment amendment = amendments.getOrDefault(zone.number(), Amendment.NONE);
-      Zone derived = derive(zone, instantUs, amendment, joined, records);
+      Zone derived = derive(zone, instantUs, amendment, placed, records);
       if (derived != zone) {
         zones.add(derived);
         content.fixed64(derived.version());
@@ -132,10 +139,10 @@ final class DerivedRosters {
   /**
    * Returns one zone as it is at an instant.
    *
-   * @param joined the ids that have joined earlier zones, to which this one's are added
+   * @param placed ids that may not join, to which those that do are added
    */
   private Zone derive(
-      Zone zone, long instantUs, Amendment amendment, Set<String> joined, Records records) {
+      Zone zone, long instantUs, Amendment amendment, Set<String> placed, Records records) {
     if (amendment.isEmpty() && zone.maintenance().isEmpty()) {
       return zone;
     }
@@ -158,7 +165,7 @@ final class DerivedRosters {
       String id = seat.member().id();
       if (zone.positionOf(id) < 0
           && !records.rulesOut(seat.claim(), zone.number())
-          && joined.add(id)) {
+          && placed.add(id)) {
         seat.fingerprint().write(content.unsigned(seat.slot()));
         if (zone.occupant(seat.slot()) != null
             || seated.putIfAbsent(seat.slot(), seat.member()) != null) {

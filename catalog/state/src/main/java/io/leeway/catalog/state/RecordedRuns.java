@@ -60,6 +60,12 @@ public final class RecordedRuns {
             Zone home = rosters.zoneOf(claim.member().id());
             return (home != null && home.number() != zone) || hasEnded(claim);
           }
+
+          @Override
+          public boolean describe(Zone zone) {
+            Zone latest = rosters.latest().zone(zone.number());
+            return latest != null && latest.version() == zone.version();
+          }
         });
   }
 

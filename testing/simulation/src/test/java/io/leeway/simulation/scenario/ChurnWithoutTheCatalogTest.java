@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.roster.Member;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -19,6 +21,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,6 +142,23 @@ class ChurnWithoutTheCatalogTest {
     scene.submit(new Command.Retire(List.of("a3")));
     scene.run(2 * BEAT_US);
     assertBoundedOver(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void aNewServerThatTheInventoryListsElsewhereABeatBeforeItsRecordCountsOnce(int sixths) {
+    Runnable restore = beginOutage();
+    scene.startRun("a3", "a", 1);
+    scene.run(3 * BEAT_US + sixths * BEAT_US / 6);
+
+    restore.run();
+    Member expected = Member.unheard("a3", new TreeMap<>(Map.of("site", "b")));
+    scene.submit(new FleetChange.Expect(List.of(expected)));
+    assertThat(answersTo("all", scene.run(4 * BEAT_US)))
+        .filteredOn(answer -> answer.status() != Status.UNAVAILABLE)
+        .isNotEmpty()
+        .allMatch(answer -> answer.members() == 9);
+    assertBoundedOver(9);
   }
 
   @ParameterizedTest
