@@ -14,9 +14,9 @@ final class Troubles {
   /** Each is shown for so many minutes after it last happened. */
   enum Kind {
     NO_DISK(1, "keeps no history: %s"),
-    FAILED(5, "is losing history, since its disk fails: %s"),
-    SLOW(5, "is losing history, since its disk is too slow%s"),
-    BEHIND(5, "is losing history, since it has no time to record it%s"),
+    FAILED(5, "has lately lost history, since its disk failed: %s"),
+    SLOW(5, "has lately lost history, since its disk was too slow%s"),
+    BEHIND(5, "has lately lost history, since it had no time to record it%s"),
     BUG(60, "has lost history to a bug, which you should please report: %s"),
     FULL(60, "drops history early, since %s"),
     DAMAGED(60, "has lost history, since %s is damaged or of another version"),
