@@ -71,5 +71,28 @@ This gives one timeline 65 minutes of made-up answers to all 6,000 queries, and 
 | beats, minutes, hours and transitions | 1.7, 2.0, 1.4 and 0.5 GB |
 | copies to the peer | 320 bytes a second, in at most one message and its reply every 2 s besides the hours |
 
+On real answers it is more. With 60,000 living servers of series on 17 machines, at `fe423095f`, the timeline's threads took 0.040 to 0.045 cores on each of four coordinators,
+by the kernel's count over the last 170 s. They shared the queries, and were overloaded for much of it. A third of the recording went on transitions. No run was long enough to show the disk's real size.
+
 Streaming 60,000 servers is 300,000 messages a second, so the copies are under 0.001% of it. The thread that answers does nothing new: it already handed each batch to the API's loop.
 
+
+Reads were timed on three real coordinators, of which one held the folder that `TimelineLoad FOLDER month` makes: 35 days of hours for all 6,000 queries. They shared three cores
+of a machine with a load of about 60. These are the medians of two runs, mostly of 5 to 21 requests, through a coordinator that had to ask the holder.
+
+| read | ms |
+| --- | --- |
+| `query_range`, 30 days of 20 groups, by the hour | 77, 98 |
+| the same by the half hour, which is 28,800 values | 158, 80 |
+| that, with the tables dropped from the page cache | 105, 108 |
+| that, through `promtool` | 171, 173 |
+| `query_range`, 5 minutes of one series | 13, 15 |
+| `query`, one series now | 7, 7 |
+| `query`, 23,000 series ten days ago | 506, 435 |
+| `/history`, 35 days of one group by the hour | 40, 50 |
+| that, through the Python client | 45, 54 |
+| that, through `leeway history`. `leeway query list` took as long | 1,540, 1,680 |
+| `/v1/transitions`, one query and all | 10, 12 and 68, 75 |
+
+**The first graph after a start misses the 200 ms,** at 365 and 337, and the slowest later one took 227. A faster way to spell numbers came between the runs, and its gain is lost in the noise.
+A frozen peer cost the first read 4 s and each later one 0.5 s. A disk that hung cost the first four reads 3 s, and then nothing. With a hung disk a read of the present took 8 ms, and with a hung or a full one the answer was bounded.
