@@ -47,7 +47,7 @@ totals are left out, or a reboot that mended some errors would hold their page f
 
 A leaf with pushed series keeps a copy of their values. The second evaluation runs only while a series is in doubt, or when a coordinator asks. Neither has been timed.
 
-After a restart, any sender of the same metric passes for the dead one. A group that borrows series from servers without its label is not asked.
+After a restart, any sender of the same metric passes for the dead one.
 
 ## A successor on another server
 

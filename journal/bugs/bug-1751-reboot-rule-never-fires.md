@@ -17,6 +17,15 @@ A checkpoint now also [outlasts a clean reboot](../windows-across-a-loss.md), an
 
 **What was rejected.** Having `apply` write the rule that works in its place. That pages for every new server, which Prometheus does not. A recent boot time alone would need no file, but would page for a new server whose agent is restarted.
 
+**Fixes that were weighed for the rest.** None was built.
+
+| fix | why not yet |
+| --- | --- |
+| The relay keeps each agent's boot times, and gives them to its next run. | It would serve an agent with no `state_dir`, but not through a loss of power to its site, which takes the relays too. The packages set `state_dir`. |
+| The relay compares the boot time with when it last heard the earlier run. | The same, and it trusts the host's wall clock just after a boot. |
+| Keep the last value of every metric on disk, as is done for boot times. | It would give other rules a lower limit after a loss of power. Nothing says which metrics matter, so it would write each window's series every 30 s. |
+| Report a lower limit inside an aggregate. | The server would no longer be missing, so [no tolerance could cover it](../windows-across-a-loss.md#a-limit-on-one-side). |
+
 **Test.** `reboot.test`, `BootTimesFileTest`, `WindowsAcrossRestartsTest`, and `QueryScriptsTest.theUsualRuleForARebootFires`, which is expected to fail.
 
 **Cost.** Such a rule is also unknown for one window after a restart of an agent. After a reboot the count has no useful upper end, so a page's `$value` means nothing.

@@ -4,6 +4,16 @@
 
 [Profiles](../profiles.md) replaced the watches, so dead and slow servers count, and a reader needs no new apply. `RecordedNamesTest.aNameThatIsReadJustBeforeABeatStopsItsReaderAtThatBeat` is expected to fail. The rest of this entry tells of the earlier fix.
 
+**Fixes that were weighed for the rest.** None was built, and no other is known.
+
+| fix | why not |
+| --- | --- |
+| Every reader waits for every zone, whose partials mark a new name. | That is what the watches did. A rule for one site then fails with any other, and it still misses a server whose report is late. |
+| An agent withholds a new metric until the catalog has its name. | No new metric could be queried during an outage of the catalog, and a direct query would be the one that is short. |
+| Every reader always uses its fallback. | It was tried: see "What failed" below. |
+
+The reader is at most one beat behind, as it would be if the page had been read a second later.
+
 Found by an independent test of the operator's tools.
 
 **How it showed.** A sum of 960 was bounded at 10.

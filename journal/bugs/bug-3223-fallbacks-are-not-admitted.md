@@ -9,4 +9,7 @@ The test writes to the catalog directly. That admission would accept them is fro
 
 **Options.** Admission could charge each reader the dearer of its two forms, which would refuse rules in every fleet for the sake of a rare one. Or only the servers that cannot list their names could be asked the fallback.
 
+An agent with too many names could also list its largest families by their prefixes, so that few readers would change. But it would then count as a holder of every name with such a prefix, and its maintenance would excuse their `absent`.
+That trades an unanswered query, which says so, for a lost page. None of the three was built.
+
 **Test.** `ManyNamesTest.readersThatWereAdmittedAreAnsweredByTheirFallbacksToo`, which is expected to fail.

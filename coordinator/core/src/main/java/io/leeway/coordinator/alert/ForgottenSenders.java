@@ -193,24 +193,28 @@ final class ForgottenSenders {
               .filter(server -> !row.excused().contains(server))
               .forEach(server -> suspects.merge(server, blindAtUs, Math::max));
     }
-    Replayer replayer = evidence == null || suspects.isEmpty() ? null : Replayer.of(evidence);
+    List<List<Witnesses>> terms =
+        evidence == null || suspects.isEmpty() ? List.of() : evidence.witnessesWithLenders();
     SortedSet<String> holding = new TreeSet<>();
-    if (evidence == null || replayer == null) {
+    if (evidence == null || terms.isEmpty()) {
       return new Hold(false, holding);
     }
+    List<Witnesses> own = terms.stream().map(all -> all.get(0)).toList();
+    Replayer replayer = new Replayer(evidence.query(), own, evidence.picks());
     boolean isAwaited = false;
     boolean areUnknown = false;
     List<Map<String, Witnesses.Given>> added = new ArrayList<>();
-    for (Witnesses term : replayer.terms()) {
+    for (List<Witnesses> witnesses : terms) {
       Set<String> missing = evidence.terms().get(added.size()).missingMembers().sources();
       Map<String, Witnesses.Given> ofTerm = new TreeMap<>();
       added.add(ofTerm);
       for (String server : suspects.keySet()) {
         Zone zone = catalog.rosters().homeOf(server);
-        Member member = zone == null ? null : memberOf(term, zone.number(), server);
-        if (zone == null || member == null) {
+        Witnesses term = zone == null ? null : witnessesOf(witnesses, zone.number(), server);
+        if (zone == null || term == null) {
           continue;
         }
+        Member member = requireNonNull(memberOf(term, zone.number(), server));
         List<ForgottenValues> told = new ArrayList<>();
         for (Witnesses.Topic topic : term.topicsOf(member)) {
           if (topic.gauge().isEmpty()) {
@@ -273,7 +277,7 @@ final class ForgottenSenders {
           evidence.query().expression().terms().stream()
               .flatMap(term -> term.expression().metrics().stream())
               .toList();
-      pushed = PushedServers.among(evidence.witnesses(), metrics, catalog.profiles(), MAX_LISTED);
+      pushed = PushedServers.among(evidence.witnessesWithLenders().stream().flatMap(List::stream).toList(), metrics, catalog.profiles(), MAX_LISTED);
     }
     return pushed;
   }
@@ -336,6 +340,10 @@ final class ForgottenSenders {
         .entrySet()
         .removeIf(it -> it.getValue() < row.sinceUs() || row.excused().contains(it.getKey()));
     return suspects;
+  }
+
+  private static @Nullable Witnesses witnessesOf(List<Witnesses> some, int zone, String server) {
+    return some.stream().filter(it -> memberOf(it, zone, server) != null).findAny().orElse(null);
   }
 
   static @Nullable Member memberOf(Witnesses term, int zone, String server) {

@@ -73,7 +73,7 @@ final class Successors {
     turns.put(hold, new Turn(beatUs + waitUs, waitUs));
     SenderCensus.Scope scope =
         new SenderCensus.Scope(group, passingLabels, SenderCensus.Task.COUNT);
-    for (Witnesses term : evidence.witnesses()) {
+    for (Witnesses term : evidence.witnessesWithLenders().stream().flatMap(List::stream).toList()) {
       Member holder = ForgottenSenders.memberOf(term, zone.number(), server);
       if (holder != null) {
         searches.add(new SuccessorSearch(agents, term, holder, zone.number(), scope, row, beatUs));

@@ -91,6 +91,7 @@ public final class Silence {
 
   private final Map<Term, Pick> picks;
   private final Supplier<List<Witnesses>> witnesses;
+  private final Supplier<List<List<Witnesses>>> withLenders;
   private final Map<Excused, Outcome> outcomes = new HashMap<>(0);
 
   /**
@@ -98,14 +99,17 @@ public final class Silence {
    *
    * @param picks those of the terms for which the relay is asked a shared question
    * @param witnesses by term, or none if the group borrows series
+   * @param withLenders by term, its own witnesses and then those that lend it series
    */
   public Silence(
       Query query,
       List<TermResult> terms,
       Supplier<List<List<Origin>>> origins,
       Map<Term, Pick> picks,
-      Supplier<List<Witnesses>> witnesses) {
+      Supplier<List<Witnesses>> witnesses,
+      Supplier<List<List<Witnesses>>> withLenders) {
     this.witnesses = witnesses;
+    this.withLenders = withLenders;
     this.picks = picks;
     this.origins = origins;
     this.query = query;
@@ -136,7 +140,8 @@ public final class Silence {
         terms,
         () -> IntStream.range(0, terms.size()).mapToObj(own).map(List::of).toList(),
         picks,
-        witnesses);
+        witnesses,
+        () -> witnesses.get().stream().map(List::of).toList());
   }
 
   /** Returns those of some missing members that have let their leases run out, by id. */
@@ -235,6 +240,11 @@ public final class Silence {
   /** Returns them by term, or none if the group's own agents cannot tell all that it takes. */
   public List<Witnesses> witnesses() {
     return witnesses.get();
+  }
+
+  /** Returns, by term, the group's own witnesses and then those that lend it series. */
+  public List<List<Witnesses>> witnessesWithLenders() {
+    return withLenders.get();
   }
 
   /** Returns whether a condition holds, by the labels of a group's series. */

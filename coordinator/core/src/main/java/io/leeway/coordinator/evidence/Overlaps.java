@@ -1,5 +1,8 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.roster.Roster;
+import io.leeway.coordinator.answer.Witnesses;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.LastReported;
@@ -138,6 +141,29 @@ final class Overlaps {
       byTerm.add(origins);
     }
     return byTerm;
+  }
+
+  /**
+   * Returns, for each of a group's terms, its own members and then those of each lender. There are
+   * none if the values of one server cannot simply be added to a term's.
+   */
+  Supplier<List<List<Witnesses>>> witnessesOf(Group group, List<Group> lenders, Roster roster) {
+    List<List<Supplier<Witnesses>>> byTerm = new ArrayList<>();
+    for (int index = 0; index < group.terms().size(); index++) {
+      ResolvedTerm own = group.terms().get(index);
+      if (isMeanOfGauge(group, index) || own.question().combination().keepsServersApart()) {
+        return List::of;
+      }
+      List<Supplier<Witnesses>> ofTerm = new ArrayList<>(List.of(() -> own.witnessesIn(roster)));
+      for (Group lender : lenders) {
+        ResolvedTerm lent = lender.terms().get(index);
+        UnaryOperator<KeyedSummary> share =
+            shareOf(owners, lent.term(), lender.labels(), group.labels(), own.term().keys());
+        ofTerm.add(() -> new LentWitnesses(lent.witnessesIn(roster), share));
+      }
+      byTerm.add(ofTerm);
+    }
+    return () -> byTerm.stream().map(all -> all.stream().map(Supplier::get).toList()).toList();
   }
 
   private List<Origin> originsIn(

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page stays open when the sender at fault dies, and its agent then forgets it. */
 class PagesOutlastSendersTest {
@@ -173,13 +173,57 @@ class PagesOutlastSendersTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3080: a group that borrows series has no agents of its own to ask")
   void aPageOfAGroupThatBorrowsSeriesOutlastsItsSender() {
     SourceHost labelled = fleet.addServer("labelled", "ams", config -> config.label("queue", "a"));
     fleet.show(labelled, "depth", "shard", Map.of("0", 5.0));
     pageFor("sum by (queue) (depth) > 100");
     die("a");
     run(10);
+    assertThat(pages()).hasSize(1);
+
+    pushed.put("a", 5.0);
+    run(6);
+    assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  void aSenderThatWasWellOrOfAnotherGroupHoldsNoPageOfAGroupThatBorrowsSeries() {
+    SourceHost labelled = fleet.addServer("labelled", "ams", config -> config.label("queue", "a"));
+    fleet.show(labelled, "depth", "shard", Map.of("0", 500.0));
+    pushed.put("b", 500.0);
+    fleet.put("q", "sum by (queue) (depth) > 100");
+    run(8);
+    pushed.remove("b");
+    die("a");
+    fleet.show(labelled, "depth", "shard", Map.of("0", 5.0));
+    run(6);
+
+    assertThat(pages()).extracting(page -> page.group().get("queue")).containsExactly("b");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3080: after a missed beat, only the first 2,000 pushed members are asked")
+  void aPageThatNamesNobodyOutlastsAnUnseenSilenceAmongThousandsOfSenders() {
+    for (int number = 0; number < 2_000; number++) {
+      SourceHost server = fleet.addServer("b" + number, "fra");
+      Feed lasting = server.source().series().addFeed(FeedConfig.of(Duration.ofHours(1)));
+      lasting.takeFromSenders("");
+      lasting.publish(new Scrape.Builder(any -> true).add("depth", Labels.NONE, 5).build(), 0);
+    }
+    run(4);
+    feedsOfOthers.add(0, newFeedOf(fleet.addServer("last", "fra")));
+    feedsOfOthers.remove(1).close();
+    pushedByOther.add(Labels.of("queue", "z"));
+    run(4);
+    fleet.put("q", "sum by (queue) (depth{queue='z'}) > 1");
+    fleet.show(other, "depth", "queue", Map.of("z", 0.0));
+    run(4);
+    fleet.world.coordinators().forEach(CoordinatorHost::kill);
+    feedsOfOthers.get(0).noteForgotten(Set.of("depth"), 1, Long.MIN_VALUE);
+    pushedByOther.set(0, Labels.of("queue", "y"));
+    run(2);
+    fleet.world.coordinators().forEach(CoordinatorHost::start);
+    run(12);
 
     assertThat(pages()).hasSize(1);
   }
