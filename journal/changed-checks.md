@@ -365,6 +365,7 @@ A second reader has accepted these.
 | `UnreadInputsTest.anUnreadInputOfAnotherJobOnAnotherServerCostsNothing` (3100) | Its unread feed now has a `Claim`, as a daemon's has. What it asserts is the same. |
 | `PagesOutlastSendersTest.aNewerSeriesOnAnotherServerSucceedsTheSender` (3241) | The newer series is pushed, as a sender's is. It was on an exporter's page, and such a series on another server still succeeds nobody. |
 | `HostileDigestTest.aRowThatListsMoreThanAnyCombinerWouldIsRefusedInADigestAndInAPartial` (3060) | Its row of 1 MB in 1,000 keys is now within the limit. It tries rows just over each of the two limits instead. |
+| `StatsdSeriesTest.aLaterRunAwaitsTheGaugesOfAnEarlierOneButNotItsCounters` (3080) | The reply is still unknown, and must now have the lost sender's labels too. |
 | The planted bug `AN_UNLISTED_SERIES_WAITS_FROM_WHEN_ITS_ALERT_WAS_PUT` | It patches the same assignment, whose text has changed. |
 ## With the values of labels in profiles
 

@@ -388,7 +388,10 @@ class StatsdSeriesTest {
         metric -> next.probe.store.readForgotten(SeriesSelector.of(metric), probe.nowUs);
 
     next.keepSending(600, SeriesSelector.of("depth"));
-    assertThat(told.apply("depth")).isEqualTo(ForgottenValues.UNKNOWN);
+    assertThat(told.apply("depth"))
+        .isEqualTo(
+            ForgottenValues.ofLostSenders(
+                List.of(Key.of("instance", "s1"), Key.of("site", "ams"))));
     assertThat(told.apply("errors")).isEqualTo(ForgottenValues.NONE);
     next.keepSending(1, SeriesSelector.of("depth"), "depth:1|g");
     assertThat(told.apply("depth")).isEqualTo(ForgottenValues.NONE);

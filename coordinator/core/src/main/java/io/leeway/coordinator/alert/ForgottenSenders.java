@@ -277,7 +277,12 @@ final class ForgottenSenders {
           evidence.query().expression().terms().stream()
               .flatMap(term -> term.expression().metrics().stream())
               .toList();
-      pushed = PushedServers.among(evidence.witnessesWithLenders().stream().flatMap(List::stream).toList(), metrics, catalog.profiles(), MAX_LISTED);
+      pushed =
+          PushedServers.among(
+              evidence.witnessesWithLenders().stream().flatMap(List::stream).toList(),
+              metrics,
+              catalog.profiles(),
+              MAX_LISTED);
     }
     return pushed;
   }

@@ -628,8 +628,13 @@ public final class Certifier {
       Supplier<Silence> silence =
           () -> {
             List<List<Silence.Origin>> origins = overlaps.originsOf(group, lendersTo(group));
-            return new Silence(asked, terms, () -> origins, picksOf(group, asked), List::of,
- overlaps.witnessesOf(group, lendersTo(group), answeredBy));
+            return new Silence(
+                asked,
+                terms,
+                () -> origins,
+                picksOf(group, asked),
+                List::of,
+                overlaps.witnessesOf(group, lendersTo(group), answeredBy));
           };
       return evaluate(asked, group, terms, silence, members, agree, meter);
     }

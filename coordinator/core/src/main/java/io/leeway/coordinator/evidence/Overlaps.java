@@ -1,8 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.roster.Roster;
-import io.leeway.coordinator.answer.Witnesses;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.LastReported;
@@ -11,6 +8,7 @@ import io.leeway.coordinator.answer.Silence.Origin;
 import io.leeway.coordinator.answer.Silence.Role;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.answer.Witnesses;
 import io.leeway.coordinator.evidence.Certifier.Group;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
@@ -19,6 +17,7 @@ import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.GroupOwners;
+import io.leeway.model.roster.Roster;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -33,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
