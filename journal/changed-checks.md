@@ -391,6 +391,19 @@ These await a second reader.
 | `OverloadTest` | A step takes 240 µs and not 200, so every case is a heavier overload. Frames had become smaller, so 2,000 queries no longer just fitted, and two cases failed because more was served or admitted than should fit. No assertion has changed. |
 | `lost-gauge.test` | It expected an exact answer of a sum `within 1`, which held only while no plan fell between a jump and that beat. Its bound is now 0.5, which leaves a whole number no slack. What it expects is the same. |
 | A replay's clients | They withdraw every answer that has expired, as the real client does. They kept those without one range, such as rankings, so a late coordinator was charged with breaking the lease, and was credited with answers that had expired. |
+
+## With values as steps
+
+These await a second reader. A digest or a partial can no longer be read by itself, and its cells come in the order of their base.
+
+| check | change |
+| --- | --- |
+| `RenewedKeys` (5ec9f6fd9), `AnyProposal` (547913a37) | A refusal of an honest digest is a violation, where it was an exception. The checksum now refuses two planted bugs that used to give wrong values. |
+| `PartialsOnALinkTest` (7d453d0b4) | Two assertions on the keys of a later message no longer require their order. |
+| `HostileKeysTest`, `SeriesPathTest`, `AnyProposal`, `RareCases.TwoOwners` (7d453d0b4) | They read digests and partials by following their links from the start. No assertion has changed. |
+| `RowsTest` (7d453d0b4) | Its round trip no longer has a rest, which reports do not have. `StepsTest` covers rests. |
+| The fuzzer's `Distortion` (7d453d0b4) | It cannot read a digest that takes steps from centres, and distorts a made-up update in its place. So it reaches fewer real updates than it did. |
+
 ## With the end of agents before version 11
 
 These await a second reader. A relay now refuses such agents, so what these tests showed can no longer happen.
