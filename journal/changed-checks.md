@@ -402,6 +402,7 @@ These await a second reader. A digest or a partial can no longer be read by itse
 | `PartialsOnALinkTest` (7d453d0b4) | Two assertions on the keys of a later message no longer require their order. |
 | `HostileKeysTest`, `SeriesPathTest`, `AnyProposal`, `RareCases.TwoOwners` (7d453d0b4) | They read digests and partials by following their links from the start. No assertion has changed. |
 | `RowsTest` (7d453d0b4) | Its round trip no longer has a rest, which reports do not have. `StepsTest` covers rests. |
+| `ReportTellerTest` | Its keys are 14 bytes longer, since each value is 14 bytes shorter, so that a report still takes 10 kB. No assertion has changed. |
 | The fuzzer's `Distortion` (7d453d0b4) | It cannot read a digest that takes steps from centres, and distorts a made-up update in its place. So it reaches fewer real updates than it did. |
 
 ## With the end of agents before version 11

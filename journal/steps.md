@@ -53,7 +53,18 @@ Once feedback was small, 90% of its count was frames. Each partial that arrived 
 
 An earlier run with 15 ms had 0.24, 0.30 and 0.28, so a longer gap gains little. The median does not move, since the first probes go at once. Computing is free in a replay, so real coordinators, whose turns take time, will see less of both effects.
 
-`AnswerCounts` and `Subscription` were left alone. Each is one frame for a pair of coordinators at each beat, which with 16 coordinators and 60,000 servers is 0.04% of streaming.
+### With 16 coordinators
+
+The same slice cost 21.75% with 16 coordinators, in one run that was not judged. What pairs of coordinators send each other was 12.4 of that. If it does not grow with the fleet, it is 0.8 at 60,000 servers, and the whole would be about 10%, which is no margin.
+
+| what may grow with the fleet | 4 coordinators | 16 |
+| --- | --- | --- |
+| groups, and digests' packets | 7.11 | 7.44 |
+| copies of last reports (`ReportChanges`) | 0.12 | 0.70 |
+| replays for alerts' waits, asked and told | 0.31 | 0.97 |
+
+A last report spent 18 bytes on each value beside its key. It now spends about six, and is still exact. Replays were not looked into: three times as many are asked with four times the coordinators.
+`AnswerCounts`, `Subscription` and `LogPosition` were left alone. Each is about one frame for a pair of coordinators at each beat, which with 16 coordinators and 60,000 servers is 0.05% of streaming.
 
 ## A report in one datagram
 

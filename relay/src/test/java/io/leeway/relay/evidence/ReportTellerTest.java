@@ -25,7 +25,7 @@ class ReportTellerTest {
           5,
           1,
           IntStream.range(100, 200)
-              .mapToObj(n -> KeyedValue.of(Key.of("k".repeat(80) + n), n, n))
+              .mapToObj(n -> KeyedValue.of(Key.of("k".repeat(94) + n), n, n))
               .toList());
 
   private final ReportTeller teller = new ReportTeller((position, question) -> LARGE);

@@ -24,10 +24,11 @@ final class DigestTap implements Wiretap {
   private final Map<Digest, List<Update>> updates = new IdentityHashMap<>();
 
   private final Set<Host> leftToCaller = new HashSet<>();
+  private final Set<Host> ignored = new HashSet<>();
 
   @Override
   public void onReceived(Host from, Host to, MessageCodec.Message message) {
-    if (to instanceof RelayHost) {
+    if (to instanceof RelayHost && !ignored.contains(to)) {
       followerOf(to).onReceived(message);
     }
   }
@@ -42,6 +43,12 @@ final class DigestTap implements Wiretap {
   /** A tap sees what a relay sends after it has been corrupted, which cannot be followed. */
   void leaveToCaller(Host relay) {
     leftToCaller.add(relay);
+  }
+
+  /** Stops following a relay whose sessions will keep ending, so that it drops some plans. */
+  void ignore(Host relay) {
+    leaveToCaller(relay);
+    ignored.add(relay);
   }
 
   /** Takes the next digest that a relay has made. */

@@ -388,7 +388,7 @@ class SeriesPathTest {
     scene.put("elsewhere", "sum(sessions{site=\"b\"}) within 1%");
     scene.run(3 * BEAT_US);
     for (Host relay : scene.world.relaysOf("a")) {
-      digests.leaveToCaller(relay);
+      digests.ignore(relay);
       scene
           .world
           .network()
