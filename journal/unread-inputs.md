@@ -26,9 +26,11 @@ These were weighed by argument, and only the last was built.
 
 Names mislead in one case: the first copy's job is named after the exporter, and the second's is not (`redis` and `queue`). Those are the very inputs of `haproxy` beside a `shop` that has not been deployed.
 
-## A wrong guess
+## Wrong guesses
 
 Two exporters that report failure by the same metric are of one kind. On one server `up` never counted for that, since a page's feed lacks it. In profiles every job has it, so a federated `up 0` would have claimed the whole fleet's metrics.
+
+The relay first dated its kept replies from zero. A monotonic clock may be negative, as a simulated one came to be, and the replies then never expired.
 
 ## What it costs
 

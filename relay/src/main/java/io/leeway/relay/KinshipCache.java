@@ -33,6 +33,7 @@ final class KinshipCache {
 
   KinshipCache(Consumer<Frame> owner, long nowUs) {
     this.owner = owner;
+    this.emptiedAtUs = nowUs;
     this.requests = new TokenBucket(MOST_REQUESTS, REQUESTS_PER_SECOND, nowUs);
   }
 
