@@ -413,7 +413,7 @@ These await a second reader. A relay now refuses such agents, so what these test
 | --- | --- |
 | `OldAgentTest` | Its old agent is of version 11, and must count in full. The four tests of versions 0 and 8 are removed: `itsGaugesCountAndItIsMissingFromQueriesOfSeries`, `itIsSentNoExpression`, `oneOfVersion8CountsInWhatItCanHoldAndIsOutdatedInTheRest` and `itsSeriesCountOnceItIsUpgraded`. |
 | `StandbyTest` | `agentsOfVersionFiveHoldUpNoRollingUpgrade` and `oneUpgradedAgentIsEnoughForAStandby` are removed. |
-| `PacketCodecTest`, `DatagramTest` | Each required that such an agent is read, and now requires a refusal that names the version. |
+| `PacketCodecTest`, `DatagramTest`, `JoinServerTest` | Each required that such an agent is read, and now requires a refusal that names the version. |
 | `testing/upgrade/upgrade.py` | It upgrades such agents at once, and then requires their series too. |
 
 ## With answers without the catalog

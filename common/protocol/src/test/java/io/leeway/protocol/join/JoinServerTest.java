@@ -142,7 +142,7 @@ class JoinServerTest implements JoinServer.Zone, Clock {
   }
 
   @Test
-  void theLabelsOfAnAgentThatDoesNotEncryptAreRead() {
+  void anAgentThatDoesNotEncryptIsRefusedByItsVersion() {
     byte[] publicKey = EncryptedKeys.newKeyPair().getPublic().getEncoded();
     Consumer<WireWriter> fields =
         out -> {
@@ -156,9 +156,13 @@ class JoinServerTest implements JoinServer.Zone, Clock {
               .bytes(publicKey);
         };
 
-    deliver(Envelope.seal(Envelope.REQUEST, 5, fields, token.secret()).bytes());
+    byte[] request = Envelope.seal(Envelope.REQUEST, 5, fields, token.secret()).bytes();
 
-    assertThat(statedLabels).isEqualTo(Map.of("team", "a"));
+    assertThatThrownBy(() -> server.receive(SENDER, ByteBuffer.wrap(request)))
+        .isInstanceOf(MalformedMessageException.class)
+        .hasMessageContaining("version 5");
+    assertThat(asking).isEmpty();
+    assertThat(replies).isEmpty();
   }
 
   @Override
