@@ -104,13 +104,15 @@ public final class Health {
 
   /**
    * What it tells its peers. One that is only behind with a flood of writes, or too overloaded to
-   * hear the catalog, cannot answer. But it still vouches for its zones, and to move them would put
+   * hear the catalog, cannot write. But it still vouches for its zones, and to move them would put
    * the others behind too.
    */
   public boolean mayKeepZones(long nowUs) {
     return mayWrite()
         || (clockSound
-            && (replica.isCatchingUp(nowUs) || peers.isOverloaded())
+            && (replica.isCatchingUp(nowUs)
+                || peers.isOverloaded()
+                || (agreed && peers.isAnyShedding()))
             && nowUs - healthyAtUs < LivenessTimes.LONGEST_CATCH_UP_US);
   }
 

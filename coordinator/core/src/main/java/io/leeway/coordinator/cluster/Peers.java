@@ -129,9 +129,12 @@ public final class Peers {
 
   /** Returns whether this coordinator lacks headroom, in a cluster that is shedding queries. */
   boolean isOverloaded() {
-    return load.isStrained()
-        && peers.values().stream().map(Peer::load).reduce(load, LoadReport::worst).level()
-            != LoadReport.NO_SHEDDING;
+    return load.isStrained() && isAnyShedding();
+  }
+
+  boolean isAnyShedding() {
+    return peers.values().stream().map(Peer::load).reduce(load, LoadReport::worst).level()
+        != LoadReport.NO_SHEDDING;
   }
 
   /** Returns the worst that any active peer has last reported of its load. */
