@@ -71,6 +71,9 @@ final class AlertPages {
   private final Successors successors;
   private long lackedAGroupAtUs;
 
+  /** Until then nobody has reported, so its beats show as little as those before it started. */
+  private boolean hasSeenABeat;
+
   /** The row that was last seen to end. */
   private @Nullable Page lastEnded;
 
@@ -227,13 +230,14 @@ final class AlertPages {
                               sightings.of(unlisted), underOverflow(sightings.ofUnlisted(unlisted)))
                           : AlertDecision.UNKNOWN);
       long instantUs = answer.timestampUs();
+      hasSeenABeat |= answer.members() == 0 || answer.missing() < answer.members();
+      boolean showsGroups = hasSeenABeat && answer.reason() != Reason.CATALOG_UNCONFIRMED;
       for (Page row : pages.of(query.id()).values()) {
         if (row.equals(overflow) && !sightings.hidesGroups()) {
           advance(row, isOverflowClear ? Sighting.clear(instantUs) : sightings.undecided());
         } else if (!decisions.containsKey(row.labels())) {
           advance(row, sightings.ofAbsent(row));
-          lackedAGroupAtUs =
-              answer.reason() == Reason.CATALOG_UNCONFIRMED ? lackedAGroupAtUs : instantUs;
+          lackedAGroupAtUs = showsGroups ? instantUs : lackedAGroupAtUs;
         }
       }
       awaitSilent(silent);
