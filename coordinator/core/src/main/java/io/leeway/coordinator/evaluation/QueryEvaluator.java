@@ -286,7 +286,12 @@ public final class QueryEvaluator {
           certifier.batch(roster, AbsentZones.AWAITED), roster, tuner.probePlanner(), pacing);
       tuner.flush(nowUs);
     }
-    boolean hasTurn = mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && !queue.isEmpty();
+    // Until evidence is due, saying that queries are shed would hold up those that are served.
+    boolean isAnyDue =
+        deadline.isEvidenceDue() || !queries.isBeat()
+            ? !queue.isEmpty()
+            : queue.hasAnyBesides(registry.shed());
+    boolean hasTurn = mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && isAnyDue;
     if (hasTurn) {
       conclude(pacing);
     }

@@ -101,6 +101,15 @@ final class QueryQueue {
     return waiting.isEmpty();
   }
 
+  boolean hasAnyBesides(BitSet some) {
+    if (!waiting.intersects(some)) {
+      return !waiting.isEmpty();
+    }
+    BitSet others = (BitSet) waiting.clone();
+    others.andNot(some);
+    return !others.isEmpty();
+  }
+
   /** One turn's queries. Those that share a term come together, so that it is merged only once. */
   List<LiveQuery> takeSome(TermRegistry registry) {
     BitSet candidates = (BitSet) waiting.clone();
