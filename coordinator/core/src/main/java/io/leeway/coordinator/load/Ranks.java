@@ -26,7 +26,7 @@ final class Ranks {
   private WatchedQueries own = WatchedQueries.NONE;
 
   private @Nullable ShedOrder order;
-  private long orderedVersion;
+  private long orderedAtChange;
 
   Ranks(TermRegistry registry, Peers peers, Predicate<String> isWantedHere) {
     this.registry = registry;
@@ -65,8 +65,8 @@ final class Ranks {
   }
 
   ShedOrder order() {
-    if (order == null || orderedVersion != registry.version()) {
-      orderedVersion = registry.version();
+    if (order == null || orderedAtChange != registry.queryChanges()) {
+      orderedAtChange = registry.queryChanges();
       order = findOrder();
     }
     return order;

@@ -60,6 +60,7 @@ public final class TermRegistry {
   private Settings settings = Settings.DEFAULT;
   private long version;
   private long groupChanges;
+  private long queryChanges;
   private final ZonePins pins = new ZonePins();
 
   /**
@@ -195,6 +196,11 @@ public final class TermRegistry {
     return version;
   }
 
+  /** Returns a number that rises whenever a query is put, removed, suspended or resumed. */
+  public long queryChanges() {
+    return queryChanges;
+  }
+
   /** Returns a number that rises whenever a query takes up a term or gives one up. */
   public long groupChanges() {
     return groupChanges;
@@ -275,6 +281,7 @@ public final class TermRegistry {
     shed.clear(query.number());
     frequent.remove(id);
     onlySummarised.remove(id);
+    queryChanges++;
     version++;
     return true;
   }
@@ -339,6 +346,7 @@ public final class TermRegistry {
     } catch (RuntimeException e) {
       LOG.error("cannot open the query {}, which stays unavailable", query.standing().id(), e);
       query.fail();
+      queryChanges++;
       List.copyOf(terms.values()).forEach(this::closeIfUnused);
       version++;
     }
@@ -382,6 +390,7 @@ public final class TermRegistry {
     if (isServed && standing.query().everyUs() != Query.EVERY_BEAT) {
       frequent.put(standing.id(), standing);
     }
+    queryChanges++;
     version++;
   }
 
