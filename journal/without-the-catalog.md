@@ -26,8 +26,19 @@ Both proofs run at every beat and the first to arrive counts, so an outage start
 
 ## The numbers
 
-With real processes and a real Alertmanager, through a 60 s outage, in one run before amendments: every answer was bounded, a new alert paged in 1.0 s,
+With real processes and a real Alertmanager, through a 60 s outage, in three runs: the client always had a true bounded answer, a new alert paged in 0.7 to 1.0 s,
 a dead server was named in 2.2 s, no timestamp went back, and all was normal within 10 s of the end.
+
+Replays of living fleets, with the outage patched into the replay and one seed each. Every query tolerates 5% missing, and none had an offence.
+
+| fleet | outage | each minute | usable |
+| --- | --- | --- | --- |
+| 1,500 with gauges | an hour | 1% say goodbye and are replaced | 100.00% |
+| the same | an hour | a third of those crash instead, and 1% more are relabelled | 24% |
+| 600 with series | 7 minutes | 1% are replaced, of which a third crash | 98.7% |
+| the same | 7 minutes | 1% more are relabelled | 75%, or 99.96% with no outage |
+
+A crashed server cannot be retired without the catalog, so it is rightly missing. A relabelled one is missing only because an amendment cannot yet replace a record.
 
 Replays of `planet` with 6,000 sources and two seeds, from 0c237e072 to the build before amendments:
 
@@ -46,3 +57,6 @@ The fall in one seed's cut was not traced.
 - That taking the write off the critical path would bound more answers on long links. It only shortens the tail.
 - That all listed coordinators are enough. One that joins behind the cut is in nobody's list, and could acknowledge a write. Hence `Newcomers`.
 - That an amendment can wait for its run's record. A run that was recorded and retired between two looks stayed in it, which the simulation found.
+- That an id can be in only one zone if the latest records say so. The roster of an earlier beat can have it in the inventory's zone, which the simulation also found.
+- That confirming more beats is harmless. The beat under way at a restart lists no groups, and once confirmed it made waits start again.
+- That a coordinator which answers is as overloaded as one that cannot. It sheds in step with the others, so it had headroom at times and was evicted.

@@ -632,7 +632,9 @@ reports[source] = said = new SourceReport(
     AN_EXPIRED_ROSTER_IS_RELIED_ON(
         "MaintenanceEnds",
         new Patch(
-            "catalog.state.DerivedRosters", "removeIf(untilUs -> untilUs <= instantUs)", "removeIf(untilUs -> false)")),
+            "catalog.state.DerivedRosters",
+            "removeIf(untilUs -> untilUs <= instantUs)",
+            "removeIf(untilUs -> false)")),
 
     MAINTENANCE_NEVER_ENDS(
         "Recovery",
