@@ -21,6 +21,7 @@ since that depends on the queries and not on the servers. A replay is determinis
 | and packed reports, finer rounding, and other work of that day | 6.24 | 1.06 | 1.04 | 0.78 | 1.07 | 10.19 | 11.82 |
 | and probes 10 ms apart | 6.22 | 0.89 | 1.11 | 0.51 | 1.14 | **9.87** | 11.84 |
 
+The last row was run again on the final code, with 9.89 and an age of 0.136 s at p99.
 The first and the last two runs were judged, and had no offence. They were 99.97%, 99.98% and 99.98% usable. `kestrel`, whose frames are small, costs 1.63, and cost 1.66 at `295e4b20d`.
 
 ## Steps
@@ -63,7 +64,7 @@ The same slice cost 21.75% with 16 coordinators, in one run that was not judged.
 | copies of last reports (`ReportChanges`) | 0.12 | 0.70 |
 | replays for alerts' waits, asked and told | 0.31 | 0.97 |
 
-A last report spent 18 bytes on each value beside its key. It now spends about six, and is still exact. Replays were not looked into: three times as many are asked with four times the coordinators.
+A last report spent 18 bytes on each value beside its key. It now spends about six, and is still exact, which took the copies with four coordinators from 0.116 to 0.093. Replays were not looked into: three times as many are asked with four times the coordinators.
 `AnswerCounts`, `Subscription` and `LogPosition` were left alone. Each is about one frame for a pair of coordinators at each beat, which with 16 coordinators and 60,000 servers is 0.05% of streaming.
 
 ## A report in one datagram
