@@ -82,7 +82,6 @@ at only when a name comes or goes. The servers' labels play no part, since the f
 ## What is left
 
 - A reader leaves a new name out for one beat, if it is first read just before that beat ([1855](bugs/bug-1855-recorded-name-hides-series.md)).
-- A reader with no fallback is not stopped by a server that cannot list its names ([2347](bugs/bug-2347-too-many-names-with-a-colon.md)).
 - Profiles say nothing of other labels, or of values. An `absent` of those is excused only by a last report, so it pages if the series went before the maintenance
   while another server has the metric. A relay's record of losses used to cover that.
 - A retired server's dates go with it ([2760](bugs/bug-2760-silent-holder-and-a-restart-hold-back-absent.md)).

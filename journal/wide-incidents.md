@@ -48,7 +48,7 @@ Two traps were seen before they were tested. A server's last report is from befo
 so they could use up its relay's allowance together at every beat. A read now goes on from the piece that it had reached.
 
 In one run of `testing/prometheus/inputs.py`, on three cores of a busy machine, all 2,000 origins of a real HAProxy were set down under a `for` of 10 s. A real Prometheus had all their pages in Alertmanager after 13 s, and Leeway the same
-pages 12 s later. When 1,300 recovered, Prometheus took 4 s and Leeway 16 s more. When the rest did, they took 2 s and 2 s more. No page of Leeway's ended and began again.
+pages 12 s later. When 1,300 recovered, Prometheus took 4 s and Leeway 16 s more. When the rest did, they took 2 s and 2 s more. No page of Leeway's ended and began again. A second run gave 14 and 12 s, 2 and 22 s, and 2 and 1 s.
 
 A rule that tests nothing, such as `failed_unit for 5m`, has no streaks until a coordinator asks for one. Keeping them for every list would have charged each ranking for it.
 

@@ -12,7 +12,7 @@ Shown on real processes by an independent test of alerts.
 
 **Why the rest stays.** Coordinators tell each other only that a member is over some limit. To count that as a sighting would let one busy agent, or one token's excess, stop every reader in the fleet.
 
-**Test.** `QueryScriptsTest.aReaderIsStoppedByAServerWithManyNames` and `aServerWithManyNamesStopsNoReaderOfAnother`, `ApplyRulesTest.readersSeeTheSeriesOfAServerThatGivesOnlyDigestsOfItsNames`, and `NameDigestsTest`. `QueryScriptsTest.aReaderIsStoppedByAServerWithTooManySeriesOfItsName` is expected to fail.
+**Test.** `QueryScriptsTest.aReaderIsStoppedByAServerWithManyNames` and `aServerWithManyNamesStopsNoReaderOfAnother`, `ApplyRulesTest.readersSeeTheSeriesOfAServerThatGivesOnlyDigestsOfItsNames`, and `NameDigestsTest`.
 
 **Cost.** A name that only shares a digest stops its readers until their file is applied again. By calculation that is one name in 8,000 if a server has 2,000 such names, one in 100 at 2,700, and half or more beyond that.
 
