@@ -148,6 +148,7 @@ These explain today's design.
 | --- | --- |
 | [threads](threads.md) | Workers apply digests side by side, and evaluators answer the queries of series from copies of their own. |
 | [flat-data-path](flat-data-path.md) | Values are numbered keys and rows of primitive arrays, and a number is retired only with its whole table. |
+| [cheaper-zones](cheaper-zones.md) | A digest's cells are passed over fewer times, and sums are planned in turns. The work by zone fell by a factor of 1.6, where 3 was the aim. |
 | [folding](folding.md) | A coordinator folds each zone as it arrives, and plans a term only when there is news of it. Only the second gained much. |
 | [relay-by-numbers](relay-by-numbers.md) | A session names each key once, slacks are found by number, and a ranking probes only the groups that make it wide. Relays are still far from their budget. |
 | [flat-relay](flat-relay.md) | A relay decodes reports into shared rows and folds them subject by subject. That ended its garbage, and about 60% of its time. |

@@ -390,7 +390,8 @@ These await a second reader.
 | --- | --- |
 | `OverloadTest` | A step takes 240 µs and not 200, so every case is a heavier overload. Frames had become smaller, so 2,000 queries no longer just fitted, and two cases failed because more was served or admitted than should fit. No assertion has changed. |
 | `lost-gauge.test` | It expected an exact answer of a sum `within 1`, which held only while no plan fell between a jump and that beat. Its bound is now 0.5, which leaves a whole number no slack. What it expects is the same. |
-| A replay's clients | They withdraw every answer that has expired, as the real client does. They kept those without one range, such as rankings, so a late coordinator was charged with breaking the lease, and was credited with answers that had expired. |
+| `PlantedBugsTest`, `MarketTest`, `ShedLevelTest`, `MetadataCostTest`, `SharingTest` | One planted bug patches a line of `Rows` that was rewritten, and the others follow new signatures. `SharingTest` waits for as many turns as it did, which are now twice as long. |
+| A replay's clients | They withdraw every answer that has expired, as the real client does. They kept those without one range, such as rankings, so a late coordinator could be charged with breaking the lease, or credited with answers that had expired. |
 
 ## With values as steps
 

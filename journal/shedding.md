@@ -102,7 +102,7 @@ column shows. A third of the time that fits was not run after the mending.
 
 ## A start that overloads the cluster is slow to end
 
-This is still open. With 60,000 servers, thousands of queries that were put at once were cut to about 300, and the level took over two minutes
+[The next section](#what-mended-it) says what mended this. With 60,000 servers, thousands of queries that were put at once were cut to about 300, and the level took over two minutes
 to climb back. A charged replay shows the same in about a minute of real time:
 
     ./leeway bench generate w --series --living --sources 2000 --queries 1200 --seconds 130 --seed 7702
@@ -123,6 +123,37 @@ were 60 beats later. In the runs below a shed query's answer was free, and each 
 So a faster climb is no cure: releasing the last 440 queries at once doubled the load, and the cluster collapsed. The likely cause is that a
 term which is shed before it has been planned keeps exact filters, and so is dear both while it is shed and when it resumes. That was not
 measured by itself. The next thing to try is a rule under which a relay reports nothing of a shed term, and a climb that allows for the cost of resuming.
+
+## What mended it
+
+There were five causes. The guess about exact filters was only one of them, and not the largest.
+
+| cause | mend |
+| --- | --- |
+| A relay went on reporting a shed term, and exactly if that had not been planned. | A subject whose terms are all shed is paused. The relay still works it out, so last reports and checks of ranges go on, but leaves it out of its digests. If a plan resumes it after a beat's digest, another digest follows. |
+| A query weighed the memory that it would need alone. By that arithmetic, 1,000 alerts on one shared term had about two thirds of the weight at full size, and they take about a tenth of the time. A cut stops at the alerts, so nearly any cut shed every other query. | A weight is predicted work: 8 for each group and 1 for each of its zones, times 2 for a histogram and 16 for other keys, and nothing for the zones of a shared term. The factors are rough readings of one profile. |
+| A saturated coordinator always kept 0.4, and a peer could cut again at the next beat. | It keeps the share that it answered in time, if that is more, and counts its late beats afresh after a peer's cut. |
+| The answers that say `overloaded` were given while partials were awaited, ahead of those that were served. | They wait until evidence is due. In one case of `OverloadTest`, the level at the last beat rose from 0.16 to 0.32. |
+| Plans waited while time was short, which kept new terms exact. | They never wait for that, and instead [stand still](cheaper-zones.md#why-turns-go-by-question) while a beat is open. |
+
+`leeway replay --slowdown X` charges each coordinator X times its thread's real time, so no loop is free. These runs had two coordinators, and
+`--series --living --sources 3000 --queries 2000 --seconds 70`. Each pair ran side by side on a crowded machine. The later build has [cheaper beats](cheaper-zones.md) too, and lacks the mend of the fourth cause.
+
+| slowdown, seed | usable before | after | most of the 2,400 shed, before | after | beats at which all but the alerts were shed, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7.5, 60311 | 80.6% | 98.8% | 1,667 | 316 | 3 | 0 |
+| 9, 60311 | 65.7% | 89.0% | 1,668 | 590 | 6 | 0 |
+| 12, 60311 | 46.1% | 70.3% | 1,938 | 1,667 | 12 | 4 |
+| 12, 50177 | 57.0% | 81.5% | 1,668 | 1,667 | 5 | 1 |
+
+At a slowdown of 7.5 the later build shed for 13 beats, around those at which windows filled, and then served everything.
+With 5,000 servers and a slowdown of 8, in separate runs, pausing gave 57% usable. Dividing each input's memory among its users gave 65%, since
+a histogram's groups then weighed as much as a ranking's. Predicted work, with the shallower cut, gave 79%.
+
+The judge found breaches of the lease in three of these runs, in which an answer stood 3 s into a silence. A replay's clients did not withdraw an expired answer that had no single range, and now do. The 13 of the last row's
+earlier build had that mend. A withdrawal is probably also missed when one long turn spans the expiry and gives the next answer, but that was not traced.
+
+**Still open.** Resuming a term that has never been planned costs more than its weight, and nothing allows for that. A put's cost comes when its window fills, which `PutPacer` does not foresee. A token's puts are refused while any of its queries is shed.
 
 ## The catalog's outcomes
 
