@@ -32,7 +32,7 @@ PHASES = [
     ("coordinators answer", "c", r"\.QueryEvaluator\."),
     ("coordinators plan the next beat", "c", r"\.Planner\."),
 ]
-WORKING_THREADS = re.compile(r"agents-|relays-\d|coordinator-\d|front|shard|lea[fv]|evaluator")
+WORKING_THREADS = re.compile(r"agents-|relays-\d|coordinator-\d|evaluator|worker-\d")
 
 
 @dataclass(frozen=True)
