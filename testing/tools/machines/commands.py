@@ -93,7 +93,7 @@ class Machine:
         return [
             *("coordinator", "--id", seat.name, "--catalog", catalog),
             *("--http", seat.address, "--listen", seat.peer_address),
-            *("--credentials", self.keys / "coordinator"),
+            *("--credentials", self.keys / "coordinator", "--state-dir", self.work / seat.name),
             *([] if "--clock-error" in self.plan.words("options", seat.role) else DECLARED_CLOCK),
             *("--traffic-file", self._traffic_file(seat)),
         ]
