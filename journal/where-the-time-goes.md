@@ -100,3 +100,55 @@ The run was not judged, since the clients were still retrying their puts when it
 | coordinators | 4 | 1,077 | 1,141 | 1,634 | 61% | 4% | 0% | 34% |
 
 So the guess that crowding matters much was wrong. Reports arrive 0.3 s sooner, and answers only 0.1 s, since they queue for the coordinator's one thread.
+
+### While the threads were built
+
+Each row is one run on fresh machines, with seed 7703, and none that was judged had an offence. A loop that reads memory took 0.9 to 1.7 s on the coordinators' machines, so the rows differ by more than their code.
+Every run failed for the fleet's lag at its first step, which was 2.2 to 5.9 s even here.
+
+| what had landed | usable | age p50, p99, s | reports | puts never acknowledged | a coordinator's own thread, ms a beat |
+| --- | --- | --- | --- | --- | --- |
+| evaluators, workers for digests, and steps with a faulty checksum | 7.7% | 0.43, 1.79 | 2.3% | 2,068 | 888 |
+| that mended, and watchers as homes | 67.9% | 0.80, 1.87 | 6.0% | 1,579 | 958 |
+| cheaper zones, and shed weights by work | 82.0% | 0.63, 1.64 | 5.7% | 83 | 672 |
+| summaries and plans on workers, and a fixed heap of 8 GB that is touched at the start | 99.39% | 0.55, 0.95 | 7.05% | 0 | 757 |
+
+Only the last run shed nothing in its measured minute, so only its reports and its time are those of the whole load.
+
+**The first was spoilt by a fault that one JVM cannot show.** The checksum of steps used a hash that is seeded in each process, so real links refused every keyed value. A bench of 400 servers would have found that in a minute.
+
+**A wrong reading.** The second run's logs had 141 zones adopted and 200 relays swapped, which we took for a busy coordinator being thought dead. All but eight came after the run's end, when the whole fleet had stopped.
+That is a hard case of its own, since the coordinators then collapsed.
+
+### With evaluators and workers
+
+This is the last of those runs.
+
+| | measured | limit | times the limit |
+| --- | --- | --- | --- |
+| a typical bounded answer's age | 546 ms | 40 | 14 |
+| the slowest 1% | 948 ms | 300 | 3 |
+
+| ms after the beat | half | 90% | last | tail |
+| --- | --- | --- | --- | --- |
+| agents send their reports | 69 | 124 | 1,406 | 1,282 |
+| relays send their digests | 405 | 805 | 1,724 | 919 |
+| coordinators apply the digests | 292 | 662 | 1,788 | 1,126 |
+| coordinators make their partials | 672 | 1,053 | 1,795 | 742 |
+| coordinators answer | 617 | 921 | 1,795 | 874 |
+| coordinators plan the next beat | 971 | 1,231 | 1,780 | 549 |
+| clients have usable answers | 572 | 735 | 2,159 | 1,424 |
+
+The rows of relays and partials include the replies to probes, which follow the first answers.
+
+| threads | count | busy ms a beat | the busiest | until 90% are done, ms | computing | in the kernel | waiting for a core | idle or collecting |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| agents | 96 | 48 | 55 | 124 | 27% | 7% | 30% | 35% |
+| relays | 48 | 149 | 324 | 805 | 15% | 2% | 4% | 79% |
+| coordinators' own | 4 | 757 | 787 | 921 | 59% | 6% | 3% | 32% |
+| their workers | 28 | 20 | 24 | 921 | 2% | 0% | 1% | 98% |
+| their evaluators | 16 | 172 | 252 | 921 | 16% | 1% | 3% | 80% |
+
+**What stands in the way** is still the coordinator's own thread, which is busy for two thirds of the time until its answers are out. Its workers are 98% idle, since folding, the market, the roster and the queries' bookkeeping are not shared.
+The four coordinators take 5.1 cores with their profiler, against a limit of 0.1, and their profile is flat. The busiest thread of relays has 2.2 times the mean's work, because active relays gather in a few of the bench's processes.
+The slowest answers came in the surge, when the 99th percentile was 1.1 to 1.2 s, and at most 0.8 s in the half minute before it.
