@@ -762,3 +762,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3224](bug-3224-silent-zones-histograms.md) | Only a silent zone's owner knew which histograms it had. |
 | [3420](bug-3420-a-held-probe-names-a-removed-subject.md) | A probe that was held for 15 ms named a subject that a plan had removed. |
 | [3520](bug-3520-relay-forgets-an-acknowledged-profile.md) | A relay forgot a profile that it had acknowledged, and never asked again. |
+| [3580](bug-3580-ranking-without-a-server-that-died-with-its-relay.md) | A ranking was usable without a server that died with its relay. |

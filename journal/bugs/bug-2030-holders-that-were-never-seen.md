@@ -1,6 +1,6 @@
 # Bug 2030: a tolerance cannot see which servers had the series unless it saw them go
 
-**Partly open.** The [one rule for tolerances](../one-rule-for-tolerances.md) counts holders by their profiles, and a server with no last report counts in the groups that [the values of labels](../values-of-labels.md) in its profile allow. A label with over 16 values is not listed. An alert by it is then not clear, but a value is usable. What follows tells of the first fix, which is deleted.
+**Partly open.** The [one rule for tolerances](../one-rule-for-tolerances.md) counts holders by their profiles, and a server with no last report counts in the groups that [the values of labels](../values-of-labels.md) in its profile allow. A label with over 16 values is not listed. An alert by it is then not clear, but a value is usable if the server died before the query was put. What follows tells of the first fix, which is deleted.
 
 Found by the author of the fix of bug 1743.
 
@@ -22,4 +22,4 @@ A ranking whose list is short and whole goes by records alone, so it can be usab
 
 **Cost.** While servers are missing, a query whose tolerance could depend on them is not usable at the first beat after a put or a restart of its coordinator, [longer if many ask](bug-2251-wait-for-a-turn-hides-holders.md), and for 5 s more if no reply comes. Each such server is asked about once for each term, and a relay gives up to a sixteenth of its cells to older records. An agent sends two datagrams for each 250 names, one a beat, to each new relay and whenever it gains a metric. A relay keeps four bytes for each, up to 4,000 a server. Processor time was not measured.
 
-**Test today.** `tolerance-without-a-last-report.test`, `RandomTolerancesTest` and `QueryScriptsTest.anAlertIsNotClearWithoutAServerThatHadTooManyGroupsToList`. `QueryScriptsTest.aRankingIsNotUsableWithoutAServerThatHadTooManyGroupsToList` is expected to fail.
+**Test today.** `tolerance-without-a-last-report.test`, `RandomTolerancesTest` and `QueryScriptsTest.anAlertIsNotClearWithoutAServerThatHadTooManyGroupsToList`. `QueryScriptsTest.norIsItIfAnEarlierQueryHadFoundThatServerSilent` is expected to fail.

@@ -49,6 +49,8 @@ final class ReportTeller {
     /** Whether it sent no report. The owner is told so even if none of its values is known. */
     boolean isAbsent;
 
+    long silentSinceUs = LastReport.NOT_SILENT;
+
     @Nullable LastReport told;
 
     Missing(String id) {
@@ -97,10 +99,11 @@ final class ReportTeller {
     }
   }
 
-  void onAbsent(int position, String id) {
+  void onAbsent(int position, String id, long instantUs) {
     Missing source = at(position, id);
-    if (!source.isAbsent) {
+    if (source.silentSinceUs == LastReport.NOT_SILENT) {
       source.isAbsent = true;
+      source.silentSinceUs = instantUs;
       changed.set(position);
     }
   }
@@ -109,6 +112,7 @@ final class ReportTeller {
     Missing source = position < sources.length ? sources[position] : null;
     if (source != null && source.isAbsent) {
       source.isAbsent = false;
+      source.silentSinceUs = LastReport.NOT_SILENT;
       changed.set(position);
     }
   }
@@ -172,6 +176,7 @@ final class ReportTeller {
     }
     Missing source = at(position, report.server());
     source.isAbsent = true;
+    source.silentSinceUs = Math.min(source.silentSinceUs, report.silentSinceUs());
     noteTold(source, report);
     changed.set(position);
   }
@@ -204,6 +209,7 @@ final class ReportTeller {
   private @Nullable LastReport nextReport(int position, long room, long nowUs) {
     Missing source = requireNonNull(sources[position]);
     SortedMap<Long, LastValue> values = new TreeMap<>();
+    long sinceUs = Math.max(source.silentSinceUs, withheldUntilUs);
     boolean isNewcomer = source.lacked.values().stream().allMatch(LastValue::isNothing);
     TokenBucket budget = budget(isNewcomer, nowUs);
     boolean hasItsTurn = source.lacked.isEmpty() || budget.tryTake(0, nowUs);
@@ -211,14 +217,14 @@ final class ReportTeller {
     if (hasItsTurn) {
       source.lacked.forEach((question, last) -> add(position, question, last, values));
     } else if (!isNewcomer) {
-      return LastReport.pending(source.id);
+      return LastReport.pending(source.id, sinceUs);
     }
-    LastReport report = LastReport.of(source.id, values);
+    LastReport report = LastReport.of(source.id, sinceUs, values);
     if (!values.isEmpty() && !report.equals(source.told)) {
       budget.take(report.weight(), nowUs);
       if (toldWeight - weightOf(source.told) + report.weight() > room) {
         values.clear();
-        report = LastReport.of(source.id, values);
+        report = LastReport.of(source.id, sinceUs, values);
       }
     }
     return values.isEmpty() && !source.isAbsent ? null : report;

@@ -58,10 +58,15 @@ final class ShortGroups {
   /** The groups that are short by profiles, so that nothing says what value they have lost. */
   private final Set<SortedMap<String, String>> unvalued = new HashSet<>();
 
+  /** A server that went silent before this is not taken to have had any group that is unlisted. */
+  private final long countsFromUs;
+
   private boolean mayLackAnyGroup;
 
   ShortGroups(
-      Query query, int index, TermResult result, List<String> passingLabels, int missingHolders) {
+      Query query, long putUs, int index, TermResult result, List<String> passingLabels, int missingHolders) {
+    // To count the earlier ones would leave every new ranking unusable beside any dead server.
+    this.countsFromUs = query.alert() == null ? putUs : Long.MIN_VALUE;
     this.tolerance = query.tolerance();
     this.expression = query.expression();
     this.term = expression.terms().get(index);
@@ -127,7 +132,10 @@ final class ShortGroups {
     List<String> kept = new ArrayList<>(keys);
     boolean isAnyReplaced = !kept.isEmpty() && kept.removeAll(expression.replacedLabels());
     GroupHolders.Groups groups = holders.groupsOf(servers, kept);
-    mayLackAnyGroup = groups.isOpen() || (isAnyReplaced && holders.includeAnyOf(servers));
+    List<InZone> recent = servers.stream().filter(some -> some.lostUntilUs() >= countsFromUs).toList();
+    mayLackAnyGroup =
+        (groups.isOpen() && (recent.size() == servers.size() || holders.groupsOf(recent, groups.labels()).isOpen()))
+            || (isAnyReplaced && holders.includeAnyOf(recent));
     List<String> labels = groups.labels();
     if (labels.equals(term.keys()) && !term.isOfHistogram() && term.namesKeysApart()) {
       // Most groups have so many servers left that no profile of theirs need be read.

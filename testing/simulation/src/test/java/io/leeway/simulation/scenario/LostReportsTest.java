@@ -12,6 +12,7 @@ import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -22,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server that goes missing together with its relay still counts among its group's servers. */
 class LostReportsTest {
+  private static final String BY_CUSTOMER = "sum by (customer) (sent)";
+
   private final ExporterFleet fleet = new ExporterFleet(2);
   private final RelayHost first = fleet.world.addRelay("ams", OptionalLong.empty());
   private final RelayHost second = fleet.world.addRelay("ams", OptionalLong.empty());
@@ -127,6 +130,70 @@ class LostReportsTest {
     fleet.runBeats(3);
 
     assertThat(statesOf("q", 3)).containsOnly(AlertState.UNKNOWN);
+  }
+
+  /** A profile lists no label with so many values (bug 3580). */
+  @ParameterizedTest
+  @ValueSource(strings = {"topk(1, %s)", "max(%s)"})
+  void aResultOverManyGroupsIsNotUsableWithoutAServerThatDiedWithItsRelay(String form) {
+    showCustomers();
+    fleet.put("top", form.formatted(BY_CUSTOMER) + " within 1 tolerate 3 missing");
+    fleet.put("each", BY_CUSTOMER + " within 1 tolerate 3 missing");
+    fleet.runBeats(10);
+    first.kill();
+    db.kill();
+
+    assertThat(usableOf("top", 20)).containsOnly(false);
+    assertThat(usableOf("each", 2)).containsOnly(true);
+
+    first.start();
+    fleet.runBeats(10);
+    second.kill();
+    assertThat(usableOf("top", 20)).containsOnly(false);
+
+    fleet.submit(new Command.Retire(List.of("db")));
+    fleet.runBeats(6);
+    assertThat(usableOf("top", 2)).containsOnly(true);
+  }
+
+  @Test
+  void aRankingThatIsPutAfterADeathStaysUsableThroughATakeover() {
+    showCustomers();
+    fleet.runBeats(10);
+    db.kill();
+    fleet.runBeats(4);
+    fleet.put("top", "topk(1, " + BY_CUSTOMER + ") within 1 tolerate 3 missing");
+    fleet.runBeats(6);
+    assertThat(usableOf("top", 2)).containsOnly(true);
+
+    first.kill();
+    fleet.runBeats(10);
+    assertThat(usableOf("top", 2)).containsOnly(true);
+  }
+
+  /** The database has the largest customer, and shares the others with the web server. */
+  private void showCustomers() {
+    Map<String, Double> sent = new HashMap<>();
+    for (int customer = 0; customer < 20; customer++) {
+      sent.put("c" + customer, 10.0 * customer);
+    }
+    fleet.show(web, "sent", "customer", Map.copyOf(sent));
+    sent.put("largest", 900.0);
+    fleet.show(db, "sent", "customer", sent);
+  }
+
+  private List<Boolean> usableOf(String query, int beats) {
+    List<Boolean> usable = new ArrayList<>();
+    for (int beat = 0; beat < beats; beat++) {
+      fleet.runBeats(1);
+      for (CoordinatorHost host : fleet.world.coordinators()) {
+        Answer answer = fleet.latestAt(host, query);
+        usable.add(
+            answer.result().actOn() != null
+                || answer.groups().stream().anyMatch(group -> group.result().actOn() != null));
+      }
+    }
+    return usable;
   }
 
   private static Scrape bucketsOf(String app) {

@@ -95,9 +95,18 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2030: a profile lists no label that has many values")
   void aRankingIsNotUsableWithoutAServerThatHadTooManyGroupsToList() {
     run("ranking of many groups", manyCustomersOnADeadServer() + "expect top: unusable");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2030: a profile lists no label that has many values")
+  void norIsItIfAnEarlierQueryHadFoundThatServerSilent() {
+    run(
+        "ranking after a known death",
+        manyCustomersOnADeadServer()
+                .replace("beat 8", "query all sum(sent) within 1\nbeat 8")
+            + "expect top: unusable");
   }
 
   private static String manyCustomersOnADeadServer() {
