@@ -107,8 +107,10 @@ class SharingTest {
     scene.run(3 * BEAT_US);
 
     Runnable resume = idle.pause();
-    scene.run(2 * BEAT_US);
+    scene.run(6 * BEAT_US);
     scene.submit(new Command.Forget(idle.config().id()));
+    scene.run(2 * BEAT_US);
+    assertThat(scene.catalog().placement().coordinator(idle.config().id())).isNull();
     resume.run();
     scene.run(10 * BEAT_US);
 
