@@ -369,15 +369,21 @@ A second reader has accepted these.
 | The planted bug `AN_UNLISTED_SERIES_WAITS_FROM_WHEN_ITS_ALERT_WAS_PUT` | It patches the same assignment, whose text has changed. |
 ## With the values of labels in profiles
 
-## With the timeline
-
-These await a second reader.
+A second reader found each as strict as before, or stricter. None of them has a label with over 16 values, which is how [bug 3580](bugs/bug-3580-ranking-without-a-server-that-died-with-its-relay.md) passed.
 
 | check | change |
 | --- | --- |
 | `TrueTolerances` | It is stricter. A missing server counts in its app whether or not a last report of it can have been kept. |
 | `OtlpSendersTest.anotherInstanceOfAJobLeavesTheProfileAsItIs` | Its second instance has another value of a label, which a profile now lists. A third, with the same value, must leave the whole profile as it is, and the second its names. |
 | `PrometheusInputTest.aJobIsUnreadInItsProfileUntilItsPageComesAndKeepsItsNamesThroughAFailure` | It expects the same names, and the values of labels too. |
+| The marked test of bug 2030 | It passes since bug 3580 was mended, because no query had asked its server before. A new marked test has an earlier query. This awaits a second reader. |
+
+## With the timeline
+
+These await a second reader.
+
+| check | change |
+| --- | --- |
 | `LostCatalogTest.aCoordinatorThatHasReadNothingSavesNoBackup` | It required that the `state_dir` did not exist. Every coordinator now makes `timeline` there, so it requires that nothing else is in it. |
 | `AlertsAndRankingsTest.anEntryEndsWhenTheNextRankingLacksItOrItsAnswerExpires` | It required that a deleted query's past rankings vanish. They are now kept like its other series, so it requires only that they end. |
 | The tests of the rings in memory, in `HistoryTest`, and `TrackKeyTest` | They went with that code. `HistorySizeTest` checks the same promises of the disk: those of bugs 1642, 2320, 2410 and 2482. |
@@ -408,7 +414,8 @@ These await a second reader. A digest or a partial can no longer be read by itse
 
 ## With the end of agents before version 11
 
-These await a second reader. A relay now refuses such agents, so what these tests showed can no longer happen.
+A relay now refuses such agents, so what these tests showed can no longer happen. A second reader found none looser for the versions that are still read.
+`upgrade.py` does not check that such agents' servers are missing before they are upgraded.
 
 | test | change |
 | --- | --- |

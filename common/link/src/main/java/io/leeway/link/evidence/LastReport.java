@@ -35,7 +35,12 @@ public final class LastReport {
   private final int[] offsets;
 
   private LastReport(
-      String server, long silentSinceUs, boolean isPending, Bytes encoded, long[] questions, int[] offsets) {
+      String server,
+      long silentSinceUs,
+      boolean isPending,
+      Bytes encoded,
+      long[] questions,
+      int[] offsets) {
     this.server = server;
     this.silentSinceUs = silentSinceUs;
     this.isPending = isPending;
@@ -48,7 +53,8 @@ public final class LastReport {
     return of(server, NOT_SILENT, values);
   }
 
-  public static LastReport of(String server, long silentSinceUs, SortedMap<Long, LastValue> values) {
+  public static LastReport of(
+      String server, long silentSinceUs, SortedMap<Long, LastValue> values) {
     return of(server, silentSinceUs, /* isPending= */ false, values);
   }
 
@@ -68,7 +74,8 @@ public final class LastReport {
       offsets[index++] = out.size();
       value.write(out);
     }
-    return new LastReport(server, silentSinceUs, isPending, Bytes.of(out.toBytes()), questions, offsets);
+    return new LastReport(
+        server, silentSinceUs, isPending, Bytes.of(out.toBytes()), questions, offsets);
   }
 
   public String server() {

@@ -231,7 +231,8 @@ final class KnownReports {
           report == null
               || report.silentSinceUs() == LastReport.NOT_SILENT
               || (last != null && last.isNothing());
-      lostUntil(hasLostNone ? Long.MIN_VALUE : requireNonNull(report).silentSinceUs()).set(position);
+      lostUntil(hasLostNone ? Long.MIN_VALUE : requireNonNull(report).silentSinceUs())
+          .set(position);
     }
 
     /** A relay tells of every source that it has given up on, even if it has none of its values. */
@@ -262,7 +263,8 @@ final class KnownReports {
       LastTallies.Asked asked = LastTallies.Asked.of(term.subjectOf(zone, part.sources()));
       KeyedSummary tally = silent == null ? null : silent.tallies().values().get(asked);
       if (silent == null || tally == null || !term.accepts(tally, zone, part.sources())) {
-        part.sources().addTo(lostUntil(silent == null ? Long.MAX_VALUE : silent.tallies().silentAtUs()));
+        part.sources()
+            .addTo(lostUntil(silent == null ? Long.MAX_VALUE : silent.tallies().silentAtUs()));
         return;
       }
       ofZone = tally;

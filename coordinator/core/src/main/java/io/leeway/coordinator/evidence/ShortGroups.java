@@ -64,7 +64,12 @@ final class ShortGroups {
   private boolean mayLackAnyGroup;
 
   ShortGroups(
-      Query query, long putUs, int index, TermResult result, List<String> passingLabels, int missingHolders) {
+      Query query,
+      long putUs,
+      int index,
+      TermResult result,
+      List<String> passingLabels,
+      int missingHolders) {
     // To count the earlier ones would leave every new ranking unusable beside any dead server.
     this.countsFromUs = query.alert() == null ? putUs : Long.MIN_VALUE;
     this.tolerance = query.tolerance();
@@ -132,9 +137,12 @@ final class ShortGroups {
     List<String> kept = new ArrayList<>(keys);
     boolean isAnyReplaced = !kept.isEmpty() && kept.removeAll(expression.replacedLabels());
     GroupHolders.Groups groups = holders.groupsOf(servers, kept);
-    List<InZone> recent = servers.stream().filter(some -> some.lostUntilUs() >= countsFromUs).toList();
+    List<InZone> recent =
+        servers.stream().filter(some -> some.lostUntilUs() >= countsFromUs).toList();
     mayLackAnyGroup =
-        (groups.isOpen() && (recent.size() == servers.size() || holders.groupsOf(recent, groups.labels()).isOpen()))
+        (groups.isOpen()
+                && (recent.size() == servers.size()
+                    || holders.groupsOf(recent, groups.labels()).isOpen()))
             || (isAnyReplaced && holders.includeAnyOf(recent));
     List<String> labels = groups.labels();
     if (labels.equals(term.keys()) && !term.isOfHistogram() && term.namesKeysApart()) {

@@ -104,8 +104,7 @@ class QueryScriptsTest {
   void norIsItIfAnEarlierQueryHadFoundThatServerSilent() {
     run(
         "ranking after a known death",
-        manyCustomersOnADeadServer()
-                .replace("beat 8", "query all sum(sent) within 1\nbeat 8")
+        manyCustomersOnADeadServer().replace("beat 8", "query all sum(sent) within 1\nbeat 8")
             + "expect top: unusable");
   }
 
