@@ -52,6 +52,9 @@ final class StandbyCheck {
 
   private final Set<String> found = new LinkedHashSet<>();
 
+  /** The first to answer is told of at once, since the owner may be waiting to change relays. */
+  private boolean isFirstAwaited;
+
   /** Whether it has just stopped being deaf, so that its misses say nothing of single agents. */
   private boolean hearsAgain;
 
@@ -86,11 +89,9 @@ final class StandbyCheck {
    * Tells the owner who has answered since it last sought any, and asks those that it seeks now.
    */
   void seek(SoughtSources silent, SourceTable sources, Consumer<Frame> owner) {
-    if (!found.isEmpty()) {
-      owner.accept(new SoughtSources(List.copyOf(found)));
-      found.clear();
-    }
+    tellFound(owner);
     sought = new LinkedHashSet<>(silent.sources());
+    isFirstAwaited = true;
     sought.stream().map(sources::find).filter(Objects::nonNull).forEach(this::greet);
   }
 
@@ -107,6 +108,9 @@ final class StandbyCheck {
 
   /** Asks the next agents if it is time to, and returns when to be called again. */
   long poll(List<SourceState> roster, long nowUs, Timetable timetable, Consumer<Frame> toOwner) {
+    if (isFirstAwaited) {
+      tellFound(toOwner);
+    }
     if (nowUs >= askAtUs) {
       Set<SourceState> asked = nextToAsk(roster);
       asked.forEach(source -> ask(source, nowUs, timetable));
@@ -119,6 +123,14 @@ final class StandbyCheck {
       followUp(roster, nowUs, timetable, toOwner);
     }
     return Math.min(askAtUs, followUpAtUs);
+  }
+
+  private void tellFound(Consumer<Frame> owner) {
+    if (!found.isEmpty()) {
+      owner.accept(new SoughtSources(List.copyOf(found)));
+      found.clear();
+      isFirstAwaited = false;
+    }
   }
 
   private void followUp(

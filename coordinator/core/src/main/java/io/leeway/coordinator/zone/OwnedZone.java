@@ -171,13 +171,17 @@ public final class OwnedZone {
   }
 
   /** Notes whom a standby hears, and tells the active relay. */
-  void onOverheard(OverheardRuns runs, long nowUs) {
+  void onOverheard(RelayConnection from, OverheardRuns runs, long nowUs) {
+    if (!runs.runs().isEmpty()) {
+      choice.onStandbyHears(from, nowUs);
+    }
     overheard.add(runs, nowUs);
     send(runs);
   }
 
   /** Notes which silent sources have answered a standby. */
-  void onFound(SoughtSources found, long nowUs) {
+  void onFound(RelayConnection from, SoughtSources found, long nowUs) {
+    choice.onStandbyHears(from, nowUs);
     overheard.onHeard(found.sources(), nowUs);
   }
 
@@ -201,6 +205,9 @@ public final class OwnedZone {
       relays().stream()
           .filter(relay -> relay != active)
           .forEach(relay -> relay.link().send(silent));
+      if (digest.presence().present().isEmpty()) {
+        choice.onAllSought(nowUs);
+      }
     }
   }
 

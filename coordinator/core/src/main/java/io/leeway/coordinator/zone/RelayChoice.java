@@ -5,19 +5,27 @@ import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.protocol.time.Backoff;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses which of a zone's relays is active. */
+/**
+ * Chooses which of a zone's relays is active. A change costs a new session with whole plans, so a
+ * relay that says it hears nobody is replaced only by one that hears somebody.
+ */
 final class RelayChoice {
   /**
    * A beat of which the active relay has passed on no report.
    *
    * @param replaceAtUs when a lost packet or a large digest no longer explains it
    */
-  private record SilentBeat(long atUs, long replaceAtUs) {}
+  private record SilentBeat(long atUs, long lengthUs, long replaceAtUs) {}
+
+  /** When a standby first and last heard an agent, since the active relay last did. */
+  private record Heard(long firstUs, long lastUs) {}
 
   private final Decisions decisions;
 
@@ -27,11 +35,18 @@ final class RelayChoice {
   /** Each is chosen for its clock only once, since it may be the worse relay in other ways. */
   private final Set<RelayConnection> chosenForClock = new HashSet<>();
 
+  private final Map<RelayConnection, Heard> heardByStandbys = new HashMap<>();
+
   private @Nullable RelayConnection active;
   private boolean everActive;
   private long activatedAtUs;
   private long sourcesHeardAtUs = Long.MIN_VALUE / 2;
   private @Nullable SilentBeat silentBeat;
+  private long soughtAtUs = Long.MIN_VALUE / 2;
+
+  /** Whether a whole beat has passed in which no relay heard anybody. */
+  private boolean areSourcesGone;
+
   private Backoff replacements = Backoff.UNUSED;
 
   RelayChoice(Decisions decisions) {
@@ -49,6 +64,7 @@ final class RelayChoice {
   void remove(RelayConnection relay) {
     relays.remove(relay);
     chosenForClock.remove(relay);
+    heardByStandbys.remove(relay);
     if (relay == active) {
       active = null;
     }
@@ -66,6 +82,18 @@ final class RelayChoice {
   void onSourcesHeard(long nowUs) {
     sourcesHeardAtUs = nowUs;
     silentBeat = null;
+    areSourcesGone = false;
+    heardByStandbys.clear();
+  }
+
+  /** The active relay has said that it hears nobody, and the standbys have been asked to try. */
+  void onAllSought(long nowUs) {
+    soughtAtUs = nowUs;
+  }
+
+  void onStandbyHears(RelayConnection standby, long nowUs) {
+    heardByStandbys.merge(
+        standby, new Heard(nowUs, nowUs), (old, next) -> new Heard(old.firstUs(), nowUs));
   }
 
   /** The active relay has no report to pass on yet, but it does hear agents. */
@@ -78,14 +106,22 @@ final class RelayChoice {
     if (active != null && sourcesHeardAtUs >= beatAtUs && active.doubtUs() > 0) {
       maybePreferAClock(active, beatAtUs, nowUs);
     }
-    if (active == null || silentBeat != null || sourcesHeardAtUs >= beatAtUs) {
+    if (active == null || sourcesHeardAtUs >= beatAtUs) {
       return;
+    }
+    if (silentBeat != null) {
+      if (nowUs < silentBeat.replaceAtUs()) {
+        return;
+      }
+      heardByStandbys.values().removeIf(heard -> heard.lastUs() < beatAtUs - beatLengthUs);
+      areSourcesGone |= heardByStandbys.isEmpty() && soughtAtUs >= silentBeat.atUs();
+      silentBeat = null;
     }
     // One that has just taken over cannot tell a late slot from a lapsed lease, and so may count
     // nobody at its first beat. Its replacement would fare no better.
     boolean isNew = activatedAtUs >= beatAtUs - beatLengthUs && active.heardAtUs() >= beatAtUs;
     if (!isNew) {
-      silentBeat = new SilentBeat(beatAtUs, nowUs + active.timeouts().lateRelayUs());
+      silentBeat = new SilentBeat(beatAtUs, beatLengthUs, nowUs + active.timeouts().lateRelayUs());
     }
   }
 
@@ -99,8 +135,7 @@ final class RelayChoice {
           .or(() -> relays.stream().filter(relay -> isEligible(relay, nowUs)).findFirst())
           .ifPresent(relay -> activate(relay, nowUs));
     } else if (silentBeat != null && nowUs >= silentBeat.replaceAtUs()) {
-      maybeReplace(active, silentBeat.atUs(), nowUs);
-      silentBeat = null;
+      maybeReplace(active, silentBeat, nowUs);
     }
   }
 
@@ -116,16 +151,35 @@ final class RelayChoice {
     }
   }
 
-  private void maybeReplace(RelayConnection silent, long beatAtUs, long nowUs) {
+  private void maybeReplace(RelayConnection silent, SilentBeat beat, long nowUs) {
     RelayConnection next =
         relays.stream()
-            .filter(relay -> relay != silent && relay.heardAtUs() >= beatAtUs)
+            .filter(relay -> relay != silent && relay.heardAtUs() >= beat.atUs())
+            .filter(relay -> mayDoBetter(relay, beat))
             .findFirst()
             .orElse(null);
+    if (next == null && soughtAtUs >= beat.atUs()) {
+      // A standby may yet find a source.
+      return;
+    }
+    silentBeat = null;
     if (next != null && replacements.allows(nowUs)) {
       replacements = replacements.usedAt(nowUs);
       replace(silent, next, "passed on no report at the last beat", nowUs);
     }
+  }
+
+  /**
+   * Any standby may do better than a relay that sends no digest. When sources return, a standby
+   * hears them first, since it does not wait for a beat. So the active relay then has a beat more.
+   */
+  private boolean mayDoBetter(RelayConnection standby, SilentBeat beat) {
+    long sinceUs = areSourcesGone ? beat.atUs() - beat.lengthUs() : beat.atUs();
+    Heard heard = heardByStandbys.get(standby);
+    return soughtAtUs < sinceUs
+        || (heard != null
+            && heard.lastUs() >= beat.atUs()
+            && (!areSourcesGone || heard.firstUs() < sinceUs));
   }
 
   private void replace(RelayConnection former, RelayConnection next, String fault, long nowUs) {
@@ -146,6 +200,7 @@ final class RelayChoice {
     active = relay;
     activatedAtUs = nowUs;
     everActive = true;
+    heardByStandbys.clear();
     silentBeat = null;
   }
 }

@@ -546,9 +546,9 @@ public final class RelayManager {
     } else if (frame instanceof RunClaims claims) {
       onClaims(ownedZone, connection, claims.claims(), now);
     } else if (frame instanceof OverheardRuns runs) {
-      ownedZone.onOverheard(runs, nowUs);
+      ownedZone.onOverheard(connection, runs, nowUs);
     } else if (frame instanceof SoughtSources found) {
-      ownedZone.onFound(found, nowUs);
+      ownedZone.onFound(connection, found, nowUs);
     } else if (frame instanceof SeriesTold reply) {
       RelaySession relaySession = ownedZone.sessionOf(connection, reply.session());
       if (relaySession != null) {

@@ -40,7 +40,6 @@ class StandbyTest {
     assertThat(dutiesDuring(10)).containsOnly(Duty.STANDBY);
   }
 
-  /** Such a beat also makes the standby active for a while, although it hears nobody. */
   @Test
   void aBeatAtWhichNoServerIsHeardDoesNotMakeADeafStandbyReady() {
     cutServersFrom(standby);
