@@ -439,7 +439,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             knownOfAllZones(),
             shedding.greeting(),
             relayManager.greeting(),
-            lastReports.greeting().stream(),
+            lastReports.greeting(peer).stream(),
             published.stream())
         .<Frame>flatMap(frames -> frames)
         .toList();
@@ -494,6 +494,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
     planner.onBeatClosed(beatUs);
     lastReports.onBeatClosed(beatUs, replica.catalog().placement());
+    lastReports.catchUp(peers::send);
     briefing.onBeatClosed(beatUs, latestAnswers::watchedQueries);
     sharing.onBeatClosed(beatUs, replica.catalog(), now);
     if (health.mayWrite()) {

@@ -3,6 +3,7 @@ package io.leeway.link.evidence;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one server last gave to the questions that it is missing from, by their {@linkplain
  * io.leeway.model.keyed.Question#key keys}. Every coordinator holds it, and few read any one value,
- * so the values stay encoded.
+ * so the values stay encoded, and each is checked only when it is read.
  */
 public final class LastReport {
   /** About what a report takes besides its values, and what its index takes for each. */
@@ -72,7 +73,9 @@ public final class LastReport {
     for (LastValue value : values.values()) {
       out.fixed64(questions[index]);
       offsets[index++] = out.size();
-      value.write(out);
+      WireWriter one = new WireWriter();
+      value.write(one);
+      out.bytes(one.toBytes());
     }
     return new LastReport(
         server, silentSinceUs, isPending, Bytes.of(out.toBytes()), questions, offsets);
@@ -91,15 +94,27 @@ public final class LastReport {
     return isPending;
   }
 
-  /** Returns null if the server is not missing from the question, or its value is not known. */
+  /** Returns whether it has a value for any question, even if that is only "nothing yet". */
+  public boolean hasValues() {
+    return questions.length > 0;
+  }
+
+  /**
+   * Returns null if the server is not missing from the question, or its value is not known. A
+   * malformed value is not known.
+   */
   public @Nullable LastValue valueOf(long question) {
     int index = Arrays.binarySearch(questions, question);
-    return index < 0 ? null : encoded.decodeFrom(offsets[index], LastReport::readOneValue);
+    try {
+      return index < 0 ? null : encoded.decodeFrom(offsets[index], LastReport::readOneValue);
+    } catch (MalformedMessageException e) {
+      return null;
+    }
   }
 
   public SortedMap<Long, LastValue> values() {
     SortedMap<Long, LastValue> all = new TreeMap<>();
-    Arrays.stream(questions).forEach(question -> all.put(question, valueOf(question)));
+    Arrays.stream(questions).forEach(question -> all.computeIfAbsent(question, this::valueOf));
     return all;
   }
 
@@ -132,7 +147,6 @@ public final class LastReport {
     encoded.write(out.text(server).fixed64(silentSinceUs).flag(isPending));
   }
 
-  /** Decodes every value once, so that none can turn out to be malformed when it is needed. */
   static LastReport read(WireReader in) {
     String server = in.text();
     long silentSinceUs = in.fixed64();
@@ -147,14 +161,18 @@ public final class LastReport {
             questions[index] = values.fixed64();
             require(index == 0 || questions[index - 1] < questions[index], "unsorted questions");
             offsets[index] = values.position();
-            in.countElements(LastValue.read(values).values().size());
+            int length = values.length();
+            values.moveTo(values.position() + length);
           }
           return new LastReport(server, silentSinceUs, isPending, encoded, questions, offsets);
         });
   }
 
   private static LastValue readOneValue(WireReader in) {
+    int length = in.length();
+    int end = in.position() + length;
     LastValue value = LastValue.read(in);
+    require(in.position() == end, "a value of another length");
     in.skipRest();
     return value;
   }

@@ -64,6 +64,10 @@ public final class LastReports {
     return version;
   }
 
+  public long weight() {
+    return weight;
+  }
+
   public Collection<LastReport> all() {
     return byServer.values();
   }

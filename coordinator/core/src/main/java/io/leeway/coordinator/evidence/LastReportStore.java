@@ -5,11 +5,14 @@ import io.leeway.link.Frame;
 import io.leeway.link.evidence.LastReport;
 import io.leeway.link.evidence.LastReports;
 import io.leeway.protocol.time.AnswerTimes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds the last reports of every zone, as each coordinator has told them, and tells the others
  * those of this coordinator's zones. Only changes are sent, so a server that stays dead costs no
- * traffic. The maps that it returns never change.
+ * traffic, and a {@link ReportPacer} spreads those of a crowd over many beats. The maps that it returns never change.
  */
 public final class LastReportStore {
   /** A zone's last tallies, and the reports of the servers that those already lacked. */
@@ -27,6 +30,9 @@ public final class LastReportStore {
 
   /** The sender and the instant of the last partial that covered a zone. */
   private record Speaker(String coordinator, long instantUs) {}
+
+  /** What one peer's greeting had no room for. */
+  private record Arrears(ReportPacer reports, Queue<Integer> silentZones) {}
 
   /** Once so many cells of silent zones have been sent at a beat, other zones wait for the next. */
   private static final int CELLS_PER_BEAT = 100_000;
@@ -42,6 +48,8 @@ public final class LastReportStore {
   private final Map<String, Map<Integer, LastReports>> bySender = new HashMap<>();
   private final Map<Integer, Heard> ownZones = new TreeMap<>();
   private final Map<Integer, Speaker> speakers = new HashMap<>();
+  private final ReportPacer pacer = new ReportPacer();
+  private final Map<String, Arrears> arrears = new TreeMap<>();
   private Map<Integer, SilentZone> silent = Map.of();
   private long firstInstantUs = Long.MAX_VALUE;
 
@@ -75,9 +83,15 @@ public final class LastReportStore {
             new SilentZone(tallies, of(sender, tallies.zone()), new Object()));
   }
 
-  /** Returns what a peer on a new link needs before any partial. */
-  public List<Frame> greeting() {
-    return greetingOf(self, ownZones::containsKey);
+  /** Returns what a peer on a new link needs before any partial, and {@link #catchUp} the rest. */
+  public List<Frame> greeting(String peer) {
+    Arrears owed = new Arrears(new ReportPacer(), new ArrayDeque<>(ownZones.keySet()));
+    arrears.put(peer, owed);
+    List<Frame> frames = new ArrayList<>();
+    frames.add(new ReportChanges(/* first= */ true, 0, LastReports.Changes.NONE));
+    frames.addAll(owed.reports().greeting(of(self)));
+    frames.addAll(takeTallies(owed));
+    return frames;
   }
 
   /** Returns all that it knows, as each coordinator would tell its own part on a new link. */
@@ -121,6 +135,7 @@ public final class LastReportStore {
         .filter(zone -> !owns.test(zone))
         .forEach(zone -> publish(zone, LastReports.NONE));
     ownZones.keySet().removeIf(zone -> !owns.test(zone));
+    pacer.takeDue(of(self)).forEach(toPeers);
     int cells = 0;
     for (Map.Entry<Integer, Heard> zone : ownZones.entrySet()) {
       Heard heard = zone.getValue();
@@ -136,6 +151,29 @@ public final class LastReportStore {
       }
       heard.current = null;
     }
+  }
+
+  /** Once a beat, sends each peer more of what its greeting had no room for. */
+  public void catchUp(BiConsumer<String, Frame> toPeer) {
+    arrears.forEach(
+        (peer, owed) ->
+            Stream.concat(owed.reports().takeDue(of(self)).stream(), takeTallies(owed).stream())
+                .forEach(frame -> toPeer.accept(peer, frame)));
+    arrears.values().removeIf(owed -> owed.reports().isDone() && owed.silentZones().isEmpty());
+  }
+
+  private List<Frame> takeTallies(Arrears owed) {
+    List<Frame> frames = new ArrayList<>();
+    int cells = 0;
+    while (cells < CELLS_PER_BEAT && !owed.silentZones().isEmpty()) {
+      int zone = owed.silentZones().remove();
+      SilentZone last = silent.get(zone);
+      if (last != null && ownZones.containsKey(zone)) {
+        cells += last.tallies().cells();
+        frames.add(last.tallies());
+      }
+    }
+    return frames;
   }
 
   /** Returns a server's report from the coordinator that last spoke for its zone. */
@@ -180,7 +218,7 @@ public final class LastReportStore {
   private void publish(int zone, LastReports reports) {
     LastReports.Changes changes = reports.changesSince(of(self, zone));
     if (!changes.isEmpty()) {
-      toPeers.accept(new ReportChanges(/* first= */ false, zone, changes));
+      toPeers.accept(pacer.pace(zone, changes));
       put(self, zone, reports);
     }
   }

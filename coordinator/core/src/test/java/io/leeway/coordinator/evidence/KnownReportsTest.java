@@ -25,6 +25,8 @@ import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -144,11 +146,26 @@ class KnownReportsTest {
   void aGreetingReplacesWhatItsSenderSaidBeforeItsRestart() {
     tell(report("s0", "db", 5));
 
-    new LastReportStore("owner", frame -> {}).greeting().forEach(this::deliver);
+    new LastReportStore("owner", frame -> {}).greeting("peer").forEach(this::deliver);
     assertThat(valueOfFirstAt(NOW_US)).isNull();
 
-    owner.greeting().forEach(this::deliver);
+    owner.greeting("peer").forEach(this::deliver);
     assertThat(valueOfFirstAt(NOW_US)).isNotNull();
+  }
+
+  @Test
+  void aMalformedValueIsNoReport() {
+    WireWriter out = new WireWriter();
+    new LastReports.Changes(List.of(report("s0", "db", 5)), List.of()).write(out);
+    byte[] bytes = out.toBytes();
+    // The value's last number now runs on beyond its end.
+    bytes[bytes.length - 2] = (byte) 0x80;
+
+    tell(WireReader.decode(ByteBuffer.wrap(bytes), LastReports.Changes::read).told().get(0));
+
+    assertThat(valueOfFirstAt(NOW_US)).isNull();
+    assertThat(countWithoutReport(known(NOW_US).of(byApp, missing(Reason.SOURCE_SILENT, false, 0))))
+        .isOne();
   }
 
   @Test
