@@ -39,7 +39,7 @@ These explain today's design.
 | [one-stretch](one-stretch.md) | A sum's keys have weights that all zones share, and each subject buys one number. A formula's width goes to its noisier terms. |
 | [steps](steps.md) | Values go as steps from what both ends hold, under a checksum. Probes are spaced out, and a report fits one datagram. |
 | [forecasts](forecasts.md) | A relay lays a sum's new filter where it expects the value to go. |
-| [last-reports](last-reports.md) | Maxes, heartbeats, estimates and probes of quantiles each gave up a few reports. No setting for sums did. |
+| [where-reports-go](where-reports-go.md) | Maxes, heartbeats, estimates and probes of quantiles each gave up a few reports. No setting for sums did. |
 | [readings-in-every-report](readings-in-every-report.md) | Every report carries the exact value, so probes and relays' filters need nothing more from agents. |
 | [pooled-slack](pooled-slack.md) | A relay checks a sum's members together, and not each in its own filter. *Superseded by cells, which keeps no centre for each source.* |
 | [group-reports](group-reports.md) | A relay can report a group's subtotal, max or min as one value. *Superseded by cells, in which it always does.* |

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds the last reports of every zone, as each coordinator has told them, and tells the others
  * those of this coordinator's zones. Only changes are sent, so a server that stays dead costs no
- * traffic, and a {@link ReportPacer} spreads those of a crowd over many beats. The maps that it returns never change.
+ * traffic, and a {@link ReportPacer} spreads those of a crowd over many beats. The maps that it
+ * returns never change.
  */
 public final class LastReportStore {
   /** A zone's last tallies, and the reports of the servers that those already lacked. */

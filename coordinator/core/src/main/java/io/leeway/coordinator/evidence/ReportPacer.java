@@ -38,7 +38,8 @@ final class ReportPacer {
     if (waiting != null) {
       changes.told().forEach(report -> waiting.remove(report.server()));
     }
-    long weight = changes.told().stream().filter(LastReport::hasValues).mapToLong(LastReport::weight).sum();
+    long weight =
+        changes.told().stream().filter(LastReport::hasValues).mapToLong(LastReport::weight).sum();
     if (weight > Math.max(bytesLeft, BYTES_OF_A_FEW)) {
       return defer(zone, changes);
     }

@@ -82,7 +82,8 @@ class ReportPacerTest {
   }
 
   private void lose(int zone, int servers, long instantUs) {
-    List<LastReport> told = IntStream.range(0, servers).mapToObj(n -> report(n, instantUs)).toList();
+    List<LastReport> told =
+        IntStream.range(0, servers).mapToObj(n -> report(n, instantUs)).toList();
     change(zone, new LastReports.Changes(told, List.of()));
   }
 
@@ -109,6 +110,7 @@ class ReportPacerTest {
         IntStream.range(100, 200)
             .mapToObj(n -> KeyedValue.of(Key.of("k".repeat(80) + n), n, n))
             .toList();
-    return LastReport.of("s" + server, new TreeMap<>(Map.of(7L, new LastValue(instantUs, 1, values))));
+    return LastReport.of(
+        "s" + server, new TreeMap<>(Map.of(7L, new LastValue(instantUs, 1, values))));
   }
 }

@@ -2,12 +2,12 @@ package io.leeway.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.coordinator.evidence.ReportChanges;
 import io.leeway.link.Assignment;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.LastReport;
-import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.Scrape;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -91,7 +91,9 @@ class MassSilenceTest implements Wiretap {
   @Test
   void theLastReportsOfManyZonesReachAPeerAtAPaceAndSoDoThoseOfAGreeting() {
     IntStream.range(0, 16).forEach(site -> addSite("dark" + site, 20, 100));
-    IntStream.range(2, 6).forEach(n -> fleet.put("q" + n, "sum by (part) (clamp_max(temp, %d)) within 1%%".formatted(n)));
+    IntStream.range(2, 6)
+        .forEach(
+            n -> fleet.put("q" + n, "sum by (part) (clamp_max(temp, %d)) within 1%%".formatted(n)));
     start();
 
     cut(null);
@@ -132,7 +134,8 @@ class MassSilenceTest implements Wiretap {
     RelayHost standby = fleet.world.addRelay(site, OptionalLong.empty());
     Scrape.Builder page = new Scrape.Builder(name -> true);
     page.add("up", Labels.of("job", "node"), 1);
-    IntStream.range(0, keys).forEach(n -> page.add("temp", Labels.of("part", "p".repeat(80) + n), 1));
+    IntStream.range(0, keys)
+        .forEach(n -> page.add("temp", Labels.of("part", "p".repeat(80) + n), 1));
     Scrape parts = page.build();
     for (int n = 0; n < servers; n++) {
       SourceHost server =
