@@ -435,3 +435,11 @@ These await a second reader. [The entry](without-the-catalog.md) tells of the ch
 | `AwaitedInstantsTest`, `LateListTest`, `LateRetirementTest`, both `MissingMembersTest`, `ScenariosTest`, `UnsettledRosterTest`, `PageDeliveryTest`, `CutOffCoordinatorTest`, `AutoscalingTest`, `PostponedRosterTest` | Their cases of unconfirmed answers stopped only the catalog. A listed coordinator is now down as well, and the assertions are the same. |
 | `CatalogTimeTest`, the server's `OverloadTest` | The first admits its coordinator before it starts. The second requires that a coordinator may not write, where it required that it was unhealthy. |
 | The audit's `no_quorum_no_bound`, `no_quorum_no_reply`, `no_quorum_is_said` and `no_quorum_is_not_blind` | They held whenever the catalog had no quorum. That is still so of writes. For answers and reads they now hold when a coordinator is out of reach too, which two new faults arrange. The old drill now requires that every answer stays bounded. |
+
+## From tracing seeds
+
+These await a second reader.
+
+| check | change |
+| --- | --- |
+| `OwnRanges` | A restarted coordinator may leave a silent zone's ranges open until it has counted that zone. The check forbade that in an answer that was made before the zone was first counted, and only read again after it. It now goes by the order in which answers were first given. Seed 15 showed it, with `--series --hardship RULES` and with `--series --large`. |

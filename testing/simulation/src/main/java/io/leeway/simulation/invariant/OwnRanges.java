@@ -14,8 +14,10 @@ import io.leeway.simulation.truth.ClaimedMembers;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.NarrowedRanges;
 import io.leeway.simulation.truth.Truth;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,8 +30,14 @@ final class OwnRanges implements Invariant {
   private final Truth truth;
   private final NarrowedRanges narrowed;
 
-  /** The zones whose values this run of a coordinator has counted. */
-  private final Set<String> counted = new HashSet<>();
+  /**
+   * For each zone whose values this run of a coordinator has counted, the number of the first
+   * answer that did.
+   */
+  private final Map<String, Long> firstCounted = new HashMap<>();
+
+  /** The number of the answer that is being checked. */
+  private long answerNumber;
 
   /** A coordinator that started before every server has had nothing to forget. */
   private final boolean startedAfterServers;
@@ -38,6 +46,14 @@ final class OwnRanges implements Invariant {
     this.startedAfterServers = !truth.fleet().isEmpty();
     this.truth = truth;
     this.narrowed = truth.catalogHistory().narrowedRanges();
+  }
+
+  /**
+   * Says which answer the next claims are of, by the order in which answers were first given. One
+   * that is read again knows nothing of what was heard after it.
+   */
+  void onAnswer(long number) {
+    answerNumber = number;
   }
 
   @Override
@@ -74,10 +90,14 @@ final class OwnRanges implements Invariant {
             .forEach(ids::remove);
       }
       claim.rosters().get(0).zones().stream()
-          .filter(zone -> !counted.contains(zone.name()))
+          .filter(zone -> !wasCounted(zone.name()))
           .filter(zone -> zone.members().stream().map(Member::id).anyMatch(ids::contains))
-          .forEach(zone -> counted.add(zone.name()));
+          .forEach(zone -> firstCounted.put(zone.name(), answerNumber));
     }
+  }
+
+  private boolean wasCounted(String zone) {
+    return firstCounted.getOrDefault(zone, Long.MAX_VALUE) <= answerNumber;
   }
 
   private static boolean allowsForAll(Range range, MemberValues unknown, Claim claim) {
@@ -125,7 +145,7 @@ final class OwnRanges implements Invariant {
     if (part.reason() == Reason.ZONE_SILENT
         && assumed.equals(Range.ALL)
         && startedAfterServers
-        && !counted.contains(part.zone().name())) {
+        && !wasCounted(part.zone().name())) {
       // Those that last heard the zone may have died with what they knew.
       return true;
     }
