@@ -45,7 +45,10 @@ Costs are of one coordinator from the 25th beat on. In the last row, six more se
 | seed 9203 with six dead | 99.27%, 99.26% | 19.599, 19.616 | 1.397, 1.423 | 103 ms, 104 ms | 57.4 MB, 60.9 MB |
 
 None had an offence. In the first row, profiles went from 0.013% to 0.018% of streaming's messages. In a profile of the last workload, the new search took 2.5% of the coordinators' time.
-In the second row, the answers that were lost were differences of two rates, and were not traced. None of this was measured at full size, nor was the size of a real node exporter's profile.
+In the second row, the answers that were lost were differences of two rates, and were not traced. None of this was measured at full size.
+
+The profile of a real node exporter (1.5.0, with 877 series, in a container with few devices) took 2,232 bytes, against 1,145 from an agent of version 12. That is three datagrams instead of two.
+It was the same in two backups over three minutes apart. A machine with more devices has a larger one.
 
 `TrueTolerances` no longer excuses a server whose last report may have been lost. With that, 9 of its 30 seeds failed on the first draft, and none does now.
 

@@ -39,3 +39,4 @@ The marked test needs an open end in that run, and `OwnRanges` forbids one in th
 | The catalog records that a server died inside its range, and any other dead server is open. | That is the undone fix with fewer open ends. A server that dies during the stall is still opened wrongly. |
 | The relays of other zones hold the marks that the catalog lacks. | It would pass the marked test, which spares them. It would not survive a restart of everything, which is when all coordinators are most likely to die together. |
 | A relay writes its marks to a disk. | A relay has no state, and a partner or a new machine would not have the file. |
+| Each coordinator writes the marks that the catalog lacks to its `state_dir`, which now holds its history anyway. | It alone would survive a restart of everything, and could pass both checks. It was not tried. A coordinator could assume no range of a zone's dead servers until it had heard from a peer with such a disk, and a lost disk needs a rule too. |

@@ -15,3 +15,10 @@ is missing from another, is counted twice. That is shown in the simulation, and 
 
 **Weighed, and not built.** Last reports and profiles do not help, since the server is alive. The count could hold every term's expression, made empty, so that a member is missing from it whenever it is missing from any.
 That is the attempt that was rejected for [1653](bug-1653-relabelled-server-in-a-ratio.md), and it cannot work for terms with different selectors. A flag on each reading would give the names, but agents of versions 11 and 12 send none, so `PartialWindows` would have to stay beside it.
+
+**Built, and not kept.** A second term ranks the servers by the count's own expression, and so names up to 100 of them. Those that are missing are then subtracted. It needs nothing new of agents, and passes
+the marked test and all the scripts of queries. The code is on the branch `named-partials`. There were three reasons against it:
+
+- An alert on a ratio of two rates goes from four terms to six, and so would every such rule that allows partial windows. That was not timed.
+- Beyond 100 new servers it is as wrong as before.
+- It hides something true. In the marked test the answer's upper end is 0.3, which is 15 / 50 and so includes the missing server's partial window. With `partial` at 0, nothing would say so.
