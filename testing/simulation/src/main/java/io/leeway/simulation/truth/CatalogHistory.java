@@ -58,7 +58,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   private final List<Enrolment> enrolments = new ArrayList<>();
   private final Map<String, List<Revision>> revisions = new HashMap<>();
   private final NavigableMap<Long, Timetable> timetables = new TreeMap<>();
-  private final NarrowedRanges narrowedRanges = new NarrowedRanges();
+  private final NarrowedRanges narrowedRanges = new NarrowedRanges(this::acknowledgeableUs);
   private final List<Consumer<Command>> followers = new ArrayList<>();
 
   /** By the time of its commit, when an entry first reached a coordinator that may acknowledge. */
@@ -255,9 +255,16 @@ public final class CatalogHistory implements CatalogReplica.Observer {
         .findAny();
   }
 
-  /** Each timetable that has been in force since an instant. */
+  /**
+   * Each timetable that has been in force since an instant. One stays in force until the change
+   * that replaces it can have been acknowledged.
+   */
   public Collection<Timetable> timetablesSince(long instantUs) {
-    return timetables.tailMap(requireNonNull(timetables.floorKey(instantUs))).values();
+    long committedUs = requireNonNull(timetables.floorKey(instantUs));
+    while (acknowledgeableUs(committedUs) > instantUs) {
+      committedUs = requireNonNull(timetables.lowerKey(committedUs));
+    }
+    return timetables.tailMap(committedUs).values();
   }
 
   /** Of those, the one with the longest lease. */

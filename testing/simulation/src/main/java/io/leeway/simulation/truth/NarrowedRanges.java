@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -23,18 +24,27 @@ public final class NarrowedRanges {
 
   private final Map<End, Long> uncheckedUntilUs = new HashMap<>();
   private final Set<String> haveEnrolled = new HashSet<>();
+  private final LongUnaryOperator firstReadUs;
   private Roster previous = Roster.EMPTY;
 
-  /** An answer may be made from a copy of the catalog that is as old as its instant. */
+  /** Takes a function from the time of a commit to when any coordinator first had it. */
+  NarrowedRanges(LongUnaryOperator firstReadUs) {
+    this.firstReadUs = firstReadUs;
+  }
+
+  /** An answer need know only what some coordinator had read of the catalog by its instant. */
   public boolean isUnchecked(String source, String metric, Mark mark, long instantUs) {
-    return uncheckedUntilUs.getOrDefault(new End(source, metric, mark), Long.MIN_VALUE)
-        >= instantUs;
+    return firstReadUs.applyAsLong(uncheckedUntilUs(source, metric, mark)) >= instantUs;
   }
 
   /** Whether a source has yet to be recorded as heard under either end of a metric's range. */
   public boolean awaits(String source, String metric) {
-    return isUnchecked(source, metric, Mark.UNCHECKED_ABOVE, Long.MAX_VALUE)
-        || isUnchecked(source, metric, Mark.UNCHECKED_BELOW, Long.MAX_VALUE);
+    return uncheckedUntilUs(source, metric, Mark.UNCHECKED_ABOVE) == Long.MAX_VALUE
+        || uncheckedUntilUs(source, metric, Mark.UNCHECKED_BELOW) == Long.MAX_VALUE;
+  }
+
+  private long uncheckedUntilUs(String source, String metric, Mark mark) {
+    return uncheckedUntilUs.getOrDefault(new End(source, metric, mark), Long.MIN_VALUE);
   }
 
   void onApplied(Command command, Roster latest, long nowUs) {
