@@ -763,3 +763,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3420](bug-3420-a-held-probe-names-a-removed-subject.md) | A probe that was held for 15 ms named a subject that a plan had removed. |
 | [3520](bug-3520-relay-forgets-an-acknowledged-profile.md) | A relay forgot a profile that it had acknowledged, and never asked again. |
 | [3580](bug-3580-ranking-without-a-server-that-died-with-its-relay.md) | A ranking was usable without a server that died with its relay. |
+| [3600](bug-3600-relay-changed-for-a-flapping-clock.md) | A zone changed relays for a clock that came and went. |

@@ -104,7 +104,7 @@ final class RelayChoice {
   /** At the deadline of a beat at which the active relay should have heard sources. */
   void onDeadline(long beatAtUs, long beatLengthUs, long nowUs) {
     if (active != null && sourcesHeardAtUs >= beatAtUs && active.doubtUs() > 0) {
-      maybePreferAClock(active, beatAtUs, nowUs);
+      maybePreferAClock(active, beatAtUs, beatLengthUs, nowUs);
     }
     if (active == null || sourcesHeardAtUs >= beatAtUs) {
       return;
@@ -139,9 +139,11 @@ final class RelayChoice {
     }
   }
 
-  private void maybePreferAClock(RelayConnection unsure, long beatAtUs, long nowUs) {
+  /** A change of relay costs answers, so a standby whose belief comes and goes is not worth one. */
+  private void maybePreferAClock(
+      RelayConnection unsure, long beatAtUs, long beatLengthUs, long nowUs) {
     for (RelayConnection standby : relays) {
-      if (standby.status().hasClock()
+      if (standby.hasHadClockSince(beatAtUs - beatLengthUs)
           && standby.status().hearing() == Hearing.AGENTS
           && standby.heardAtUs() >= beatAtUs
           && chosenForClock.add(standby)) {

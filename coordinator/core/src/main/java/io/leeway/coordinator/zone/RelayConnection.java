@@ -30,6 +30,7 @@ final class RelayConnection {
   private long heartbeatAtUs;
   private long stampedAtUs;
   private long unreachableSinceUs;
+  private long lackedClockAtUs;
   private OptionalLong relayClockUs = OptionalLong.empty();
   private @Nullable RelayHeartbeat heartbeat;
   private @Nullable Route route;
@@ -43,6 +44,7 @@ final class RelayConnection {
     this.hello = hello;
     this.arrivedAtUs = nowUs;
     this.heardAtUs = nowUs;
+    this.lackedClockAtUs = nowUs;
   }
 
   Link link() {
@@ -107,6 +109,9 @@ final class RelayConnection {
     if (!next.status().unreachable().equals(status().unreachable())) {
       unreachableSinceUs = nowUs;
     }
+    if (!next.status().hasClock()) {
+      lackedClockAtUs = nowUs;
+    }
     heartbeat = next;
     heartbeatAtUs = nowUs;
     onStamp(next.sentAtUs(), nowUs);
@@ -159,6 +164,13 @@ final class RelayConnection {
             echo,
             tellTime && echo == null ? now.time() : null,
             tellTime ? recentStep.get() : null));
+  }
+
+  /**
+   * Returns whether it has been connected since then, and has believed its own clock throughout.
+   */
+  boolean hasHadClockSince(long sinceUs) {
+    return status().hasClock() && lackedClockAtUs < sinceUs;
   }
 
   /** Returns how unsure of the time the relay is for want of a clock, or zero if that is slight. */

@@ -45,6 +45,21 @@ class MeasuredClockTest {
         .containsOnly(Status.BOUNDED);
   }
 
+  @Test
+  void aStandbyWhoseClockComesAndGoesIsNotMadeActiveForIt() {
+    scene.run(10 * BEAT_US);
+    RelayHost relay =
+        scene.world.addRelay(
+            "a",
+            () -> scene.nowUs() / BEAT_US % 2 == 0 ? OptionalLong.of(1_000) : OptionalLong.empty(),
+            ZoneBudget.USUAL_HEAP_BYTES);
+    relay.start();
+
+    scene.run(30 * BEAT_US);
+
+    assertThat(relay.relay().state().active()).isFalse();
+  }
+
   /** Its chronyd goes on reporting 1 ms, and no round trip is short enough to refute that. */
   @ParameterizedTest
   @ValueSource(longs = {12_000, 40_000, 120_000})
