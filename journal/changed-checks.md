@@ -360,6 +360,9 @@ A second reader has accepted these.
 
 ## With the fixes of inputs and senders
 
+A second reader has accepted these. `HostileDigestTest` follows a limit that the product raised, and still refuses a row over either one. The new `TrueSenders` takes its truth from its own record, but
+its pods never overlap, its agents never restart, and no new pod comes to the server at fault. So it missed [bugs 3660](bugs/bug-3660-a-deploy-ends-a-dead-senders-page.md) and [3661](bugs/bug-3661-another-apps-sender-is-a-successor.md).
+
 | check | change |
 | --- | --- |
 | `UnreadInputsTest.anUnreadInputOfAnotherJobOnAnotherServerCostsNothing` (3100) | Its unread feed now has a `Claim`, as a daemon's has. What it asserts is the same. |
@@ -367,6 +370,7 @@ A second reader has accepted these.
 | `HostileDigestTest.aRowThatListsMoreThanAnyCombinerWouldIsRefusedInADigestAndInAPartial` (3060) | Its row of 1 MB in 1,000 keys is now within the limit. It tries rows just over each of the two limits instead. |
 | `StatsdSeriesTest.aLaterRunAwaitsTheGaugesOfAnEarlierOneButNotItsCounters` (3080) | The reply is still unknown, and must now have the lost sender's labels too. |
 | The planted bug `AN_UNLISTED_SERIES_WAITS_FROM_WHEN_ITS_ALERT_WAS_PUT` | It patches the same assignment, whose text has changed. |
+
 ## With the values of labels in profiles
 
 A second reader found each as strict as before, or stricter. None of them has a label with over 16 values, which is how [bug 3580](bugs/bug-3580-ranking-without-a-server-that-died-with-its-relay.md) passed.

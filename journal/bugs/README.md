@@ -761,6 +761,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3223](bug-3223-fallbacks-are-not-admitted.md) | Admission does not count what the fallbacks of recorded names cost. |
 | [3224](bug-3224-silent-zones-histograms.md) | Only a silent zone's owner knew which histograms it had. |
 | [3420](bug-3420-a-held-probe-names-a-removed-subject.md) | A probe that was held for 15 ms named a subject that a plan had removed. |
+| [3660](bug-3660-a-deploy-ends-a-dead-senders-page.md) | A deploy of healthy pods ended a dead sender's page. The entry has 3662 too. |
+| [3661](bug-3661-another-apps-sender-is-a-successor.md) | Another app's new sender on the same server ends a dead sender's page. |
 | [3520](bug-3520-relay-forgets-an-acknowledged-profile.md) | A relay forgot a profile that it had acknowledged, and never asked again. |
 | [3580](bug-3580-ranking-without-a-server-that-died-with-its-relay.md) | A ranking was usable without a server that died with its relay. |
 | [3600](bug-3600-relay-changed-for-a-flapping-clock.md) | A zone changed relays for a clock that came and went. |

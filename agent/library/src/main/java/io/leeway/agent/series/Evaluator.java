@@ -95,6 +95,7 @@ final class Evaluator {
   private LostTime lost;
   private volatile boolean hadEarlierRun;
   private volatile boolean isIdNew;
+  private final long startedAtUs;
   private final KnownSenders knownSenders;
   private final Kinships kinships = new Kinships(this);
   private volatile boolean hasForgottenSenders;
@@ -113,6 +114,7 @@ final class Evaluator {
   Evaluator(Clock clock, ClockSlips slips, Labels server) {
     this.clock = clock;
     this.slips = slips;
+    this.startedAtUs = clock.monotonicUs();
     this.knownSenders = new KnownSenders(clock, this::pushedSeriesOf);
     this.server = server;
     this.budget = new WorkBudget(clock.monotonicUs());
@@ -368,8 +370,14 @@ final class Evaluator {
         : readRoot(demand, root -> root.readForgotten(graph, sinceUs));
   }
 
-  /** Counts an expression's senders. It never waits, and returns null if it cannot just now. */
+  /**
+   * Counts an expression's senders. It never waits, and returns null if it cannot just now. Nor can
+   * it count from a time of an earlier run, whose senders may have moved away since.
+   */
   @Nullable SenderCensus countSenders(Demand demand, SenderCensus.Scope scope, long atUs) {
+    if (scope.task() == SenderCensus.Task.COUNT && atUs < startedAtUs && !isIdNew) {
+      return null;
+    }
     return readRoot(demand, root -> root.countSenders(scope, atUs, clock.monotonicUs()));
   }
 

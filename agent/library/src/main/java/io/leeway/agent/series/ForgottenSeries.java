@@ -188,8 +188,9 @@ final class ForgottenSeries {
                 .map(one -> Map.entry(one.job(), one.sender(scope)))
                 .distinct()
                 .forEach(sender -> gains.merge(sender.getKey(), sign, Integer::sum));
-    add.accept(present, 1);
     Set<Pushed> earlier = changes.seriesAt(atUs, present.stream());
+    Set<Pushed> settled = changes.seriesAt(nowUs - scope.leastAgeUs(), present.stream());
+    add.accept(present.stream().filter(it -> earlier.contains(it) || settled.contains(it)).toList(), 1);
     if (scope.task() == SenderCensus.Task.COUNT_AS_HOLDER) {
       kept.entrySet().stream()
           .filter(it -> it.getValue().forgottenAtUs() > atUs)
@@ -197,22 +198,32 @@ final class ForgottenSeries {
     }
     add.accept(earlier, -1);
     Map<String, Long> withinUs = new HashMap<>();
+    Map<String, Long> overlapsUs = new HashMap<>();
     for (Map.Entry<Labels, Kept> one : kept.entrySet()) {
       if (counts(one.getValue(), atUs, nowUs) && isMeant.test(pushed(one))) {
         gains.putIfAbsent(pushed(one).job(), 0);
         withinUs.merge(pushed(one).job(), nowUs - one.getValue().succeededFromUs(), Math::max);
+        overlapsUs.merge(pushed(one).job(), overlapOf(one.getValue().departure()), Math::max);
       }
     }
     List<SenderCensus.Count> counts = new ArrayList<>();
     gains.forEach(
         (job, gain) ->
-            counts.add(new SenderCensus.Count(metric, job, gain, withinUs.getOrDefault(job, 0L))));
+            counts.add(new SenderCensus.Count(metric, job, gain, withinUs.getOrDefault(job, 0L), overlapsUs.getOrDefault(job, 0L))));
     return counts;
   }
 
   long cells() {
     return (long) series.length * CELLS_OF_ONE_HEARD
         + (long) (kept.size() + changes.size()) * CELLS_OF_ONE_KEPT;
+  }
+
+  /**
+   * A deploy is allowed one silence to stop a sender after it has started the next. A total then
+   * looks alive for another, where a gauge would be unknown.
+   */
+  private long overlapOf(Departure departure) {
+    return reachUs + (departure.mayBeIdle() ? 2 : 1) * departure.silenceUs();
   }
 
   /** A process that started during the trouble, or just before it, is a successor too. */

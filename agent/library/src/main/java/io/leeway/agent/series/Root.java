@@ -250,7 +250,8 @@ final class Root {
         one.metric(),
         one.job(),
         Math.min(one.gain(), other.gain()),
-        Math.max(one.succeededWithinUs(), other.succeededWithinUs()));
+        Math.max(one.succeededWithinUs(), other.succeededWithinUs()),
+        Math.max(one.overlapUs(), other.overlapUs()));
   }
 
   /** Logs the expression's result, if that is new. */

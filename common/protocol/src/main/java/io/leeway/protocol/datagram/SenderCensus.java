@@ -26,14 +26,15 @@ public record SenderCensus(List<Count> counts) {
    * @param gain how many more there are than at the request's instant
    * @param succeededWithinUs if some that were forgotten since then are kept, for how long a new
    *     sender has counted as their successor. It is otherwise zero
+   * @param overlapUs for how long a new sender may then be seen beside one that it replaces
    */
-  public record Count(String metric, String job, int gain, long succeededWithinUs) {
+  public record Count(String metric, String job, int gain, long succeededWithinUs, long overlapUs) {
     private void write(WireWriter out) {
-      out.text(metric).text(job).signed(gain).signed(succeededWithinUs);
+      out.text(metric).text(job).signed(gain).signed(succeededWithinUs).signed(overlapUs);
     }
 
     private static Count read(WireReader in) {
-      return new Count(in.text(), in.text(), (int) in.signed(), in.signed());
+      return new Count(in.text(), in.text(), (int) in.signed(), in.signed(), in.signed());
     }
   }
 
@@ -51,17 +52,19 @@ public record SenderCensus(List<Count> counts) {
    *
    * @param group labels that they must have
    * @param passingLabels those that tell one sender from another
+   * @param leastAgeUs a younger sender is no gain yet, since it may be about to replace another
    */
-  public record Scope(SortedMap<String, String> group, List<String> passingLabels, Task task) {
+  public record Scope(
+      SortedMap<String, String> group, List<String> passingLabels, Task task, long leastAgeUs) {
 
-    public Scope with(Task other) {
-      return new Scope(group, passingLabels, other);
+    public Scope with(Task otherTask, long otherAgeUs) {
+      return new Scope(group, passingLabels, otherTask, otherAgeUs);
     }
 
     /** Returns null if the request would not fit a datagram. */
     public @Nullable ReplayRequest requestOf(
         String source, String asker, int zone, long expression, long instantUs, long askedAtUs) {
-      byte[] bytes = new WireWriter().labels(group).texts(passingLabels).choice(task).toBytes();
+      byte[] bytes = new WireWriter().labels(group).texts(passingLabels).choice(task).signed(leastAgeUs).toBytes();
       String text = TOPIC + Base64.getEncoder().encodeToString(bytes);
       return text.length() > MOST_CHARACTERS
           ? null
@@ -75,7 +78,7 @@ public record SenderCensus(List<Count> counts) {
       }
       try {
         return Bytes.of(Base64.getDecoder().decode(request.gauge().substring(TOPIC.length())))
-            .decode(in -> new Scope(in.labels(), in.texts(), in.choice(Task.values())));
+            .decode(in -> new Scope(in.labels(), in.texts(), in.choice(Task.values()), in.signed()));
       } catch (IllegalArgumentException | MalformedMessageException e) {
         return null;
       }

@@ -12,6 +12,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.protocol.datagram.SenderCensus.Task;
 import io.leeway.protocol.profile.Job;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * the stage    asks                                       for
  * HOLDER       the server that holds the page             the senders that it keeps, and since when
- * MEMBERS      each member whose profile has such a job   how many it has gained since then
+ * MEMBERS      each member that may have had such a job   how many it has gained since then
  * GIVING_UP    the server that holds the page             those senders to be given up
  * </pre>
  *
@@ -84,6 +85,9 @@ final class SuccessorSearch {
   /** The instant that the present stage asks about. */
   private long instantUs;
 
+  /** A sender counts as gained only once it is so old. The holder says how old. */
+  private long overlapUs;
+
   SuccessorSearch(
       SeriesTurns agents,
       Witnesses term,
@@ -127,7 +131,8 @@ final class SuccessorSearch {
 
   private void ask(Question question, long beatUs, Timetable timetable) {
     Task ofHolder = stage == Stage.GIVING_UP ? Task.GIVE_UP : Task.COUNT_AS_HOLDER;
-    SenderCensus.Scope asked = question.server.equals(holder.id()) ? scope.with(ofHolder) : scope;
+    SenderCensus.Scope asked =
+        scope.with(question.server.equals(holder.id()) ? ofHolder : Task.COUNT, overlapUs);
     if (agents.askAgentIfRoom(
         asker ->
             asked.requestOf(
@@ -151,6 +156,7 @@ final class SuccessorSearch {
         } else if (stage == Stage.HOLDER && count.succeededWithinUs() > 0) {
           long fromUs = beganAtUs - count.succeededWithinUs();
           instantUs = gains.isEmpty() ? fromUs : Math.min(instantUs, fromUs);
+          overlapUs = Math.max(overlapUs, count.overlapUs());
           gains.put(kind, 0);
         }
       }
@@ -164,6 +170,8 @@ final class SuccessorSearch {
    * A member that has gone missing may have lost senders, which would explain new ones elsewhere.
    */
   private void findMembers(MissingMembers missing, Catalog catalog) {
+    // By now a profile may have forgotten that its server had a sender at the instant.
+    boolean asksAll = beganAtUs - instantUs >= CatalogTimes.FORGOTTEN_NAME_US;
     int seen = 0;
     while (!unsearched.isEmpty() && seen < MEMBERS_PER_BEAT && awaited.size() < MOST_AWAITED) {
       MemberSet.Slice slice = unsearched.remove();
@@ -172,7 +180,8 @@ final class SuccessorSearch {
       for (int index = 0; index < slice.positions().size(); index++) {
         Member member = zone.member(slice.positions().get(index));
         ProfileRecord record = catalog.profiles().of(zone).of(member.id());
-        if (!member.id().equals(holder.id())
+        if (!asksAll
+            && !member.id().equals(holder.id())
             && gains.keySet().stream().noneMatch(kind -> mayHave(record, kind))) {
           continue;
         } else if (!missing.mayInclude(member.id())) {

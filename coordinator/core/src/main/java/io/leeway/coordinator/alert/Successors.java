@@ -72,7 +72,7 @@ final class Successors {
             : Math.min(2 * last.waitUs(), ReportTimes.LONGEST_SEARCH_PAUSE_US);
     turns.put(hold, new Turn(beatUs + waitUs, waitUs));
     SenderCensus.Scope scope =
-        new SenderCensus.Scope(group, passingLabels, SenderCensus.Task.COUNT);
+        new SenderCensus.Scope(group, passingLabels, SenderCensus.Task.COUNT, 0);
     for (Witnesses term : evidence.witnessesWithLenders().stream().flatMap(List::stream).toList()) {
       Member holder = ForgottenSenders.memberOf(term, zone.number(), server);
       if (holder != null) {

@@ -275,6 +275,98 @@ class PagesOutlastSendersTest {
   }
 
   @Test
+  void aRollingDeployThatStartsEachPodBeforeItStopsTheLastSucceedsNobody() {
+    pushedByOther.add(Labels.of("queue", "a", "pod", "p0"));
+    pageFor("sum by (queue) (depth) > 100");
+    die("a");
+    for (int pod = 1; pod < 8; pod++) {
+      pushedByOther.add(Labels.of("queue", "a", "pod", "p" + pod));
+      run(SILENT_BEATS - 2);
+      pushedByOther.remove(0);
+    }
+    run(20);
+
+    assertThat(pages()).hasSize(1);
+  }
+
+  @Test
+  void aPodThatLeavesARebootedServerSucceedsNobody() {
+    SourceHost third = fleet.addServer("third", "fra");
+    moveAHealthyPodFrom(newFeedOf(third));
+    third.kill();
+    third.start();
+    fleet.show(third, "load", "cpu", Map.of("0", 1.0));
+    die("a");
+    run(40);
+
+    assertThat(pages()).hasSize(1);
+  }
+
+  @Test
+  void aPodThatWasItsServersLastSucceedsNobodyOnceTheProfileHasForgottenIt() {
+    Feed ofThird = newFeedOf(fleet.addServer("third", "fra"));
+    moveAHealthyPodFrom(ofThird);
+    ofThird.close();
+    die("a");
+    run(800);
+    assertThat(pages()).hasSize(1);
+
+    pushedByOther.add(Labels.of("queue", "a", "pod", "successor"));
+    run(200);
+    assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  void aNewServerDoesNotHoldUpTheSearchForASuccessor() {
+    pageFor("sum by (queue) (depth) > 100");
+    die("a");
+    fleet.show(fleet.addServer("new", "fra"), "depth", "queue", Map.of("a", 5.0));
+    run(20);
+    assertThat(pages()).hasSize(1);
+
+    pushedByOther.add(Labels.of("queue", "a", "pod", "successor"));
+    run(30);
+    assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3662: a restarted agent cannot say how many senders it had")
+  void aSuccessorIsFoundThoughAnotherAgentOfItsJobHasRestarted() {
+    pushedByOther.add(Labels.of("queue", "a", "pod", "bystander"));
+    pageFor("sum by (queue) (depth) > 100");
+    other.kill();
+    other.start();
+    feedsOfOthers.set(0, newFeedOf(other));
+    die("a");
+    pushedByOther.add(Labels.of("queue", "a", "pod", "successor"));
+    run(50);
+
+    assertThat(pages()).isEmpty();
+  }
+
+  /** A page opens, and a pod that one feed had then comes to the other server. */
+  private void moveAHealthyPodFrom(Feed from) {
+    feedsOfOthers.set(0, from).close();
+    pushedByOther.add(Labels.of("queue", "a", "pod", "old"));
+    run(4);
+    pageFor("sum by (queue) (depth) > 100");
+    feedsOfOthers.set(0, newFeedOf(other));
+    pushedByOther.set(0, Labels.of("queue", "a", "pod", "new"));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3661: on the sender's own server, any newer series of the selector counts")
+  void aNewSenderOfAnotherGroupOnItsOwnServerSucceedsNobody() {
+    pageFor("sum by (queue) (depth) > 100");
+    die("a");
+    run(6);
+    pushed.put("new", 5.0);
+    run(6);
+
+    assertThat(pages()).hasSize(1);
+  }
+
+  @Test
   void aNewSenderOfAnotherGroupSucceedsNobody() {
     pageFor("sum by (queue) (depth) > 100");
     pushedByOther.add(Labels.of("queue", "new"));

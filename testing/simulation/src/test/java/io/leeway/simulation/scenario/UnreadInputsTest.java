@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a job gives on other servers says whether an exporter that never answered has a metric. */
 class UnreadInputsTest {
@@ -40,6 +41,18 @@ class UnreadInputsTest {
 
     assertThat(fleet.latest("q").missingSources()).containsExactly("new");
     assertThat(fleet.latest("backup").result().alert()).isEqualTo(AlertState.UNKNOWN);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3300: the first copy's job is named after the metric, and this one's is not")
+  void aCopyWhoseJobIsNamedAfterItsRoleIsNotLeftOut() {
+    SourceHost both = fleet.addServer("both", "a");
+    fleet.show(both, "redis_clients", "job", Map.of("redis", 10.0));
+    addUnreadInput(both, "queue");
+    fleet.put("q", "sum(redis_clients) within 1%");
+    fleet.runBeats(6);
+
+    assertThat(fleet.latest("q").missingSources()).containsExactly("both");
   }
 
   @Test

@@ -1,0 +1,21 @@
+# Bug 3660: a deploy of healthy pods ended a dead sender's page
+
+Found in a trial of [the search for a successor](../forgotten-senders.md#a-successor-on-another-server), with five real agents, StatsD and a real Alertmanager. `forget_after` was 24 s.
+
+**How it showed.** A pod at fault died and was never replaced. Its pages should have stayed open.
+
+| meanwhile | outcome | cause | the fix |
+| --- | --- | --- | --- |
+| A healthy pod's replacement started 15 s before it stopped. | The pages ended after 32 s. | One count in the overlap was enough. | A sender is a gain only once it has outlasted a silence. A loss counts at once. |
+| A healthy pod moved away from a server that rebooted. | The same. | The new run of the agent had lost nobody. | An agent gives no count from before its start, unless its id is new. |
+| A server's only pod moved away. | They stayed for the two minutes of the trial. In a simulation they ended later. | Its profile forgets the metric after 15 minutes, and it was then no longer asked. | A search that reaches back so far asks every member. |
+
+`TrueSenders` missed all three. Its healthy pods stop in the beat in which their replacements start, its agents never restart, and an incident takes three minutes.
+
+**Options for the overlap.** To require two counts in a row would not do, since a rolling deploy has one pod too many at every count. An age leaves out all the young ones.
+
+**What it costs.** A successor usually starts as its predecessor dies, so it is old enough when that is forgotten. One that starts later ends the page `forget_after` later than it did.
+
+**Bug 3662, which is open.** A restart of another agent of the job now holds the page for its day, as [bug 3241](bug-3241-moved-sender-holds-its-pages.md) did. That was chosen over a lost page. An agent with `state_dir` could save its senders' comings and goings.
+
+**Tests.** In `PagesOutlastSendersTest`, `aRollingDeployThatStartsEachPodBeforeItStopsTheLastSucceedsNobody` and the three that follow it. `aSuccessorIsFoundThoughAnotherAgentOfItsJobHasRestarted` is expected to fail.
