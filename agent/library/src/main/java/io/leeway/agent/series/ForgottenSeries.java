@@ -190,7 +190,8 @@ final class ForgottenSeries {
                 .forEach(sender -> gains.merge(sender.getKey(), sign, Integer::sum));
     Set<Pushed> earlier = changes.seriesAt(atUs, present.stream());
     Set<Pushed> settled = changes.seriesAt(nowUs - scope.leastAgeUs(), present.stream());
-    add.accept(present.stream().filter(it -> earlier.contains(it) || settled.contains(it)).toList(), 1);
+    add.accept(
+        present.stream().filter(it -> earlier.contains(it) || settled.contains(it)).toList(), 1);
     if (scope.task() == SenderCensus.Task.COUNT_AS_HOLDER) {
       kept.entrySet().stream()
           .filter(it -> it.getValue().forgottenAtUs() > atUs)
@@ -209,7 +210,13 @@ final class ForgottenSeries {
     List<SenderCensus.Count> counts = new ArrayList<>();
     gains.forEach(
         (job, gain) ->
-            counts.add(new SenderCensus.Count(metric, job, gain, withinUs.getOrDefault(job, 0L), overlapsUs.getOrDefault(job, 0L))));
+            counts.add(
+                new SenderCensus.Count(
+                    metric,
+                    job,
+                    gain,
+                    withinUs.getOrDefault(job, 0L),
+                    overlapsUs.getOrDefault(job, 0L))));
     return counts;
   }
 

@@ -10,7 +10,8 @@ public enum PassedLimit {
   SERIES("the series that an input can hold"),
   WINDOWS("the memory for windows"),
   WORK("the work of one expression"),
-  GROUPS(ExpressionReading.MAX_KEYS + " groups of one expression"),
+  GROUPS(
+      ExpressionReading.MAX_KEYS + " groups of one expression, or the length of all their labels"),
   LABELS("the length of labels");
 
   private final String subject;

@@ -64,7 +64,13 @@ public record SenderCensus(List<Count> counts) {
     /** Returns null if the request would not fit a datagram. */
     public @Nullable ReplayRequest requestOf(
         String source, String asker, int zone, long expression, long instantUs, long askedAtUs) {
-      byte[] bytes = new WireWriter().labels(group).texts(passingLabels).choice(task).signed(leastAgeUs).toBytes();
+      byte[] bytes =
+          new WireWriter()
+              .labels(group)
+              .texts(passingLabels)
+              .choice(task)
+              .signed(leastAgeUs)
+              .toBytes();
       String text = TOPIC + Base64.getEncoder().encodeToString(bytes);
       return text.length() > MOST_CHARACTERS
           ? null
@@ -78,7 +84,8 @@ public record SenderCensus(List<Count> counts) {
       }
       try {
         return Bytes.of(Base64.getDecoder().decode(request.gauge().substring(TOPIC.length())))
-            .decode(in -> new Scope(in.labels(), in.texts(), in.choice(Task.values()), in.signed()));
+            .decode(
+                in -> new Scope(in.labels(), in.texts(), in.choice(Task.values()), in.signed()));
       } catch (IllegalArgumentException | MalformedMessageException e) {
         return null;
       }
