@@ -89,7 +89,7 @@ final class StandbyCheck {
    * Tells the owner who has answered since it last sought any, and asks those that it seeks now.
    */
   void seek(SoughtSources silent, SourceTable sources, Consumer<Frame> owner) {
-    tellFound(owner);
+    tellFound(owner, /* isFresh= */ false);
     sought = new LinkedHashSet<>(silent.sources());
     isFirstAwaited = true;
     sought.stream().map(sources::find).filter(Objects::nonNull).forEach(this::greet);
@@ -109,7 +109,7 @@ final class StandbyCheck {
   /** Asks the next agents if it is time to, and returns when to be called again. */
   long poll(List<SourceState> roster, long nowUs, Timetable timetable, Consumer<Frame> toOwner) {
     if (isFirstAwaited) {
-      tellFound(toOwner);
+      tellFound(toOwner, /* isFresh= */ true);
     }
     if (nowUs >= askAtUs) {
       Set<SourceState> asked = nextToAsk(roster);
@@ -125,9 +125,9 @@ final class StandbyCheck {
     return Math.min(askAtUs, followUpAtUs);
   }
 
-  private void tellFound(Consumer<Frame> owner) {
+  private void tellFound(Consumer<Frame> owner, boolean isFresh) {
     if (!found.isEmpty()) {
-      owner.accept(new SoughtSources(List.copyOf(found)));
+      owner.accept(new SoughtSources(List.copyOf(found), isFresh));
       found.clear();
       isFirstAwaited = false;
     }

@@ -173,7 +173,7 @@ public final class OwnedZone {
   /** Notes whom a standby hears, and tells the active relay. */
   void onOverheard(RelayConnection from, OverheardRuns runs, long nowUs) {
     if (!runs.runs().isEmpty()) {
-      choice.onStandbyHears(from, nowUs);
+      choice.onStandbyGreeted(from, nowUs);
     }
     overheard.add(runs, nowUs);
     send(runs);
@@ -181,7 +181,9 @@ public final class OwnedZone {
 
   /** Notes which silent sources have answered a standby. */
   void onFound(RelayConnection from, SoughtSources found, long nowUs) {
-    choice.onStandbyHears(from, nowUs);
+    if (found.isFresh()) {
+      choice.onStandbyHears(from, nowUs);
+    }
     overheard.onHeard(found.sources(), nowUs);
   }
 
@@ -197,18 +199,22 @@ public final class OwnedZone {
     BitSet positions = relays().size() > 1 ? claims.zone().occupied() : new BitSet();
     positions.andNot(digest.presence().present());
     positions.andNot(digest.presence().twins());
+    overheard.onSought(seek(claims.zone(), positions), nowUs);
+    if (!positions.isEmpty() && digest.presence().present().isEmpty()) {
+      choice.onNobodyHeard(nowUs);
+    }
+  }
+
+  /** Has the standbys ask some sources for an answer, and returns their ids. */
+  private List<String> seek(Zone zone, BitSet positions) {
     SoughtSources silent =
-        new SoughtSources(
-            positions.stream().mapToObj(claims.zone()::member).map(Member::id).toList());
-    overheard.onSought(silent.sources(), nowUs);
+        new SoughtSources(positions.stream().mapToObj(zone::member).map(Member::id).toList());
     if (!positions.isEmpty()) {
       relays().stream()
           .filter(relay -> relay != active)
           .forEach(relay -> relay.link().send(silent));
-      if (digest.presence().present().isEmpty()) {
-        choice.onAllSought(nowUs);
-      }
     }
+    return silent.sources();
   }
 
   /** Returns the pins of the active relay, or null if there is none or its link does not tell. */
@@ -420,6 +426,9 @@ public final class OwnedZone {
         && assignedAtUs < beatAtUs
         && (relaySession.zone().size() > 0 || doesOnlyAStandbyHearAgents(nowUs))) {
       choice.onDeadline(beatAtUs, timetable.beatUs(), nowUs);
+      if (choice.lastWordUs() < beatAtUs) {
+        seek(relaySession.zone(), relaySession.zone().occupied());
+      }
     }
   }
 

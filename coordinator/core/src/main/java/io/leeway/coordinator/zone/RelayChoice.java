@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses which of a zone's relays is active. A change costs a new session with whole plans, so a
- * relay that says it hears nobody is replaced only by one that hears somebody.
+ * relay that hears nobody, or is late once, is replaced only by one that hears somebody.
  */
 final class RelayChoice {
   /**
@@ -42,7 +42,7 @@ final class RelayChoice {
   private long activatedAtUs;
   private long sourcesHeardAtUs = Long.MIN_VALUE / 2;
   private @Nullable SilentBeat silentBeat;
-  private long soughtAtUs = Long.MIN_VALUE / 2;
+  private long nobodyHeardAtUs = Long.MIN_VALUE / 2;
 
   /** Whether a whole beat has passed in which no relay heard anybody. */
   private boolean areSourcesGone;
@@ -87,8 +87,20 @@ final class RelayChoice {
   }
 
   /** The active relay has said that it hears nobody, and the standbys have been asked to try. */
-  void onAllSought(long nowUs) {
-    soughtAtUs = nowUs;
+  void onNobodyHeard(long nowUs) {
+    nobodyHeardAtUs = nowUs;
+  }
+
+  /** Returns when an active relay last said whom it hears, even if that was nobody. */
+  long lastWordUs() {
+    return Math.max(sourcesHeardAtUs, nobodyHeardAtUs);
+  }
+
+  /** Such news may be a lease old, so it does not show that a silence which is new is no outage. */
+  void onStandbyGreeted(RelayConnection standby, long nowUs) {
+    if (areSourcesGone) {
+      onStandbyHears(standby, nowUs);
+    }
   }
 
   void onStandbyHears(RelayConnection standby, long nowUs) {
@@ -114,7 +126,7 @@ final class RelayChoice {
         return;
       }
       heardByStandbys.values().removeIf(heard -> heard.lastUs() < beatAtUs - beatLengthUs);
-      areSourcesGone |= heardByStandbys.isEmpty() && soughtAtUs >= silentBeat.atUs();
+      areSourcesGone |= heardByStandbys.isEmpty() && nobodyHeardAtUs >= silentBeat.atUs();
       silentBeat = null;
     }
     // One that has just taken over cannot tell a late slot from a lapsed lease, and so may count
@@ -160,7 +172,7 @@ final class RelayChoice {
             .filter(relay -> mayDoBetter(relay, beat))
             .findFirst()
             .orElse(null);
-    if (next == null && soughtAtUs >= beat.atUs()) {
+    if (next == null && lastWordUs() >= beat.atUs() - beat.lengthUs()) {
       // A standby may yet find a source.
       return;
     }
@@ -172,13 +184,14 @@ final class RelayChoice {
   }
 
   /**
-   * Any standby may do better than a relay that sends no digest. When sources return, a standby
-   * hears them first, since it does not wait for a beat. So the active relay then has a beat more.
+   * Any standby may do better than a relay that has sent no digest for two beats. When sources
+   * return, a standby hears them first, since it does not wait for a beat. So the active relay then
+   * has a beat more.
    */
   private boolean mayDoBetter(RelayConnection standby, SilentBeat beat) {
-    long sinceUs = areSourcesGone ? beat.atUs() - beat.lengthUs() : beat.atUs();
+    long sinceUs = beat.atUs() - beat.lengthUs();
     Heard heard = heardByStandbys.get(standby);
-    return soughtAtUs < sinceUs
+    return lastWordUs() < sinceUs
         || (heard != null
             && heard.lastUs() >= beat.atUs()
             && (!areSourcesGone || heard.firstUs() < sinceUs));

@@ -59,6 +59,48 @@ class MassSilenceTest implements Wiretap {
     assertThat(assignments).isZero();
   }
 
+  /** A relay takes longer over the digest that has all its last reports. */
+  @Test
+  void aLateDigestOfASilentZoneChangesNoRelay() {
+    addSite("dark", 5, 1);
+    start();
+    RelayHost active = fleet.world.relaysOf("dark").get(0);
+
+    cut(null);
+    Runnable mend =
+        fleet
+            .world
+            .network()
+            .impair((from, to) -> from == active, Conditions.delayed(1_000_000, 0));
+    fleet.runBeats(1);
+    mend.run();
+    fleet.runBeats(4);
+
+    assertThat(fleet.latest("all").missing()).isEqualTo(5);
+    assertThat(assignments).isZero();
+  }
+
+  @Test
+  void whatAStandbyHeardBeforeTheSilenceChangesNoRelay() {
+    addSite("dark", 5, 1);
+    start();
+    List<SourceHost> some = lost.subList(0, 3);
+    RelayHost active = fleet.world.relaysOf("dark").get(0);
+    Runnable mend =
+        fleet
+            .world
+            .network()
+            .impair((from, to) -> some.contains(from) && to == active, Conditions.CUT);
+    fleet.runBeats(1);
+    mend.run();
+    fleet.runBeats(5);
+
+    cut(null);
+    fleet.runBeats(4);
+
+    assertThat(assignments).isZero();
+  }
+
   @Test
   void aRelayThatAloneHearsNobodyIsReplacedBeforeTheNextBeat() {
     addSite("dark", 5, 1);
