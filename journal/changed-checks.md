@@ -449,3 +449,11 @@ These await a second reader.
 | `OwnRanges` | A restarted coordinator may leave a silent zone's ranges open until it has counted that zone. The check forbade that in an answer that was made before the zone was first counted, and only read again after it. It now goes by the order in which answers were first given. Seed 15 showed it, with `--series --hardship RULES` and with `--series --large`. |
 | `CatalogHistory.timetablesSince`, `NarrowedRanges` | A new lease, and the clearing of a mark, counted from their commit. Coordinators now answer while none of them can read the catalog, so both count from when one first had the entry, as queries already did. Seed 506 with `--no-churn` showed the first, and seed 115 the second. |
 | `GaugesAsSeries` | It took the group `{id=""}` of a query by `id` to have no servers. While the metric is not declared, `id` is an ordinary label, so that group has them all, and it is now held to their values. Seed 2 of `DELETED_METRICS` showed it. |
+
+## From many silent servers
+
+This awaits a second reader. [The entry](many-silent-servers.md) tells of the change.
+
+| check | change |
+| --- | --- |
+| `FarRegionsTest.relaysThatAreBothUselessAreSwappedLessAndLessOften` | It required two to six swaps of two relays that hear nobody, which was bug 3560. That scene is now a test of its own, and allows none. The old limits hold for two relays that each hear agents only while they stand by. |

@@ -157,12 +157,27 @@ class FarRegionsTest {
   }
 
   @Test
-  void relaysThatAreBothUselessAreSwappedLessAndLessOften() {
+  void relaysThatBothHearNobodyAreNotSwapped() {
     for (RelayHost relay : scene.world.relaysOf("d")) {
       scene
           .world
           .network()
           .impair((from, to) -> to == relay && !isCoordinator(from), Conditions.CUT);
+    }
+
+    scene.run(100 * SECOND_US);
+
+    assertThat(sent).noneMatch(one -> one.message() instanceof ShortAssignment);
+  }
+
+  /** Each hears agents for just as long as it stands by. */
+  @Test
+  void relaysThatAreBothUselessAreSwappedLessAndLessOften() {
+    for (RelayHost relay : scene.world.relaysOf("d")) {
+      scene
+          .world
+          .network()
+          .impair((from, to) -> to == relay && !isCoordinator(from) && relay.relay().state().active(), Conditions.CUT);
     }
 
     scene.run(100 * SECOND_US);
