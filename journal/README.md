@@ -272,6 +272,7 @@ These explain today's design.
 | [reviewing-cells](reviewing-cells.md) | A second reading of the cell pipeline found six faults, and a zone's digests now have a budget of work. |
 | [ci-side-by-side](ci-side-by-side.md) | CI builds once, and runs shards of the tests and the real programs side by side, in namespaces. |
 | [last-reports](last-reports.md) | A missing server's last values are sent once and copied to every coordinator, where pages and tolerances used to ask relays for them. |
+| [many-silent-servers](many-silent-servers.md) | A silent zone keeps its relay and its session, and an owner paces the last reports of all its zones together. |
 | [trying-the-last-fixes](trying-the-last-fixes.md) | Eleven late fixes were tried on real processes. Two kinds of page do not end. |
 | [unread-inputs](unread-inputs.md) | An exporter that has never answered is judged by what its job gives on other servers. |
 

@@ -766,3 +766,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3520](bug-3520-relay-forgets-an-acknowledged-profile.md) | A relay forgot a profile that it had acknowledged, and never asked again. |
 | [3580](bug-3580-ranking-without-a-server-that-died-with-its-relay.md) | A ranking was usable without a server that died with its relay. |
 | [3600](bug-3600-relay-changed-for-a-flapping-clock.md) | A zone changed relays for a clock that came and went. |
+| [3560](bug-3560-a-silent-zones-relays-flap.md) | A silent zone's relays replaced each other, with a new session each time. |
+| [3561](bug-3561-last-reports-break-links.md) | The last reports of many zones broke the links between coordinators. |

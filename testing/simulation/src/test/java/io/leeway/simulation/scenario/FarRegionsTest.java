@@ -177,7 +177,9 @@ class FarRegionsTest {
       scene
           .world
           .network()
-          .impair((from, to) -> to == relay && !isCoordinator(from) && relay.relay().state().active(), Conditions.CUT);
+          .impair(
+              (from, to) -> to == relay && !isCoordinator(from) && relay.relay().state().active(),
+              Conditions.CUT);
     }
 
     scene.run(100 * SECOND_US);
