@@ -384,7 +384,12 @@ A second reader found each as strict as before, or stricter. None of them has a 
 
 ## With the timeline
 
-These await a second reader.
+The last three rows have had a second reader, and the others await one. The two changed assertions are as strict as the new behaviour allows, and bugs 1642, 2320 and 2410 have tests as strict as before.
+These were looser, and have been restored:
+
+- The test of bug 2482 passed if every step was gone. It now requires that the oldest beat is whole.
+- Nothing required that a full history uses half its size, that ever-new queries or groups take bounded room, or that a limit keeps the latest points *within* a span.
+- `TrackKeyTest` had no successor. `TrackNameTest` has both its cases.
 
 | check | change |
 | --- | --- |

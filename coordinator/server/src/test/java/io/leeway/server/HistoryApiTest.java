@@ -66,6 +66,9 @@ class HistoryApiTest {
       History all = reader.history("total", Map.of(), Instant.EPOCH, LATER, Resolution.BEAT, 99);
       History last = reader.history("total", Map.of(), Instant.EPOCH, LATER, Resolution.BEAT, 1);
       assertThat(last.answers()).hasSize(1).doesNotContain(all.answers().get(0));
+      long secondUs = all.answers().get(1).timestampUs();
+      JsonNode latest = http.get("/v1/queries/total/history?limit=1&until_us=" + secondUs).json();
+      assertThat(latest.at("/answers/0/timestamp_us").asLong()).isEqualTo(secondUs);
 
       restarted.close();
       JsonNode lacking = http.get("/v1/queries/total/history?from_us=" + wholeUs).json();

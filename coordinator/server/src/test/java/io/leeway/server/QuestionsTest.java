@@ -97,6 +97,7 @@ class QuestionsTest implements ClusterMode {
             "/v1/backup",
             "/v1/alerts",
             "/v1/unbounded",
+            "/v1/transitions",
             "/metrics/queries",
             "/api/v1/series",
             "/api/v1/rules")) {

@@ -75,7 +75,7 @@ class HistorySizeTest {
 
   @Test
   void itKeepsToItsSizeAndSaysSo() {
-    assertThat(all.get("c1").bytes()).isLessThanOrEqualTo(all.maxBytes);
+    assertThat(all.get("c1").bytes()).isBetween(all.maxBytes / 2, all.maxBytes);
     assertThat(all.get("c1").troubles()).singleElement().asString().contains("history_size");
   }
 
@@ -100,6 +100,9 @@ class HistorySizeTest {
 
   @Test
   void theOldestAnswerIsWholeOrGone() {
+    long oldestBeatUs = beatsOf("greedy0").get(0);
+    assertThat(all.evaluateAt("c1", "leeway_query_hi{query=~'greedy0'}", oldestBeatUs))
+        .hasSize(1 + GROUPS);
     for (int beat = 0; beat < BEATS; beat += 7) {
       assertThat(
               all.evaluateAt("c1", "leeway_query_hi{query=~'greedy0'}", START + beat * BEAT).size())
