@@ -51,12 +51,12 @@ So a small cluster's reads send nothing while all is well, and a read of the pre
 had bounded answers. Now only a usable answer ends the search.
 
 Replies go over links of their own, since a megabyte ahead of a partial would delay a beat. Their accepting end is still on the coordinator's thread, which copies the
-bytes and encrypts them. A reply is at most 8 MiB. That cost was not measured.
+bytes and encrypts them. A reply is at most 8 MiB. In a script that sent twelve such replies over real links with TLS, the first took 97 ms of that thread and the others 13 to 33,
+in turns of at most 31 ms. So one makes no answer late, but nothing limited their rate. They are now paced at 16 MiB a second, which is about a twentieth of the thread.
 
 Retention counts the periods that have files, and reads no clock. By age, one wrong date would erase the month.
 
-Copies are pushed from a queue in memory. A cursor on disk would survive a crash, and could refill a peer's lost disk. It was left out, since the original is still there
-in both cases. Windows over answers will need it.
+Copies are pushed from a queue in memory. At first nothing sent them again, which was [bug 3641](bugs/bug-3641-copies-were-sent-only-once.md).
 
 ## What it costs
 

@@ -768,3 +768,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3600](bug-3600-relay-changed-for-a-flapping-clock.md) | A zone changed relays for a clock that came and went. |
 | [3560](bug-3560-a-silent-zones-relays-flap.md) | A silent zone's relays replaced each other, with a new session each time. |
 | [3561](bug-3561-last-reports-break-links.md) | The last reports of many zones broke the links between coordinators. |
+| [3640](bug-3640-another-clusters-history.md) | A reused `state_dir` served another cluster's answers. |
+| [3641](bug-3641-copies-were-sent-only-once.md) | Hours and transitions could stay on one disk. |
+| [3642](bug-3642-a-rules-past-under-new-labels.md) | A recorded name gave one rule's past the labels of another. |
+| [3643](bug-3643-transitions-of-one-instant.md) | The transitions of one instant flapped, and could end on the wrong verdict. |
+| [3644](bug-3644-a-small-disk-stayed-full.md) | A small disk that had filled kept no history again. |
+| [3645](bug-3645-a-truncated-table-was-not-named.md) | A read did not say that a table was cut short. |

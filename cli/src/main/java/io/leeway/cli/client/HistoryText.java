@@ -59,7 +59,7 @@ final class HistoryText {
           .forEach(
               gap -> lines.add(new Line(gap.fromUs(), history.query(), "no record", until(gap))));
     }
-    return table(lines, "Nothing changed in that time.", "TIME", "QUERY", "STATE", "");
+    return table(lines, "No change was recorded in that time.", "TIME", "QUERY", "STATE", "");
   }
 
   static String ofValues(History history) {
@@ -109,6 +109,8 @@ final class HistoryText {
     int unshown = one.groupCount() - Math.min(GROUPS_SHOWN, one.groups().size());
     return words(
         Objects.toString(one.reason(), ""),
+        // A coordinator that has just started records this while the others answer well.
+        "catalog_unconfirmed".equals(one.reason()) ? "at " + one.coordinator() : "",
         one.missing() == 0
             ? ""
             : "(missing %s)"

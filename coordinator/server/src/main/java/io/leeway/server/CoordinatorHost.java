@@ -162,7 +162,8 @@ public final class CoordinatorHost implements AutoCloseable {
                 failure.complete(reason);
                 return;
               }
-              LastBackup backup = new LastBackup(coordinator.catalog(), folder);
+              LastBackup backup =
+                  new LastBackup(coordinator.catalog(), timeline.timeline().cluster(), folder);
               new Thread(() -> saveAndFail(backup, reason), "last-backup").start();
             },
             runner);

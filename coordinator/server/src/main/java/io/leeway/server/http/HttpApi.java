@@ -119,6 +119,7 @@ public final class HttpApi implements AutoCloseable {
   private final ExecutorService historian =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("history", true));
   private final Connections connections = new Connections(HELD_BYTES, newcomers);
+  private final Timeline history;
   private final TimelineGateway timeline;
   private final Meters meters;
   private final AnswerFeed feed;
@@ -134,6 +135,7 @@ public final class HttpApi implements AutoCloseable {
    */
   public HttpApi(Timeline history, MeterBinder moreMetrics) {
     meters = new Meters(clock, moreMetrics);
+    this.history = history;
     timeline = new TimelineGateway(history, loop);
     feed =
         new AnswerFeed(
@@ -216,7 +218,7 @@ public final class HttpApi implements AutoCloseable {
         .addTo(table);
     new AnswerEndpoints(gateway, freshReads).addTo(table);
     new HistoryEndpoints(gateway, timeline, table).addRoutes();
-    new BackupEndpoints(gateway, new FairQueue(1, loop, Clock.SYSTEM)).addTo(table);
+    new BackupEndpoints(gateway, history, new FairQueue(1, loop, Clock.SYSTEM)).addTo(table);
     new ClusterEndpoints(gateway, redundancy, clock).addTo(table);
     new MaintenanceEndpoints(gateway).addTo(table);
     new InventoryEndpoints(gateway, table).addRoutes();

@@ -1,5 +1,6 @@
 package io.leeway.server.series;
 
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.server.series.Row.Track;
 import io.leeway.server.store.Spans;
@@ -28,6 +29,7 @@ public record Recall(
   private static final Comparator<Point> BY_MERIT =
       Comparator.comparing(Point::status)
           .thenComparing(Comparator.comparingLong(Point::revision).reversed())
+          .thenComparing(point -> point.alert() == AlertState.UNKNOWN)
           .thenComparing(point -> point.members() == 0)
           .thenComparingInt(Point::missing);
 

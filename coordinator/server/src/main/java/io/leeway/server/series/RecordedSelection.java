@@ -1,5 +1,7 @@
 package io.leeway.server.series;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.work.WorkMeter;
@@ -7,7 +9,6 @@ import io.leeway.server.series.Recall.Shown;
 import io.leeway.server.series.Row.Track;
 import io.leeway.server.series.Selection.Value;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,29 +25,34 @@ public final class RecordedSelection {
   /** The values of each series, by its labels, and what they lack. */
   public record Values(Map<Map<String, String>, List<Value>> bySeries, List<String> warnings) {}
 
+  /**
+   * A rule that records the name.
+   *
+   * @param labels those that it adds to its series
+   * @param sinceUs when its present expression was registered
+   */
+  public record Rule(Map<String, String> labels, long sinceUs) {}
+
   private final String name;
   private final List<Matcher> tests;
   private final Map<String, Map<String, String>> rules = new TreeMap<>();
+  private final Map<String, Rule> byId;
   private final WorkMeter meter;
 
-  /**
-   * Makes one.
-   *
-   * @param labelsByRule for the id of each rule that records the name, the labels that it adds
-   */
-  public RecordedSelection(Selection selector, Map<String, Map<String, String>> labelsByRule) {
+  public RecordedSelection(Selection selector, Map<String, Rule> byId) {
+    this.byId = byId;
     this.name = String.valueOf(selector.name());
     this.tests = selector.filter().tests();
     this.meter = selector.meter();
-    labelsByRule.forEach(
-        (rule, labels) -> {
-          if (selector.filter().mayPass(labels, meter)) {
-            rules.put(rule, labels);
+    byId.forEach(
+        (id, rule) -> {
+          if (selector.filter().mayPass(rule.labels, meter)) {
+            rules.put(id, rule.labels);
           }
         });
     // To a read, no ids would mean all.
     if (rules.isEmpty()) {
-      rules.putAll(labelsByRule);
+      byId.forEach((id, rule) -> rules.put(id, rule.labels));
     }
   }
 
@@ -73,6 +79,7 @@ public final class RecordedSelection {
       Shown shown = byRule.get(rule);
       if (shown == null
           || shown.isExpired()
+          || isOfEarlierRule(rule, shown)
           || shown.row().isAbridged()
           || evaluation.unusable != null
           || shown.row().unlisted().stream().anyMatch(known -> filter().mayPass(known, meter))
@@ -102,6 +109,15 @@ public final class RecordedSelection {
     return all;
   }
 
+  /**
+   * A row does not say which labels its rule added. An id passes from one rule to another, so an
+   * earlier expression's values cannot be given the present labels.
+   */
+  private boolean isOfEarlierRule(String id, Shown shown) {
+    Rule rule = requireNonNull(byId.get(id));
+    return !rule.labels.isEmpty() && shown.row().fromUs() < rule.sinceUs;
+  }
+
   private Map<String, String> labelsOf(Map<String, String> ofRule, TrackName part) {
     Map<String, String> labels = part.plainLabels();
     labels.putAll(ofRule);
@@ -117,18 +133,32 @@ public final class RecordedSelection {
 
   private final class Evaluation {
     final Map<Map<String, String>, List<Value>> bySeries = LabelOrder.newMap();
+    final Map<Map<String, String>, List<Value>> ofRule = LabelOrder.newMap();
     final Sampling sampling;
 
     /** A rule of which some selected series could not be acted on. */
     @Nullable String unusable;
 
+    @Nullable String edited;
     boolean lacksSeries;
     int missing;
 
     Evaluation(Recall recall, Steps steps) {
       sampling = new Sampling(recall, steps, meter);
-      rules.forEach((rule, own) -> sampling.sample(rule, track -> samplerOf(rule, own, track)));
-      bySeries.values().forEach(one -> one.sort(Comparator.comparingLong(Value::instantUs)));
+      rules.forEach(
+          (rule, own) -> {
+            sampling.sample(rule, track -> samplerOf(rule, own, track));
+            ofRule.forEach((labels, values) -> bySeries.merge(labels, values, Evaluation::joined));
+            ofRule.clear();
+          });
+    }
+
+    /** A series may pass from one rule to another. If both have a step, the first one's stands. */
+    static List<Value> joined(List<Value> first, List<Value> second) {
+      Map<Long, Value> byInstant = new TreeMap<>();
+      second.forEach(value -> byInstant.put(value.instantUs(), value));
+      first.forEach(value -> byInstant.put(value.instantUs(), value));
+      return List.copyOf(byInstant.values());
     }
 
     Sampling.@Nullable Sampler samplerOf(String rule, Map<String, String> own, TrackName part) {
@@ -138,6 +168,10 @@ public final class RecordedSelection {
         return null;
       }
       return (atUs, shown, track, point) -> {
+        if (isOfEarlierRule(rule, shown)) {
+          edited = rule;
+          return;
+        }
         lacksSeries |= track.name().isWhole() && point.actOn() == null;
         if (isSelected) {
           add(rule, labels, atUs, track, point);
@@ -155,7 +189,7 @@ public final class RecordedSelection {
       }
       if (middle != null && !track.isRanking() && point.alert() != AlertState.UNKNOWN) {
         missing = Math.max(missing, point.missing());
-        sampling.add(bySeries.computeIfAbsent(labels, first -> new ArrayList<>()), atUs, middle);
+        sampling.add(ofRule.computeIfAbsent(labels, first -> new ArrayList<>()), atUs, middle);
       }
     }
 
@@ -163,6 +197,12 @@ public final class RecordedSelection {
       List<String> own = new ArrayList<>();
       if (unusable != null || lacksSeries) {
         own.add("values that had no usable interval are left out");
+      }
+      if (edited != null) {
+        own.add(
+            ("values from before a rule with labels was changed or restored are left out;"
+                    + " leeway_query_hi{query=\"%s\"} has them")
+                .formatted(edited));
       }
       if (missing > 0) {
         own.add("up to %d servers were missing".formatted(missing));

@@ -33,7 +33,7 @@ public final class Shelf {
   private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})\\.(log|table|tmp)");
 
   /** A log's index then takes about a hundredth of the heap. */
-  private static final long MAX_LOG_ENTRIES = Runtime.getRuntime().maxMemory() / 3_000;
+  private static final long HEAP_BYTES_PER_ENTRY = 3_000;
 
   private static final int MAX_UNSEALED_LOGS = 3;
   private static final long MAX_LOG_BYTES = 1 << 30;
@@ -56,6 +56,7 @@ public final class Shelf {
   private final long periodUs;
   private final long keptUs;
   private final long maxLogBytes;
+  private final long maxLogEntries;
   private final Consumer<String> onDamage;
   private final NavigableMap<Long, Stored> files = new ConcurrentSkipListMap<>();
 
@@ -65,7 +66,13 @@ public final class Shelf {
   private long lastSerial;
 
   private Shelf(
-      Path folder, long periodUs, long keptUs, long maxLogBytes, Consumer<String> onDamage) {
+      Path folder,
+      long periodUs,
+      long keptUs,
+      long maxLogBytes,
+      long heapBytes,
+      Consumer<String> onDamage) {
+    this.maxLogEntries = heapBytes / HEAP_BYTES_PER_ENTRY;
     this.folder = folder;
     this.periodUs = periodUs;
     this.keptUs = keptUs;
@@ -79,9 +86,14 @@ public final class Shelf {
    * @param onDamage is told the name of each file of which some or all cannot be read
    */
   public static Shelf open(
-      Path folder, long periodUs, long keptUs, long maxLogBytes, Consumer<String> onDamage)
+      Path folder,
+      long periodUs,
+      long keptUs,
+      long maxLogBytes,
+      long heapBytes,
+      Consumer<String> onDamage)
       throws IOException {
-    Shelf shelf = new Shelf(folder, periodUs, keptUs, maxLogBytes, onDamage);
+    Shelf shelf = new Shelf(folder, periodUs, keptUs, maxLogBytes, heapBytes, onDamage);
     try (Stream<Path> paths = Files.list(Files.createDirectories(folder))) {
       for (Path path : paths.sorted().toList()) {
         shelf.load(path);
@@ -116,7 +128,7 @@ public final class Shelf {
       files.put(lastSerial, new Stored(lastSerial, period, log));
     }
     log.append(entries);
-    if (log.file().size() >= maxLogBytes || log.entries() >= MAX_LOG_ENTRIES) {
+    if (log.file().size() >= maxLogBytes || log.entries() >= maxLogEntries) {
       open = null;
     }
   }
@@ -180,7 +192,7 @@ public final class Shelf {
     for (Stored stored : files.values()) {
       unsealed += stored.segment instanceof Log log ? log.entries() : 0;
     }
-    return unsealed > MAX_UNSEALED_LOGS * MAX_LOG_ENTRIES;
+    return unsealed > MAX_UNSEALED_LOGS * maxLogEntries;
   }
 
   public long bytes() {
@@ -232,17 +244,19 @@ public final class Shelf {
     try {
       if (name.group(3).equals("tmp")
           || (isLog && Files.exists(pathOf(serial, ofPeriod, "table")))
-          || Files.size(path) == 0) {
+          || (isLog && Files.size(path) == 0)) {
         Files.delete(path);
         return;
       }
       CheckedFile file = CheckedFile.open(path);
+      // An entry may be filed in the period after its own.
+      Spans.Span covered = new Spans.Span((ofPeriod - 1) * periodUs, (ofPeriod + 1) * periodUs);
       Segment segment;
       if (!file.isOfThisVersion()) {
         onDamage.accept(path.toString());
-        segment = Table.unreadable(file);
+        segment = Table.unreadable(file, covered);
       } else {
-        segment = isLog ? Log.recover(file, onDamage) : Table.open(file, onDamage);
+        segment = isLog ? Log.recover(file, onDamage) : Table.open(file, covered, onDamage);
       }
       files.put(serial, new Stored(serial, ofPeriod, segment));
     } catch (IOException e) {

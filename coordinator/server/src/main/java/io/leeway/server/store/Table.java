@@ -53,6 +53,7 @@ final class Table implements Segment {
   private final CheckedFile file;
   private final NavigableMap<String, Place> pages = new TreeMap<>();
   private final Map<String, Long> bytesByOwner = new TreeMap<>();
+  private boolean isUnreadable;
   private long fromUs = Long.MAX_VALUE;
   private long untilUs = Long.MIN_VALUE;
 
@@ -60,21 +61,28 @@ final class Table implements Segment {
     this.file = file;
   }
 
-  /** Stands for a file that cannot be read, so that it is counted, and deleted in its turn. */
-  static Table unreadable(CheckedFile file) {
+  /**
+   * Stands for a file that cannot be read, so that it is counted, and deleted in its turn. A read
+   * of the span that it may have covered is told of the damage.
+   */
+  static Table unreadable(CheckedFile file, Spans.Span covered) {
     Table table = new Table(file);
+    table.isUnreadable = true;
+    table.fromUs = covered.from();
+    table.untilUs = covered.until();
     table.bytesByOwner.put("", file.size());
     return table;
   }
 
-  static Table open(CheckedFile file, Consumer<String> onDamage) throws IOException {
+  static Table open(CheckedFile file, Spans.Span covered, Consumer<String> onDamage)
+      throws IOException {
     int length = CheckedFile.RECORD_HEAD_BYTES + TRAILER_BYTES;
     ByteBuffer trailer = file.read(new Place(file.size() - length, length));
     ByteBuffer root =
         trailer == null ? null : file.read(new Place(trailer.getLong(), trailer.getInt()));
     if (root == null) {
       onDamage.accept(file.path().toString());
-      return unreadable(file);
+      return unreadable(file, covered);
     }
     return WireReader.decode(root, new Table(file)::readRoot);
   }
@@ -86,6 +94,9 @@ final class Table implements Segment {
 
   @Override
   public boolean isWantedBy(Entry.Visitor visitor) {
+    if (isUnreadable && visitor.wants(fromUs, untilUs)) {
+      visitor.onDamage(file.path().toString());
+    }
     return !pages.isEmpty() && visitor.wants(fromUs, untilUs);
   }
 

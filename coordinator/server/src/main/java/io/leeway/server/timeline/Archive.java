@@ -3,11 +3,16 @@ package io.leeway.server.timeline;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingLong;
 
+import io.leeway.protocol.wire.WireReader;
 import io.leeway.server.series.Resolution;
 import io.leeway.server.store.Entry;
 import io.leeway.server.store.Shelf;
+import io.leeway.server.store.SmallFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
@@ -15,13 +20,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +51,8 @@ final class Archive {
   private final FileStore disk;
   private final long maxBytes;
   private final Troubles troubles;
+  private final Ledger ledger;
+  private final SmallFile ledgerFile;
   private final Consumer<List<Entry>> onHours;
   private final Map<Kind, Shelf> shelves = new EnumMap<>(Kind.class);
 
@@ -49,31 +60,55 @@ final class Archive {
   private volatile long presentUs;
 
   private volatile boolean hasRoom = true;
+  private byte[] savedLedger = {};
 
   private Archive(
       FileChannel lock,
       FileStore disk,
       long maxBytes,
       Troubles troubles,
+      Ledger ledger,
+      SmallFile ledgerFile,
       Consumer<List<Entry>> onHours) {
     this.lock = lock;
     this.disk = disk;
     this.maxBytes = maxBytes;
     this.troubles = troubles;
+    this.ledger = ledger;
+    this.ledgerFile = ledgerFile;
     this.onHours = onHours;
   }
 
   /** Opens a folder or makes it. The consumer is given the hours as they are made. */
-  static Archive open(Path folder, long maxBytes, Troubles troubles, Consumer<List<Entry>> onHours)
+  static Archive open(
+      Path folder,
+      long maxBytes,
+      long heapBytes,
+      Troubles troubles,
+      Ledger ledger,
+      Consumer<List<Entry>> onHours)
       throws IOException {
     FileStore disk = Files.getFileStore(Files.createDirectories(folder));
     // Reading history takes a token, so the host's other users are kept out too.
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
     FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
-    Archive archive = new Archive(lock, disk, maxBytes, troubles, onHours);
+    SmallFile ledgerFile = new SmallFile(folder.resolve("ledger"));
+    Archive archive =
+        new Archive(
+            lock,
+            disk,
+            sizeOn(disk.getTotalSpace(), maxBytes),
+            troubles,
+            ledger,
+            ledgerFile,
+            onHours);
     try {
       if (!tryLock(lock)) {
         throw new IOException(folder + " is in use by another coordinator");
+      }
+      ByteBuffer stored = ledgerFile.read();
+      if (stored != null) {
+        WireReader.decode(stored, ledger::load);
       }
       for (Kind kind : Kind.values()) {
         archive.shelves.put(
@@ -82,7 +117,8 @@ final class Archive {
                 folder.resolve(kind.name().toLowerCase(Locale.ROOT)),
                 kind.periodUs,
                 kind.keptUs,
-                maxBytes / PARTS_OF_LOG,
+                maxLogBytes(maxBytes, disk.getTotalSpace()),
+                heapBytes,
                 file -> troubles.note(Troubles.Kind.DAMAGED, file)));
       }
     } catch (IOException | RuntimeException e) {
@@ -90,6 +126,23 @@ final class Archive {
       throw e;
     }
     return archive;
+  }
+
+  /**
+   * A log frees no room until it is sealed, and its table needs room of its own. So it must fit in
+   * what is still free when appends stop, which is half of the reserve.
+   */
+  static long maxLogBytes(long maxBytes, long diskBytes) {
+    return Math.min(maxBytes / PARTS_OF_LOG, diskBytes > 0 ? reserveOf(diskBytes) / 4 : maxBytes);
+  }
+
+  /** Hours go only at the limit of its size, so a disk that is smaller must lower that limit. */
+  static long sizeOn(long diskBytes, long maxBytes) {
+    return diskBytes > 0 ? Math.min(maxBytes, diskBytes - 2 * reserveOf(diskBytes)) : maxBytes;
+  }
+
+  private static long reserveOf(long diskBytes) {
+    return Math.min(RESERVE_BYTES, diskBytes / 10);
   }
 
   Shelf shelf(Kind kind) {
@@ -117,6 +170,40 @@ final class Archive {
     return true;
   }
 
+  /** Returns those of some entries that a shelf does not have yet. */
+  List<Entry> newAmong(Kind kind, List<Entry> entries) throws IOException {
+    Set<Entry> fresh = new LinkedHashSet<>(entries);
+    Map<String, LongSummaryStatistics> starts =
+        entries.stream().collect(groupingBy(Entry::key, summarizingLong(Entry::fromUs)));
+    for (Map.Entry<String, LongSummaryStatistics> ofKey : starts.entrySet()) {
+      LongSummaryStatistics span = ofKey.getValue();
+      shelf(kind).read(ofKey.getKey(), startingIn(span.getMin(), span.getMax() + 1, fresh::remove));
+    }
+    return List.copyOf(fresh);
+  }
+
+  /** Returns a visitor that passes on the entries which start in a span. */
+  Entry.Visitor startingIn(long spanFromUs, long spanUntilUs, Consumer<Entry> action) {
+    return new Entry.Visitor() {
+      @Override
+      public boolean wants(long fromUs, long untilUs) {
+        return untilUs > spanFromUs && fromUs < spanUntilUs;
+      }
+
+      @Override
+      public void visit(Entry entry) {
+        if (entry.fromUs() >= spanFromUs && entry.fromUs() < spanUntilUs) {
+          action.accept(entry);
+        }
+      }
+
+      @Override
+      public void onDamage(String file) {
+        troubles.note(Troubles.Kind.DAMAGED, file);
+      }
+    };
+  }
+
   /** Syncs, seals, and deletes what is too old or has no room. */
   void tidy() throws IOException {
     long nowUs = presentUs;
@@ -133,6 +220,11 @@ final class Archive {
     sealAll(Kind.TRANSITIONS, null);
     for (Shelf shelf : shelves.values()) {
       shelf.expire();
+    }
+    byte[] present = ledger.toBytes();
+    if (!Arrays.equals(present, savedLedger)) {
+      ledgerFile.write(present);
+      savedLedger = present;
     }
   }
 
@@ -167,12 +259,14 @@ final class Archive {
    * minutes go before the hours that sum them up, unless those have grown as large.
    */
   private void makeRoom() throws IOException {
-    long reserve = Math.min(RESERVE_BYTES, disk.getTotalSpace() / 10);
+    long reserve = reserveOf(disk.getTotalSpace());
     while (bytes() > maxBytes || disk.getUsableSpace() < reserve) {
       boolean isAtLimit = bytes() > maxBytes;
       troubles.note(
           Troubles.Kind.FULL,
-          isAtLimit ? "it has reached its history_size" : "its disk is nearly full");
+          isAtLimit
+              ? "it has reached its history_size, or what its disk can hold"
+              : "its disk is nearly full");
       if (!evict(isAtLimit)) {
         break;
       }

@@ -33,6 +33,7 @@ final class Copier {
   private long waitingBytes;
   private CompletableFuture<?> sending = CompletableFuture.completedFuture(null);
   private int failures;
+  private boolean hasOverflowed;
 
   /** The id of the peer to try, or of what comes before it. */
   private String target;
@@ -49,8 +50,21 @@ final class Copier {
       if (waitingBytes < MAX_WAITING_BYTES) {
         waiting.add(entry);
         waitingBytes += entry.bytes();
+      } else {
+        hasOverflowed = true;
       }
     }
+  }
+
+  synchronized long waitingBytes() {
+    return waitingBytes;
+  }
+
+  /** Returns whether it has given up any entry since this was last called. */
+  synchronized boolean takeOverflow() {
+    boolean had = hasOverflowed;
+    hasOverflowed = false;
+    return had;
   }
 
   /** Sends the next batch, unless one is on its way, and completes when that has been tried. */
@@ -59,6 +73,7 @@ final class Copier {
     SortedSet<String> ids = peers.get();
     if (ids.isEmpty() && sending.isDone() && ++failures >= TOLERATED_FAILURES) {
       // It is the only coordinator, and is not just waiting for the catalog.
+      hasOverflowed |= !waiting.isEmpty();
       waiting.clear();
       waitingBytes = 0;
       failures = 0;

@@ -1,5 +1,6 @@
 package io.leeway.server.timeline;
 
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import io.leeway.server.series.Point;
@@ -86,7 +87,12 @@ public record Read(
    * usable answers from a time when this coordinator was cut off.
    */
   Read forPeers(Map<String, List<Row>> found, long nowUs) {
-    return without(found, (row, point) -> point.actOn() != null && isFinestKept(row, nowUs));
+    return without(
+        found,
+        (row, point) ->
+            point.actOn() != null
+                && point.alert() != AlertState.UNKNOWN
+                && isFinestKept(row, nowUs));
   }
 
   private Read without(Map<String, List<Row>> found, BiPredicate<Row, Point> suffices) {

@@ -59,13 +59,15 @@ final class RowSearch {
 
   private final Read read;
   private final HistoryId history;
+  private final Ledger ledger;
   private final Troubles troubles;
   private final WorkMeter meter = new WorkMeter(MAX_STEPS);
   private final Map<String, List<Row>> found = new TreeMap<>();
   private boolean isWhole = true;
   private long points;
 
-  RowSearch(Read read, HistoryId history, Troubles troubles) {
+  RowSearch(Read read, HistoryId history, Ledger ledger, Troubles troubles) {
+    this.ledger = ledger;
     this.read = read;
     this.history = history;
     this.troubles = troubles;
@@ -185,6 +187,9 @@ final class RowSearch {
       @Override
       public void visit(Entry entry) {
         meter.charge(STEPS_PER_ENTRY + entry.body().length / BYTES_PER_STEP);
+        if (!ledger.isOfCluster(entry, history)) {
+          return;
+        }
         // Summaries may overlap, since some are copies of another coordinator's.
         boolean isEnded =
             pending != null && RowCodec.isBeat(pending) && entry.fromUs() >= pending.fromUs();

@@ -2,6 +2,7 @@ package io.leeway.server.timeline;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.leeway.catalog.state.HistoryId;
@@ -41,6 +42,7 @@ public final class Timeline implements AutoCloseable {
   public static final long DEFAULT_MAX_BYTES = 16L << 30;
 
   private static final long TICK_MS = 2_000;
+  private static final int TICKS_PER_CARD = 15;
   private static final long CLOSE_MS = 500;
   private static final long IDLE_US = 10_000_000;
   private static final int MAX_SERVED_AT_ONCE = 64;
@@ -53,7 +55,8 @@ public final class Timeline implements AutoCloseable {
     ROWS,
     TRANSITIONS,
     KEEP_HOURS,
-    KEEP_TRANSITIONS
+    KEEP_TRANSITIONS,
+    CARD
   }
 
   /**
@@ -72,10 +75,16 @@ public final class Timeline implements AutoCloseable {
   private final ScheduledThreadPoolExecutor recording = pool(1, "record");
   private final ScheduledThreadPoolExecutor workers = pool(2, "read");
   private final AtomicInteger served = new AtomicInteger();
+  private final ReplyPace pace = new ReplyPace();
   private final Copier hours;
   private final Copier transitions;
   private final Recorder recorder;
   private final Disk disk;
+  private final Ledger ledger = new Ledger();
+  private final CopyMender mender;
+
+  /** Only the recording thread uses it. */
+  private long ticksWithPeers;
 
   /** The time of the last answers, and when they came by the monotonic clock. */
   private volatile long answeredUs;
@@ -107,9 +116,16 @@ public final class Timeline implements AutoCloseable {
               if (folder == null) {
                 throw new IOException("it has no state_dir");
               }
-              return Archive.open(folder, maxBytes, troubles, hours::add);
+              return Archive.open(
+                  folder, maxBytes, Runtime.getRuntime().maxMemory(), troubles, ledger, hours::add);
             },
             troubles);
+    mender =
+        new CopyMender(
+            ledger,
+            disk,
+            Map.of(Kind.HOURS, hours, Kind.TRANSITIONS, transitions),
+            this::isOfCluster);
     recording.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, MILLISECONDS);
   }
 
@@ -133,7 +149,20 @@ public final class Timeline implements AutoCloseable {
     return whenWritten()
         .thenCompose(written -> disk.whenTidied())
         .thenCompose(tidied -> copy())
-        .thenCompose(sentEarlier -> copy());
+        .thenCompose(sentEarlier -> copy())
+        .thenCompose(sent -> exchangeCards(/* forgets= */ true))
+        .thenCompose(exchanged -> mendAll());
+  }
+
+  /** Returns the name of the present cluster, for a backup to carry. */
+  public long cluster() {
+    return ledger.clusterOf(history.get());
+  }
+
+  /** Makes a cluster's history that of the present catalog, into which its backup is restored. */
+  public void onRestored(long cluster) {
+    ledger.onRestored(history.get(), cluster);
+    exchangeCards(/* forgets= */ false);
   }
 
   /**
@@ -192,6 +221,7 @@ public final class Timeline implements AutoCloseable {
             : completedFuture(request).thenComposeAsync(this::dispatch, workers);
     return parcel
         .handleAsync(Timeline::replyOf, workers)
+        .thenCompose(this::inItsTurn)
         .whenComplete((reply, never) -> served.decrementAndGet());
   }
 
@@ -240,7 +270,46 @@ public final class Timeline implements AutoCloseable {
   private void tick() {
     disk.append(Kind.BEATS, List.of(), filingUs());
     disk.checkProgress();
-    copy();
+    // At first the catalog may not have listed every peer.
+    if (!peers.ids().isEmpty() && ticksWithPeers++ % TICKS_PER_CARD == 0) {
+      exchangeCards(/* forgets= */ ticksWithPeers > 1);
+    }
+    copy().thenCompose(sent -> mend());
+  }
+
+  /** Learns which peers have lost their disks, and tells them of restores. */
+  private CompletableFuture<?> exchangeCards(boolean forgets) {
+    return orElse(disk.read(open -> true), false)
+        .thenCompose(opened -> askAll(Request.CARD, out -> out.bytes(ledger.card())))
+        .thenAccept(
+            replies -> {
+              replies.forEach(
+                  (peer, reply) ->
+                      reply.entries().forEach(card -> mender.onCard(peer, card.body())));
+              if (forgets && !replies.isEmpty()) {
+                mender.onPeers(replies.keySet());
+              }
+            });
+  }
+
+  /** A timeline that has no disk gives no card, since it cannot say which disk is its own. */
+  private CompletableFuture<Parcel> replyToCard(byte[] card) {
+    ledger.readCard(WireReader.ofTrusted(card));
+    return orElse(
+        disk.read(open -> new Parcel(List.of(new Entry("", "", 0, 0, ledger.card())), true)),
+        Parcel.FAILED);
+  }
+
+  private CompletableFuture<Boolean> mend() {
+    return peers.ids().isEmpty() ? completedFuture(false) : mender.poll(filingUs());
+  }
+
+  private CompletableFuture<Void> mendAll() {
+    return copy().thenCompose(sent -> mend()).thenCompose(goesOn -> goesOn ? mendAll() : copy());
+  }
+
+  private boolean isOfCluster(Entry entry) {
+    return ledger.isOfCluster(entry, history.get());
   }
 
   private CompletableFuture<Void> copy() {
@@ -252,7 +321,7 @@ public final class Timeline implements AutoCloseable {
   }
 
   private RowSearch searchFor(Read read) {
-    return new RowSearch(read, history.get(), troubles);
+    return new RowSearch(read, history.get(), ledger, troubles);
   }
 
   /** A read of summaries leaves out memory, whose rows are not summed up. */
@@ -270,7 +339,8 @@ public final class Timeline implements AutoCloseable {
   }
 
   private CompletableFuture<Parcel> findOwn(TransitionSearch search) {
-    return orElse(disk.read(archive -> search.findIn(archive, troubles)), Parcel.FAILED);
+    return orElse(
+        disk.read(archive -> search.findIn(archive, this::isOfCluster, troubles)), Parcel.FAILED);
   }
 
   /** Goes on in a worker, with a stand-in for any failure that is not the request's own fault. */
@@ -341,6 +411,16 @@ public final class Timeline implements AutoCloseable {
     return (refusal == null ? out : out.clear().flag(false).text(refusal)).toBytes();
   }
 
+  private CompletableFuture<byte[]> inItsTurn(byte[] reply) {
+    long waitUs = pace.waitUs(reply.length, Clock.SYSTEM.monotonicUs());
+    if (waitUs == ReplyPace.REFUSED) {
+      return completedFuture(replyOf(Parcel.FAILED, null));
+    }
+    return waitUs == 0
+        ? completedFuture(reply)
+        : new CompletableFuture<byte[]>().completeOnTimeout(reply, waitUs, MICROSECONDS);
+  }
+
   private CompletableFuture<Parcel> dispatch(byte[] request) {
     return WireReader.decode(
         ByteBuffer.wrap(request),
@@ -350,12 +430,15 @@ public final class Timeline implements AutoCloseable {
               case TRANSITIONS -> findOwn(TransitionSearch.read(in));
               case KEEP_HOURS -> keep(Kind.HOURS, Parcel.read(in));
               case KEEP_TRANSITIONS -> keep(Kind.TRANSITIONS, Parcel.read(in));
+              case CARD -> replyToCard(in.bytes());
             });
   }
 
   private CompletableFuture<Parcel> keep(Kind kind, Parcel copies) {
     return orElse(
-        disk.append(kind, copies.entries(), filingUs())
+        disk.read(archive -> archive.newAmong(kind, copies.entries()))
+            .exceptionally(failure -> copies.entries())
+            .thenCompose(fresh -> disk.append(kind, fresh, filingUs()))
             .thenApply(isWritten -> new Parcel(List.of(), isWritten))
             .orTimeout(IDLE_US / 1_000, MILLISECONDS),
         Parcel.FAILED);
@@ -374,7 +457,7 @@ public final class Timeline implements AutoCloseable {
     Map<String, List<Row>> rows = new TreeMap<>();
     long points = 0;
     for (Parcel reply : replies.values()) {
-      for (Entry entry : reply.entries()) {
+      for (Entry entry : reply.entries().stream().filter(this::isOfCluster).toList()) {
         Row row = RowCodec.decode(entry, track -> true, history.get());
         rows.computeIfAbsent(row.query(), first -> new ArrayList<>()).add(row);
         points += row.pointCount();
@@ -403,6 +486,7 @@ public final class Timeline implements AutoCloseable {
         Transition.merge(
                 replies.values().stream()
                     .flatMap(reply -> reply.entries().stream())
+                    .filter(this::isOfCluster)
                     .map(entry -> Transition.decode(entry, history.get()))
                     .toList())
             .stream()

@@ -49,12 +49,21 @@ public record Transition(
   /** So many more members must be missing, and twice as many, for that alone to be a change. */
   private static final int MORE_MISSING = 10;
 
-  /** At one instant an answer is replaced only by a better one. */
+  /**
+   * At one instant an answer is replaced only by a better one, so the best comes last. Those that
+   * differ only in their coordinator are neighbours.
+   */
   static final Comparator<Transition> IN_ORDER =
       Comparator.comparingLong(Transition::timestampUs)
           .thenComparing(Transition::query)
           .thenComparing(one -> one.state.status, Comparator.reverseOrder())
           .thenComparingLong(Transition::revision)
+          .thenComparing(Transition::unknownVerdicts, Comparator.reverseOrder())
+          .thenComparing(one -> one.state.actOn != null)
+          .thenComparing(Transition::missing, Comparator.reverseOrder())
+          .thenComparing(Transition::groupCount, Comparator.reverseOrder())
+          .thenComparing(one -> one.state.toString())
+          .thenComparingLong(Transition::groupsDigest)
           .thenComparing(Transition::coordinator);
 
   /** The labels of an answer or of a group. */
@@ -95,6 +104,11 @@ public record Transition(
       }
     }
     return merged;
+  }
+
+  private long unknownVerdicts() {
+    return (state.alert == AlertState.UNKNOWN ? 1 : 0)
+        + groups.stream().filter(group -> group.state.alert == AlertState.UNKNOWN).count();
   }
 
   private boolean repeats(Transition before) {

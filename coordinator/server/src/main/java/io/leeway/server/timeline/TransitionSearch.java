@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Asks for the latest transitions from one instant until before another.
@@ -19,9 +20,10 @@ import java.util.TreeSet;
 record TransitionSearch(List<String> queries, long fromUs, long untilUs, int limit) {
   private static final int STEPS_PER_ENTRY = 4;
 
-  Parcel findIn(Archive archive, Troubles troubles) throws IOException {
+  Parcel findIn(Archive archive, Predicate<Entry> isOfCluster, Troubles troubles)
+      throws IOException {
     Shelf shelf = archive.shelf(Kind.TRANSITIONS);
-    Latest latest = new Latest(this, troubles);
+    Latest latest = new Latest(this, isOfCluster, troubles);
     for (String query : new TreeSet<>(queries.isEmpty() ? shelf.keys(latest) : queries)) {
       shelf.read(query, latest);
     }
@@ -38,13 +40,15 @@ record TransitionSearch(List<String> queries, long fromUs, long untilUs, int lim
 
   private static final class Latest implements Entry.Visitor {
     private final TransitionSearch search;
+    private final Predicate<Entry> isOfCluster;
     private final Troubles troubles;
     private final WorkMeter meter = new WorkMeter(RowSearch.MAX_STEPS);
     private final PriorityQueue<Entry> entries =
         new PriorityQueue<>(Comparator.comparingLong(Entry::fromUs));
     private boolean isWhole = true;
 
-    Latest(TransitionSearch search, Troubles troubles) {
+    Latest(TransitionSearch search, Predicate<Entry> isOfCluster, Troubles troubles) {
+      this.isOfCluster = isOfCluster;
       this.search = search;
       this.troubles = troubles;
     }
@@ -59,7 +63,7 @@ record TransitionSearch(List<String> queries, long fromUs, long untilUs, int lim
     @Override
     public void visit(Entry entry) {
       meter.charge(STEPS_PER_ENTRY);
-      if (wants(entry.fromUs(), entry.untilUs())) {
+      if (wants(entry.fromUs(), entry.untilUs()) && isOfCluster.test(entry)) {
         entries.add(entry);
         if (entries.size() > search.limit) {
           entries.remove();

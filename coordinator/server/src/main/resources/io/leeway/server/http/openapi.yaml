@@ -1578,6 +1578,7 @@ components:
       properties:
         format: {type: integer}
         revision: {type: integer, format: int64}
+        cluster: {type: integer, format: int64, description: Names the cluster whose history a restore takes over.}
         settings: {$ref: "#/components/schemas/Settings"}
         metrics: {type: array, items: {$ref: "#/components/schemas/Metric"}}
         zones:

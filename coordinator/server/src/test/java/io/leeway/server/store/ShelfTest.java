@@ -129,7 +129,7 @@ class ShelfTest {
   }
 
   private Shelf open() throws IOException {
-    return Shelf.open(folder, PERIOD, 100 * PERIOD, 1 << 20, damaged::add);
+    return Shelf.open(folder, PERIOD, 100 * PERIOD, 1 << 20, 1 << 30, damaged::add);
   }
 
   private List<Entry> write(boolean isSealed) throws IOException {

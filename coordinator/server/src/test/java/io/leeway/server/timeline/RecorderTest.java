@@ -10,12 +10,14 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.server.series.Row;
 import io.leeway.server.store.Entry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What is given up when the timeline's threads or its disk do not keep up. */
 class RecorderTest {
@@ -47,6 +49,61 @@ class RecorderTest {
     assertThat(rows).filteredOn(row -> row.tracks().size() > 1_000).hasSizeBetween(1, 200);
     assertThat(rows.get(1_000).tracks()).hasSize(3);
     assertThat(troubles.current()).singleElement().asString().contains("no time");
+  }
+
+  @Test
+  void everNewQueriesDoNotGrowWhatIsKeptInMemory() {
+    Recorder recorder =
+        new Recorder(
+            "c1", () -> Timelines.HISTORY, Runnable::run, (rows, changes, nowUs) -> {}, troubles);
+    for (int n = 0; n < 10_000; n++) {
+      recorder.onAnswers(List.of(answer("q" + n, n * SECOND, bounded(1))));
+      recorder.onDeleted("q" + n);
+    }
+
+    assertThat(recorder.recentQueries()).hasSizeLessThan(1_000).contains("q9999");
+  }
+
+  @Test
+  void logsThatAreNotSealedTakeOnlySoMuchMemory(@TempDir Path folder) throws IOException {
+    long heapBytes = 32 << 20;
+    Archive archive =
+        Archive.open(
+            folder, Timeline.DEFAULT_MAX_BYTES, heapBytes, troubles, new Ledger(), hours -> {});
+    List<Entry> batch = Collections.nCopies(1_000, new Entry("q", "", 0, 1, new byte[1]));
+    // An entry takes 24 bytes of a log's index, and all may take a thirtieth of the heap.
+    long mostBatches = heapBytes / 30 / 24 / batch.size();
+
+    int taken = 0;
+    while (taken <= mostBatches && archive.append(Kind.TRANSITIONS, batch)) {
+      taken++;
+    }
+
+    assertThat((long) taken).isBetween(mostBatches / 2, mostBatches);
+    assertThat(troubles.current()).singleElement().asString().contains("too slow");
+    archive.tidy();
+    assertThat(archive.append(Kind.TRANSITIONS, batch)).isTrue();
+    archive.close();
+  }
+
+  @Test
+  void aLogCanBeSealedInTheRoomThatIsLeftOnASmallDisk() {
+    long diskBytes = 100 << 20;
+
+    assertThat(Archive.maxLogBytes(Timeline.DEFAULT_MAX_BYTES, diskBytes))
+        .isBetween(1L, diskBytes / 20);
+    assertThat(Archive.sizeOn(diskBytes, Timeline.DEFAULT_MAX_BYTES))
+        .isBetween(diskBytes / 2, diskBytes - diskBytes / 10);
+  }
+
+  @Test
+  void largeRepliesToPeersAreSpacedOutAndHoldUpNoSmallOne() {
+    ReplyPace pace = new ReplyPace();
+
+    assertThat(IntStream.range(0, 6).mapToLong(n -> pace.waitUs(8 << 20, 0)))
+        .containsExactly(0L, 500_000L, 1_000_000L, 1_500_000L, 2_000_000L, ReplyPace.REFUSED);
+    assertThat(pace.waitUs(1_000, 0)).isZero();
+    assertThat(pace.waitUs(8 << 20, 3 * SECOND)).isZero();
   }
 
   @Test

@@ -17,18 +17,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.leeway.catalog.state.HistoryId;
+import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.server.series.Point;
+import io.leeway.server.series.Recall;
+import io.leeway.server.series.RecordedSelection;
+import io.leeway.server.series.RecordedSelection.Rule;
 import io.leeway.server.series.Resolution;
 import io.leeway.server.series.Selection;
 import io.leeway.server.series.Steps;
+import io.leeway.server.series.TrackFilter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +47,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TimelineTest {
   @TempDir Path folder;
@@ -175,6 +185,151 @@ class TimelineTest {
         .contains("catalog");
   }
 
+  @Test
+  void aFolderThatIsGivenToAnotherClusterServesNothingOfTheFormerOne() {
+    all.start("c2");
+    beats("c1", 0, 3 * MINUTE, at -> answer("q", at, bounded(1)));
+    restartOnNewCatalog("c1", "c2");
+    all.give("c1", List.of(answer("q", START + 5 * MINUTE, bounded(2))));
+
+    for (String id : List.of("c1", "c2")) {
+      assertThat(transitions(id)).map(Transition::timestampUs).containsExactly(START + 5 * MINUTE);
+      for (Resolution finest : Resolution.values()) {
+        assertThat(points(id, finest)).map(Point::hi).containsExactly(3.0);
+      }
+    }
+  }
+
+  @Test
+  void everyCoordinatorServesTheHistoryOfTheClusterThatWasRestored() {
+    all.start("c2");
+    all.give("c1", List.of(answer("q", START, bounded(1))));
+    for (int restores = 0; restores < 2; restores++) {
+      long cluster = all.get("c1").cluster();
+      restartOnNewCatalog("c1", "c2");
+      all.get("c2").onRestored(cluster);
+      all.settle();
+      all.settle();
+    }
+    all.stop("c2");
+    all.stop("c1");
+    all.start("c1");
+
+    assertThat(points("c1", Resolution.BEAT)).map(Point::revision).containsExactly(0L);
+    assertThat(transitions("c1")).hasSize(1);
+  }
+
+  @Test
+  void copiesThatWereNotSentBeforeAStopAreSentAfterIt() {
+    all.start("c2");
+    all.stop("c2");
+    twoHoursOfChanges("c1");
+    all.stop("c1");
+    all.start("c1");
+    all.start("c2");
+    all.settle();
+
+    all.stop("c1");
+
+    assertHasTwoHoursOfChanges("c2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"c1,c2", "c2,c1"})
+  void whatALostDiskHeldIsCopiedAgainBeforeTheNextIsLost(String first, String second)
+      throws IOException {
+    all.start("c2");
+    all.start("c3");
+    twoHoursOfChanges("c1");
+    all.give("c3", List.of(answer("other", START + 9 * DAY, bounded(1))));
+    all.settle();
+
+    for (String id : List.of(first, second)) {
+      all.stop(id);
+      deleteAllIn(all.folderOf(id));
+      all.start(id);
+      all.settle();
+    }
+
+    assertHasTwoHoursOfChanges("c3");
+  }
+
+  @Test
+  void theCopiesOfACoordinatorThatIsForgottenAreMadeAgain() {
+    all.start("c2");
+    all.start("c3");
+    twoHoursOfChanges("c1");
+    all.give("c3", List.of(answer("other", START + 9 * DAY, bounded(1))));
+    all.settle();
+
+    all.forget("c2");
+    all.settle();
+    all.forget("c1");
+
+    assertHasTwoHoursOfChanges("c3");
+  }
+
+  @Test
+  void aCopyThatIsSentAgainIsNotStoredAgain() {
+    all.start("c2");
+    twoHoursOfChanges("c1");
+    long before = all.get("c2").bytes();
+    long sentBefore = all.bytesSent.get();
+
+    all.stop("c1");
+    all.start("c1");
+    all.settle();
+
+    assertThat(all.bytesSent.get()).isGreaterThan(sentBefore + 200);
+    assertThat(all.get("c2").bytes()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  void aReadOfTheTimeOfATableThatWasCutShortNamesItsCoordinator(int bytes) throws IOException {
+    all.give("c1", List.of(answer("q", START, bounded(1))));
+    all.give("c1", List.of(answer("q", START + DAY, widened(1))));
+    all.settle();
+    all.stop("c1");
+    try (Stream<Path> files = Files.list(all.folderOf("c1").resolve("transitions"))) {
+      Path first = files.sorted().findFirst().orElseThrow();
+      Files.write(first, Arrays.copyOf(Files.readAllBytes(first), bytes));
+    }
+    Timeline restarted = all.start("c1");
+
+    assertThat(restarted.transitions(Set.of(), START, START + HOUR, 9).join().unanswered())
+        .containsExactly("c1");
+    assertThat(restarted.transitions(Set.of(), START + DAY, Long.MAX_VALUE, 9).join().unanswered())
+        .isEmpty();
+  }
+
+  @Test
+  void aRecordedNameDoesNotGiveAnEarlierRulesValuesThePresentOnesLabels() {
+    beats("c1", 0, MINUTE, at -> answer("r", at, bounded(at < START + 9 * SECOND ? 1 : 2)));
+    Steps steps = new Steps(START, START + 20 * SECOND, 10 * SECOND);
+    RecordedSelection labelled =
+        recorded(Map.of("r", new Rule(Map.of("app", "b"), START + 9 * SECOND)));
+    RecordedSelection plain = recorded(Map.of("r", new Rule(Map.of(), START + 9 * SECOND)));
+
+    assertThat(valuesOf(labelled, steps)).containsExactly(2.0, 2.0);
+    assertThat(valuesOf(plain, steps)).containsExactly(1.0, 2.0, 2.0);
+    assertThatThrownBy(() -> labelled.evaluateAt(recall(labelled, Steps.only(START)), START))
+        .isInstanceOf(Selection.NoUsableInterval.class);
+  }
+
+  @Test
+  void aSeriesThatPassesBetweenRulesOfOneNameKeepsAllItsValues() {
+    beats("c1", 0, 9 * SECOND, at -> answer("r-2", at, bounded(1)));
+    beats("c1", 18 * SECOND, MINUTE, at -> answer("r", at, bounded(2)));
+    Rule rule = new Rule(Map.of(), 0);
+
+    assertThat(
+            valuesOf(
+                recorded(Map.of("r", rule, "r-2", rule)),
+                new Steps(START, START + 20 * SECOND, 20 * SECOND)))
+        .containsExactly(1.0, 2.0);
+  }
+
   /** The truth is a function of time, and beats are an hour apart so that the test is short. */
   @Test
   void everyIntervalOfAMonthHoldsTheTruthThroughRestartsAndALostDisk() throws IOException {
@@ -260,6 +415,10 @@ class TimelineTest {
     assertThat(all.points("c1", "q", Map.of("site", "ams"), Resolution.MINUTE))
         .hasSize(5)
         .noneMatch(Point::isMixed);
+    Read minutes = Read.between("q", TrackFilter.ALL, Resolution.MINUTE, 0, START + HOUR);
+    assertThat(all.read("c1", minutes).rows().get("q"))
+        .hasSize(5)
+        .allMatch(row -> row.tracks().size() <= 14);
   }
 
   @Test
@@ -318,6 +477,23 @@ class TimelineTest {
   }
 
   @Test
+  void aVerdictThatIsDecidedWithinItsInstantChangesOnceAndEndsDecided() {
+    all.start("c2");
+    all.start("c3");
+    Answer unknown =
+        answer("q", START, bounded(1).withAlert(new AlertDecision(AlertState.UNKNOWN, null)));
+    Answer fires = answer("q", START, firing(bounded(1), true));
+    all.give("c1", List.of(unknown, fires));
+    all.give("c2", List.of(unknown, fires));
+    all.give("c3", List.of(unknown));
+
+    assertThat(transitions("c1"))
+        .map(one -> one.state().alert())
+        .containsExactly(AlertState.UNKNOWN, AlertState.FIRING);
+    assertThat(points("c3", Resolution.BEAT)).map(Point::alert).containsExactly(AlertState.FIRING);
+  }
+
+  @Test
   void aStatusThatFlapsIsLimitedInRateAndHidesNoVerdict() {
     long firesUs = START + 500 * BEAT;
     beats(
@@ -346,6 +522,42 @@ class TimelineTest {
       all.give(id, List.of(answers.apply(at)));
     }
     all.settle();
+  }
+
+  private void restartOnNewCatalog(String... ids) {
+    all.settle();
+    Stream.of(ids).forEach(all::stop);
+    all.history = new HistoryId(all.history.foundedAtMs() + 1, 0);
+    Stream.of(ids).forEach(all::start);
+  }
+
+  private void twoHoursOfChanges(String id) {
+    for (long at = START; at <= START + 2 * HOUR; at += 30 * MINUTE) {
+      all.give(id, List.of(answer("q", at, at % HOUR == 0 ? bounded(1) : widened(1))));
+      all.settle();
+    }
+  }
+
+  private void assertHasTwoHoursOfChanges(String id) {
+    assertThat(transitions(id)).filteredOn(one -> one.query().equals("q")).hasSize(5);
+    assertThat(points(id, Resolution.HOUR))
+        .map(Point::timestampUs)
+        .startsWith(START, START + 30 * MINUTE, START + HOUR, START + 90 * MINUTE);
+  }
+
+  private static RecordedSelection recorded(Map<String, Rule> rules) {
+    return new RecordedSelection(Selection.parse("r", WorkMeter.unlimited()), rules);
+  }
+
+  private Recall recall(RecordedSelection selection, Steps steps) {
+    return all.read("c1", Read.at(selection.queries(), selection.filter(), steps));
+  }
+
+  private List<Double> valuesOf(RecordedSelection selection, Steps steps) {
+    return selection.evaluate(recall(selection, steps), steps).bySeries().values().stream()
+        .flatMap(List::stream)
+        .map(Selection.Value::value)
+        .toList();
   }
 
   private List<Point> points(String id, Resolution finest) {

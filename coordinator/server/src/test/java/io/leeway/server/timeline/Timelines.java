@@ -90,6 +90,11 @@ public final class Timelines implements AutoCloseable {
     running.remove(id);
   }
 
+  void forget(String id) {
+    stop(id);
+    known.remove(id);
+  }
+
   public Timeline get(String id) {
     return Objects.requireNonNull(running.get(id));
   }

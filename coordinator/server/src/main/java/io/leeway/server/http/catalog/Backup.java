@@ -169,6 +169,11 @@ final class Backup {
   /** No query's is higher. */
   @JsonProperty private final long revision;
 
+  /** Names the cluster whose history a restore takes over. It is 0 if that is not known. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  long cluster;
+
   @JsonProperty private final SettingsJson settings;
   @JsonProperty private final List<Metric> metrics;
   @JsonProperty List<SavedZone> zones;
@@ -288,6 +293,11 @@ final class Backup {
           open.stream().map(Supplier::get).filter(some -> !some.groups().isEmpty()).toList();
       return backup;
     };
+  }
+
+  Backup ofCluster(long name) {
+    cluster = name;
+    return this;
   }
 
   private static List<SavedSource> saveRetired(List<Member> expected, Roster roster) {

@@ -15,6 +15,7 @@ import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.FairQueue;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.timeline.Timeline;
 import io.vertx.core.Future;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,11 +54,13 @@ public final class BackupEndpoints {
   }
 
   private final CoordinatorGateway gateway;
+  private final Timeline timeline;
 
   /** A backup is made in memory, so only one is made at a time. */
   private final FairQueue saves;
 
-  public BackupEndpoints(CoordinatorGateway gateway, FairQueue saves) {
+  public BackupEndpoints(CoordinatorGateway gateway, Timeline timeline, FairQueue saves) {
+    this.timeline = timeline;
     this.saves = saves;
     this.gateway = gateway;
   }
@@ -76,7 +79,10 @@ public final class BackupEndpoints {
   private Future<Reply> save(ApiRequest request, Routes routes) {
     return gateway
         .readCostly(request, Backup::of)
-        .compose(copy -> routes.offLoop(request, () -> Reply.json(copy.get())));
+        .compose(
+            copy ->
+                routes.offLoop(
+                    request, () -> Reply.json(copy.get().ofCluster(timeline.cluster()))));
   }
 
   /** A restore is judged before it begins, so that one that is refused overtakes no other write. */
@@ -94,6 +100,12 @@ public final class BackupEndpoints {
               return gateway.begin(request, BeginWrite.Scope.EVERYTHING, request.sequenceSeen());
             })
         .compose(begun -> gateway.writeAll(request, begun, restoration.commands()))
+        .onSuccess(
+            written -> {
+              if (backup.cluster != 0) {
+                timeline.onRestored(backup.cluster);
+              }
+            })
         .map(Reply.json(new Restored(backup.metrics().size(), sources, backup.queries().size())));
   }
 

@@ -20,8 +20,9 @@ public final class LastBackup {
   private final Path file;
 
   /** Call it on the coordinator's thread. */
-  public LastBackup(Catalog catalog, Path folder) {
-    this.backup = Backup.of(catalog);
+  public LastBackup(Catalog catalog, long cluster, Path folder) {
+    Supplier<Backup> copy = Backup.of(catalog);
+    this.backup = () -> copy.get().ofCluster(cluster);
     this.file =
         folder.resolve("leeway-backup-%s-%s.json".formatted(catalog.revision(), UUID.randomUUID()));
   }

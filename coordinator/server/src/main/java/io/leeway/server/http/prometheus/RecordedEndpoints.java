@@ -11,6 +11,7 @@ import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Json;
 import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.series.RecordedSelection;
+import io.leeway.server.series.RecordedSelection.Rule;
 import io.leeway.server.series.RecordedSelection.Values;
 import io.leeway.server.series.Selection;
 import io.leeway.server.series.Steps;
@@ -83,9 +84,9 @@ record RecordedEndpoints(PrometheusRoutes routes, Asker asker) {
         : routes.offLoop(
             request,
             () -> {
-              Map<String, Map<String, String>> labelsByRule = new TreeMap<>();
-              rules.forEach(rule -> labelsByRule.put(rule.id(), labelsOf(rule)));
-              return Optional.of(new RecordedSelection(selector, labelsByRule));
+              Map<String, Rule> byId = new TreeMap<>();
+              rules.forEach(rule -> byId.put(rule.id(), new Rule(labelsOf(rule), rule.sinceUs())));
+              return Optional.of(new RecordedSelection(selector, byId));
             });
   }
 
