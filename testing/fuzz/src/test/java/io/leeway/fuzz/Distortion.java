@@ -4,14 +4,11 @@ import io.leeway.coordinator.frame.CoordinatorFrames;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Update;
-import io.leeway.link.evidence.Updates;
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.keyed.RowCodec;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -118,7 +115,7 @@ record Distortion(Choices choices) {
   private Digest.Changes distortUpdates(Digest.Changes changes) {
     try {
       List<Update> updates = new ArrayList<>();
-      for (Update update : updatesLike(changes)) {
+      for (Update update : Update.decode(changes.updates())) {
         updates.add(choices.below(2) == 0 ? (Update) distort(update) : update);
       }
       return new Digest.Changes(
@@ -129,17 +126,6 @@ record Distortion(Choices choices) {
           changes.groups());
     } catch (MalformedMessageException | IllegalArgumentException cannotBeEncoded) {
       return changes;
-    }
-  }
-
-  /** Steps from centres cannot be read here, so a value of the first subject stands for them. */
-  private static List<Update> updatesLike(Digest.Changes changes) {
-    try {
-      return Update.decode(changes.updates());
-    } catch (MalformedMessageException needsCentres) {
-      KeyedSummary value = KeyedSummary.of(KeyedValue.of(Key.NONE, 1, 2));
-      return List.of(
-          new Update(0, Updates.Kind.WHOLE, value, List.of(), Double.NaN, RowCodec.MOST_BITS));
     }
   }
 

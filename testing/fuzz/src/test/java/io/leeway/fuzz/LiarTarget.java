@@ -23,11 +23,13 @@ record LiarTarget(List<String> queries) implements Target {
 
     Choices choices = new Choices(input);
     SmallCluster cluster = new SmallCluster(queries);
+    StandaloneDigests digests = new StandaloneDigests(cluster.restlessRelays());
+    cluster.network().tap(digests);
     cluster.runBeats(choices.below(SmallCluster.BEATS_TO_SETTLE + 1));
     boolean relaysLie = choices.below(3) > 0;
     for (Host liar : relaysLie ? cluster.restlessRelays() : cluster.restlessAgents()) {
       List<Message> said = new ArrayList<>();
-      cluster.network().corrupt(liar, message -> lie(message, said, choices));
+      cluster.network().corrupt(liar, message -> lie(digests.of(liar, message), said, choices));
     }
     cluster.runBeats(BEATS_OF_LIES);
     if (!cluster.honestZoneIsAnswered()) {

@@ -4,7 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import io.leeway.coordinator.frame.CoordinatorFrames;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Update;
+import io.leeway.link.evidence.Updates;
+import io.leeway.protocol.wire.MessageCodec.Message;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.Network;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +50,30 @@ class ReplayTest {
         .extracting(
             seed -> CoordinatorFrames.WIRE.decode(ByteBuffer.wrap(seed)).getClass().getSimpleName())
         .contains("Plan", "Digest", "Poll", "Probe", "Partial", "Moves");
+  }
+
+  /** Otherwise its distortions would reach no real update, and every input would still pass. */
+  @Test
+  void aLiarCanReadTheUpdatesOfEachOfItsDigests() {
+    SmallCluster cluster = new SmallCluster(SmallCluster.QUERIES_OF_SERIES);
+    StandaloneDigests digests = new StandaloneDigests(cluster.restlessRelays());
+    cluster.network().tap(digests);
+    cluster.runBeats(SmallCluster.BEATS_TO_SETTLE);
+    List<Update> read = new ArrayList<>();
+    for (Host relay : cluster.restlessRelays()) {
+      Network.Lie sameInOtherWords =
+          message -> {
+            Message said = digests.of(relay, message);
+            if (said instanceof Digest digest) {
+              read.addAll(Update.decode(digest.changes().updates()));
+            }
+            return List.of(said);
+          };
+      cluster.network().corrupt(relay, sameInOtherWords);
+    }
+    cluster.runBeats(2 * SmallCluster.BEATS_TO_SETTLE);
+
+    assertThat(read).extracting(Update::kind).contains(Updates.Kind.values());
   }
 
   private static void replay(Path finding) throws IOException {

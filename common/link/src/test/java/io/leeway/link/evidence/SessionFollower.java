@@ -3,6 +3,8 @@ package io.leeway.link.evidence;
 import io.leeway.link.Assignment;
 import io.leeway.link.ShortAssignment;
 import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.wire.Bytes;
 import java.util.BitSet;
 import java.util.List;
 
@@ -27,7 +29,32 @@ public final class SessionFollower {
   }
 
   public List<Update> onSent(Digest digest) {
+    return Update.allOf(follow(digest.changes()));
+  }
+
+  /**
+   * Takes a digest as {@link #onSent} does, and returns one that has the same updates, but starts a
+   * new dictionary and takes no steps from centres.
+   */
+  public Digest standalone(Digest digest) {
     Digest.Changes changes = digest.changes();
+    Bytes updates = follow(changes).encode(new KeyNames(), new Rows(new KeyTable()));
+    return new Digest(
+        digest.session(),
+        digest.sentAtUs(),
+        digest.instantUs(),
+        digest.first(),
+        digest.presence(),
+        digest.ranges(),
+        new Digest.Changes(
+            changes.plans(), changes.factors(), updates, changes.recentres(), changes.groups()),
+        digest.covered(),
+        digest.begun(),
+        digest.undescribed(),
+        digest.lastReports());
+  }
+
+  private Updates follow(Digest.Changes changes) {
     layout.scale(changes.factors());
     Updates updates = new Updates(layout.keys());
     updates.decode(changes.updates(), names, layout.centres(), layout.size());
@@ -41,7 +68,7 @@ public final class SessionFollower {
         new BitSet(),
         Layout.Listener.NONE,
         new Tallies(new KeyTable()));
-    return read;
+    return updates;
   }
 
   private static Layout emptyLayout() {
