@@ -181,7 +181,7 @@ public final class Layout {
 
   /**
    * Returns the work that digests have caused beyond reading them: about one step for each cell
-   * that they have touched.
+   * that they have touched. A cell can be sent in one bit, so each byte read pays for only one.
    */
   public long steps() {
     return steps;
@@ -487,6 +487,7 @@ public final class Layout {
     Updates updates = SCRATCH.get().updates;
     RowIndex index = SCRATCH.get().index;
     updates.decode(encoded, names, centres, size());
+    steps += Math.max(0, updates.countCells() - encoded.length());
     int told = countGroups(factors, updates);
     claims.clear(keys);
     for (int update = 0; update < updates.size(); update++) {

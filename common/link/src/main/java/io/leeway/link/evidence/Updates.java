@@ -158,6 +158,15 @@ public final class Updates {
     return numbers.size();
   }
 
+  /** Returns how many cells they list in all. */
+  int countCells() {
+    int cells = 0;
+    for (int index = 0; index < size(); index++) {
+      cells += values.size(number(index));
+    }
+    return cells;
+  }
+
   /** Returns the number of the subject of the update at an index. */
   public int number(int index) {
     return numbers.getInt(index);

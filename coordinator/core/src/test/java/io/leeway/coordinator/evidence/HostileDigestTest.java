@@ -45,6 +45,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A digest that no honest relay could send costs that relay its link, or its zone a tally. */
@@ -172,6 +173,22 @@ class HostileDigestTest {
     }
 
     assertThat(kept).isBetween(Layout.MAX_CELLS / 2, Layout.MAX_CELLS);
+  }
+
+  /** Bug 3620. A cell that is the same as the one before it takes a bit or two. */
+  @ParameterizedTest
+  @EnumSource(Updates.Kind.class)
+  void eachCellOfAnUpdateCostsAByteOrAStep(Updates.Kind kind) {
+    int cells = 10_000;
+    KeyedSummary values =
+        new KeyedSummary(Collections.nCopies(cells, KeyedValue.of(Key.NONE, 1, 1)), null);
+    int ranked = relay.add(Fixtures.resolve("topk(1, sum by (k) (m))"), Slack.NONE);
+    Update update = new Update(ranked, kind, values, List.of(), Double.NaN, 1);
+    Digest digest = relay.digest(0, true, relay.everyone(), List.of(), update);
+
+    relay.session.apply(digest);
+
+    assertThat(digest.changes().updates().length() + relay.session.steps()).isGreaterThan(cells);
   }
 
   @ParameterizedTest
