@@ -774,3 +774,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3643](bug-3643-transitions-of-one-instant.md) | The transitions of one instant flapped, and could end on the wrong verdict. |
 | [3644](bug-3644-a-small-disk-stayed-full.md) | A small disk that had filled kept no history again. |
 | [3645](bug-3645-a-truncated-table-was-not-named.md) | A read did not say that a table was cut short. |
+| [3620](bug-3620-cells-that-cost-a-bit.md) | A digest's cells cost a bit each, and counted as no work. |
+| [3621](bug-3621-page-lost-with-a-change-of-thread.md) | A page without a row was lost when its alert changed threads. |

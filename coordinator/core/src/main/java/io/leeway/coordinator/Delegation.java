@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Decides which thread evaluates each query that a coordinator answers, and is the set of those
@@ -25,7 +26,8 @@ import java.util.function.Consumer;
  * <p>Each {@link Evaluator} answers the queries of its lot. It must answer a roll call at every
  * beat. While it is behind with those, the coordinator's thread takes its queries back. No answer's
  * truth rests on any of this, since every thread has all the evidence for its queries, and all
- * answers are put in order in one place.
+ * answers are put in order in one place. An alert is not handed over while the coordinator's thread
+ * has seen a firing of it that has no row yet.
  */
 final class Delegation implements EvaluatedQueries {
   /** A pause of the whole process can leave one call unanswered at the next, but not two. */
@@ -35,9 +37,13 @@ final class Delegation implements EvaluatedQueries {
   private final TermRegistry registry;
   private final AnsweredQueries answered;
   private final Lots lots;
+  private final Predicate<StandingQuery> hasUnwritten;
 
   /** The numbers of the queries that any evaluator has. */
   private BitSet delegated = new BitSet();
+
+  /** The numbers of the alerts that an evaluator would have, but for their unwritten firings. */
+  private BitSet heldBack = new BitSet();
 
   /** A bit for the lot of each evaluator that is given its queries. */
   private int working;
@@ -52,7 +58,8 @@ final class Delegation implements EvaluatedQueries {
   private long orderedHomes = -1;
   private boolean orderedTuningAll;
 
-  Delegation(Evaluators evaluators, Lots lots, TermRegistry registry, AnsweredQueries answered) {
+  Delegation(Evaluators evaluators, Lots lots, TermRegistry registry, AnsweredQueries answered, Predicate<StandingQuery> hasUnwritten) {
+    this.hasUnwritten = hasUnwritten;
     this.evaluators = evaluators.running();
     this.lots = lots;
     this.registry = registry;
@@ -81,7 +88,7 @@ final class Delegation implements EvaluatedQueries {
 
   @Override
   public boolean needs(long term) {
-    return answered.needs(term) && (working == 0 || (lots.ofTerm(term) & ~working) != 0);
+    return answered.needs(term) && (working == 0 || !heldBack.isEmpty() || (lots.ofTerm(term) & ~working) != 0);
   }
 
   @Override
@@ -192,7 +199,27 @@ final class Delegation implements EvaluatedQueries {
         || orderedHomes != answered.changesOfHomes()
         || orderedTuningAll != answered.tunesAll()
         || !orderedAnswered.equals(answered.numbers())
-        || !orderedShed.equals(registry.shed());
+        || !orderedShed.equals(registry.shed())
+        || (!heldBack.isEmpty() && !heldBack.stream().allMatch(this::hasUnwrittenAt));
+  }
+
+  private boolean hasUnwrittenAt(int number) {
+    return hasUnwritten.test(queryAt(number).standing());
+  }
+
+  private BitSet findHeldBack() {
+    BitSet held = new BitSet();
+    for (EvaluatorHandle evaluator : evaluators) {
+      if ((working & 1 << evaluator.lot()) != 0) {
+        held.or(lots.numbersOf(evaluator.lot()));
+      }
+    }
+    held.and(orderedAnswered);
+    held.andNot(delegated);
+    for (int number = held.nextSetBit(0); number >= 0; number = held.nextSetBit(number + 1)) {
+      held.set(number, hasUnwrittenAt(number));
+    }
+    return held;
   }
 
   private void giveOrders() {
@@ -204,8 +231,11 @@ final class Delegation implements EvaluatedQueries {
     orderedShed = (BitSet) registry.shed().clone();
     BitSet atHome = new BitSet();
     answered.atHome().forEach(query -> atHome.set(query.number()));
+    heldBack = findHeldBack();
+    BitSet offered = (BitSet) orderedAnswered.clone();
+    offered.andNot(heldBack);
     Duties all =
-        new Duties(registry.numbers(), orderedAnswered, atHome, answered.telling(), orderedShed);
+        new Duties(registry.numbers(), offered, atHome, answered.telling(), orderedShed);
     BitSet replaced = lots.takeReplaced();
 
     delegated = new BitSet();

@@ -205,7 +205,7 @@ final class Evaluator implements StateMachine {
   }
 
   void onOrders(List<EvaluatorShare.Order> orders, boolean tunesAll) {
-    BitSet before = (BitSet) share.numbers().clone();
+    BitSet before = share.ordered();
     BitSet resumed = (BitSet) registry.shed().clone();
     Consumer<LiveQuery> reopen = query -> rounds.onQueryChanged(query, clock.monotonicUs());
     share.follow(orders, tunesAll, reopen);
@@ -213,18 +213,20 @@ final class Evaluator implements StateMachine {
     resumed.andNot(registry.shed());
     queries(resumed).forEach(reopen);
 
-    BitSet added = (BitSet) share.numbers().clone();
+    giveUpTakenQueries();
+    BitSet added = share.ordered();
     added.andNot(before);
-    before.andNot(share.numbers());
-    queries(before)
-        .forEach(
-            dropped -> {
-              registry.time().forget(dropped.standing());
-              toldMeasurements.remove(dropped.standing().id());
-              pages.forget(dropped.standing().id());
-            });
     if (!added.isEmpty()) {
       rounds.onSubscribed(added);
+    }
+  }
+
+  /** No other thread may have seen an alert's firing, so it is followed until that is written. */
+  private void giveUpTakenQueries() {
+    for (StandingQuery dropped : share.giveUp(pages::hasUnwritten)) {
+      registry.time().forget(dropped);
+      toldMeasurements.remove(dropped.id());
+      pages.forget(dropped.id());
     }
   }
 
@@ -255,6 +257,7 @@ final class Evaluator implements StateMachine {
   /** Follows the coordinator, which has closed a beat and names the queries that clients watch. */
   void onBeatClosed(long beatUs, List<String> nowWatched) {
     watched = nowWatched;
+    giveUpTakenQueries();
     registry.time().onBeatClosed(beatUs / timetable().beatUs());
     planner.onBeatClosed(beatUs);
     lastReports.onBeatClosed(beatUs, replica.catalog().placement());

@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.DelegatedBudget;
 import io.leeway.coordinator.share.EvaluatedQueries;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The queries of its lot that an {@link Evaluator} has been told to answer. */
 final class EvaluatorShare implements EvaluatedQueries {
@@ -30,6 +32,10 @@ final class EvaluatorShare implements EvaluatedQueries {
   private final TermRegistry registry;
   private final DelegatedBudget budget;
   private final BitSet answered = new BitSet();
+
+  /** Those of them that have been taken from it, and that it has yet to {@link #giveUp}. */
+  private final BitSet taken = new BitSet();
+
   private final BitSet atHome = new BitSet();
   private final BitSet telling = new BitSet();
   private boolean tunesAll;
@@ -57,7 +63,8 @@ final class EvaluatorShare implements EvaluatedQueries {
           registry.findMembers(query);
           opened.add(query);
         }
-        answered.set(query.number(), order.isAnswered());
+        taken.set(query.number(), answered.get(query.number()) && !order.isAnswered());
+        answered.set(query.number(), answered.get(query.number()) || order.isAnswered());
         atHome.set(query.number(), order.isAtHome());
         telling.set(query.number(), order.isTelling());
         shed.set(query.number(), order.isShed());
@@ -67,9 +74,31 @@ final class EvaluatorShare implements EvaluatedQueries {
     opened.forEach(onOpened);
   }
 
+  /** Returns a new set of the numbers of the queries whose answers the coordinator takes. */
+  BitSet ordered() {
+    BitSet ordered = (BitSet) answered.clone();
+    ordered.andNot(taken);
+    return ordered;
+  }
+
+  /** Stops answering the queries that have been taken from it, but for some, and returns them. */
+  List<StandingQuery> giveUp(Predicate<StandingQuery> isKept) {
+    List<StandingQuery> dropped = new ArrayList<>();
+    for (int number = taken.nextSetBit(0); number >= 0; number = taken.nextSetBit(number + 1)) {
+      LiveQuery query = registry.withNumber(number);
+      if (query != null && (query.isSuspended() || !isKept.test(query.standing()))) {
+        taken.clear(number);
+        answered.clear(number);
+        dropped.add(query.standing());
+      }
+    }
+    return dropped;
+  }
+
   /** Forgets the numbers of deleted queries, which others may be given. */
   void forgetDeleted() {
     answered.and(registry.numbers());
+    taken.and(registry.numbers());
     atHome.and(registry.numbers());
     telling.and(registry.numbers());
   }

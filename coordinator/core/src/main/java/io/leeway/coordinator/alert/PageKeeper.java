@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -204,10 +205,15 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     if (alert == null) {
       return false;
     }
-    Followed followed = byQuery.get(query.id());
-    return (followed != null && followed.pages.hasUnwritten())
+    return hasUnwritten(query)
         || (!replica.catalog().pages().of(query.id()).isEmpty()
             && (alert.forUs() > 0 || UnlistedSeries.termOf(query.query()) != null));
+  }
+
+  /** Returns whether this thread has seen a firing of the query for which no row stands yet. */
+  public boolean hasUnwritten(StandingQuery query) {
+    Followed followed = byQuery.get(query.id());
+    return followed != null && followed.pages.hasUnwritten();
   }
 
   @Override
@@ -226,11 +232,16 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     hasRowlessNews = true;
   }
 
-  /** Returns an alert's pages whose rows the catalog has been too slow to take. */
+  /**
+   * Returns an alert's pages whose rows the catalog has been too slow to take. If two threads have
+   * one for the same group, the evaluator's was the first.
+   */
   public List<Page> rowlessPagesOf(String query) {
-    return Stream.of(rowlessPages, rowlessElsewhere)
+    Map<Labels, Page> byGroup = new TreeMap<>();
+    Stream.of(rowlessElsewhere, rowlessPages)
         .flatMap(pages -> pages.getOrDefault(query, List.of()).stream())
-        .toList();
+        .forEach(page -> byGroup.putIfAbsent(page.labels(), page));
+    return List.copyOf(byGroup.values());
   }
 
   /**

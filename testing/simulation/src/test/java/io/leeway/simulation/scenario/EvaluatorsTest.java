@@ -13,6 +13,7 @@ import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.Workers;
 import io.leeway.protocol.wire.MessageCodec.Message;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SimulatedThread;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coordinators that answer their queries of series on further threads. */
 class EvaluatorsTest {
@@ -92,6 +95,45 @@ class EvaluatorsTest {
     assertThat(cluster.catalog().pages().of("many").values()).noneMatch(Page::isActive);
   }
 
+  /** Bug 3621. The alert fires before its lot is taken back, or else before it is given again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPageWithoutARowOutlastsItsAlertsChangesOfThread(boolean firesAtEvaluator) {
+    cluster.put("many", "sum(sessions{site=\"a\"}) > 5000");
+    cluster.run(3 * BEAT_US);
+    Runnable restore = cluster.world.log().impair((host, way) -> true, Conditions.CUT);
+    if (firesAtEvaluator) {
+      fireBriefly();
+    }
+    List<Runnable> resumes =
+        cluster.world.coordinators().stream()
+            .flatMap(host -> host.evaluators().stream())
+            .map(SimulatedThread::pause)
+            .toList();
+    cluster.run(4 * BEAT_US);
+    if (!firesAtEvaluator) {
+      fireBriefly();
+    }
+    assertThat(first.coordinatorApi().rowlessPagesOf("many")).hasSize(1);
+
+    resumes.forEach(Runnable::run);
+    for (int beat = 0; beat < 3; beat++) {
+      assertThat(boundedAtNextBeat()).contains("many");
+      assertThat(first.coordinatorApi().rowlessPagesOf("many")).hasSize(1);
+    }
+
+    restore.run();
+    for (int step = 0; step < 1_000 && !hasActiveRow("many"); step++) {
+      cluster.run(BEAT_US / 100);
+    }
+    assertThat(hasActiveRow("many")).isTrue();
+    cluster.run(4 * BEAT_US);
+    assertThat(hasActiveRow("many")).isFalse();
+    assertThat(first.coordinatorApi().rowlessPagesOf("many")).isEmpty();
+    first.evaluators().forEach(SimulatedThread::pause);
+    assertThat(boundedAtNextBeat()).as("an evaluator has it again").doesNotContain("many");
+  }
+
   @Test
   void aClusterOfGaugesStartsNone() {
     ScenarioCluster ofGauges = new ScenarioCluster(world -> world.setEvaluators(() -> 2));
@@ -128,6 +170,17 @@ class EvaluatorsTest {
   void thePeersAreSentNoMorePartials() {
     assertThat(bytesOfPartials(cluster))
         .isLessThanOrEqualTo(bytesOfPartials(new SeriesCluster(0, Workers.NONE).cluster) * 11 / 10);
+  }
+
+  private void fireBriefly() {
+    threaded.show("a9", 9_000);
+    cluster.run(3 * BEAT_US);
+    threaded.show("a9", 10);
+    cluster.run(4 * BEAT_US);
+  }
+
+  private boolean hasActiveRow(String alert) {
+    return cluster.catalog().pages().of(alert).values().stream().anyMatch(Page::isActive);
   }
 
   private static long bytesOfPartials(ScenarioCluster cluster) {
