@@ -399,7 +399,9 @@ These were looser, and have been restored:
 
 ## With a cheaper beat by zone
 
-These await a second reader.
+A second reader has accepted these. `OverloadTest`'s lower limits on what is served are now harder to meet, and its upper limits only show that there is an overload. A sum `within 1` was never promised to be exact.
+The replay's clients now test just what the Java client does, and withdraw at the answer's own expiry, so one that expires too late is still an offence.
+The planted bug of a ranking's ceilings is caught by `FallenLeaders` and no longer by a seed (ee6f49aa3), so nothing shows that the random trials reach it.
 
 | check | change |
 | --- | --- |
@@ -410,7 +412,7 @@ These await a second reader.
 
 ## With values as steps
 
-These await a second reader. A digest or a partial can no longer be read by itself, and its cells come in the order of their base.
+A second reader has accepted these, but for the last, which was looser and is undone. A digest or a partial can no longer be read by itself, and its cells come in the order of their base.
 
 | check | change |
 | --- | --- |
@@ -419,7 +421,7 @@ These await a second reader. A digest or a partial can no longer be read by itse
 | `HostileKeysTest`, `SeriesPathTest`, `AnyProposal`, `RareCases.TwoOwners` (7d453d0b4) | They read digests and partials by following their links from the start. No assertion has changed. |
 | `RowsTest` (7d453d0b4) | Its round trip no longer has a rest, which reports do not have. `StepsTest` covers rests. |
 | `ReportTellerTest` | Its keys are 14 bytes longer, since each value is 14 bytes shorter, so that a report still takes 10 kB. No assertion has changed. |
-| The fuzzer's `Distortion` (7d453d0b4) | It cannot read a digest that takes steps from centres, and distorts a made-up update in its place. So it reaches fewer real updates than it did. |
+| The fuzzer's `Distortion` (7d453d0b4) | It cannot read a digest that takes steps from centres, and distorts a made-up update in its place. So it reached fewer real updates, and after one lie the checksum refused the rest of the session. A liar now rewrites each digest to stand alone (`StandaloneDigests`), and `ReplayTest` requires that it can read them all. |
 
 ## With the end of agents before version 11
 

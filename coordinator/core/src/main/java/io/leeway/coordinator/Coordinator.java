@@ -239,7 +239,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     Lots lots = new Lots(registry, threads.evaluators());
     this.staffing =
         new Staffing(evaluators, lots, registry, budget, threads.fewQueries(), config.heapBytes());
-    this.delegation = new Delegation(evaluators, lots, registry, sharing.answered(), pages::hasUnwritten);
+    this.delegation =
+        new Delegation(evaluators, lots, registry, sharing.answered(), pages::hasUnwritten);
     PutPacer pacer = new PutPacer(budget);
     this.shedding = new Shedding(clock, peers, registry, sharing.answered(), pacer);
     shedding.countEvaluators(delegation::takeBusiestUs);

@@ -58,7 +58,12 @@ final class Delegation implements EvaluatedQueries {
   private long orderedHomes = -1;
   private boolean orderedTuningAll;
 
-  Delegation(Evaluators evaluators, Lots lots, TermRegistry registry, AnsweredQueries answered, Predicate<StandingQuery> hasUnwritten) {
+  Delegation(
+      Evaluators evaluators,
+      Lots lots,
+      TermRegistry registry,
+      AnsweredQueries answered,
+      Predicate<StandingQuery> hasUnwritten) {
     this.hasUnwritten = hasUnwritten;
     this.evaluators = evaluators.running();
     this.lots = lots;
@@ -88,7 +93,8 @@ final class Delegation implements EvaluatedQueries {
 
   @Override
   public boolean needs(long term) {
-    return answered.needs(term) && (working == 0 || !heldBack.isEmpty() || (lots.ofTerm(term) & ~working) != 0);
+    return answered.needs(term)
+        && (working == 0 || !heldBack.isEmpty() || (lots.ofTerm(term) & ~working) != 0);
   }
 
   @Override
@@ -234,8 +240,7 @@ final class Delegation implements EvaluatedQueries {
     heldBack = findHeldBack();
     BitSet offered = (BitSet) orderedAnswered.clone();
     offered.andNot(heldBack);
-    Duties all =
-        new Duties(registry.numbers(), offered, atHome, answered.telling(), orderedShed);
+    Duties all = new Duties(registry.numbers(), offered, atHome, answered.telling(), orderedShed);
     BitSet replaced = lots.takeReplaced();
 
     delegated = new BitSet();
