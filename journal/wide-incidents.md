@@ -81,3 +81,13 @@ Each case ran once, on real processes with a real Alertmanager, and was judged b
 | 23 usual rules, with windows of up to six hours, were applied to two new agents of a real node exporter. | There was one warning in five minutes, for the one rule whose collector had no value. Rule files allow partial windows, so none was `warming_up`. |
 
 `PlantedBugsTest` now has two bugs of the turns. A third, in which every turn reads the same servers, escapes the script's seed. Its values change at every beat, so each series is probably listed at some time.
+
+## A trial of overflowing servers and long keys
+
+Each case ran once on real processes, with two coordinators and two relays in each zone. The first two had a real Prometheus and Alertmanager, and the last a mock Alertmanager.
+
+| case | result |
+| --- | --- |
+| Five servers had 540 series at fault each, and an agent of version 12 had 100. A coordinator was killed as they overflowed, then a relay, and then the other of each as some series recovered. | The pages came to be exactly Prometheus's after each step. None of the 2,800 ended and began again. |
+| Six servers had 200 series of about 220 characters each, under a condition that also needs an aggregate. | **None paged,** which is [bug 3540](bugs/bug-3540-many-series-of-one-server-in-a-mixed-condition.md). |
+| 88 servers in two zones had 70 keys of 245 characters each, under that condition. | 2,800 paged, and stayed so while a coordinator and a relay were dead. With all 6,160 at fault, 2,847 paged beside `LeewayAlertsWithheld`, and their count was exact. Another query stayed bounded throughout. |

@@ -14,6 +14,8 @@ Found in a trial of [the search for a successor](../forgotten-senders.md#a-succe
 
 **Options for the overlap.** To require two counts in a row would not do, since a rolling deploy has one pod too many at every count. An age leaves out all the young ones.
 
+In one run of the same trial with the fix, the pages of all three cases stayed open for its two minutes, and those of a pod that was really replaced still ended after 32 to 34 s. They also stayed if an agent of version 12 had the job.
+
 **What it costs.** A successor usually starts as its predecessor dies, so it is old enough when that is forgotten. One that starts later ends the page `forget_after` later than it did.
 
 **Bug 3662, which is open.** A restart of another agent of the job now holds the page for its day, as [bug 3241](bug-3241-moved-sender-holds-its-pages.md) did. That was chosen over a lost page. An agent with `state_dir` could save its senders' comings and goings.
