@@ -152,3 +152,10 @@ The rows of relays and partials include the replies to probes, which follow the 
 **What stands in the way** is still the coordinator's own thread, which is busy for two thirds of the time until its answers are out. Its workers are 98% idle, since folding, the market, the roster and the queries' bookkeeping are not shared.
 The four coordinators take 5.1 cores with their profiler, against a limit of 0.1, and their profile is flat. The busiest thread of relays has 2.2 times the mean's work, because active relays gather in a few of the bench's processes.
 The slowest answers came in the surge, when the 99th percentile was 1.1 to 1.2 s, and at most 0.8 s in the half minute before it.
+
+## Two more questions
+
+These too were written before the machines were borrowed.
+
+1. Did the threads and the steps make `kestrel` slower or dearer? That needs one quiet machine of 32 cores.
+2. At full size, do the other servers' queries stay usable while half of the sites are silent? That needs the 17 machines.
