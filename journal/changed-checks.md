@@ -464,3 +464,10 @@ This awaits a second reader. [The entry](many-silent-servers.md) tells of the ch
 | check | change |
 | --- | --- |
 | `FarRegionsTest.relaysThatAreBothUselessAreSwappedLessAndLessOften` | It required two to six swaps of two relays that hear nobody, which was bug 3560. That scene is now a test of its own, and allows none. The old limits hold for two relays that each hear agents only while they stand by. |
+
+## A second reading of silent zones and of bug 3580
+
+| check | verdict |
+| --- | --- |
+| `FarRegionsTest`, on relays that are both useless (3560) | Stricter. The old scene now allows no swap, and the old limits hold in a scene that still causes swaps. |
+| the marked case of bug 2030 (3580) | Sound. It passes by the new rule, and the case that still fails has a marked test of its own. |
