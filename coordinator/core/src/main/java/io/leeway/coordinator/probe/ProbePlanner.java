@@ -84,6 +84,9 @@ public final class ProbePlanner {
     boolean skipToLast =
         last.passes() == 0 ? hasBinsFor(term, target) : !pacing.hasTimeForTwoPasses();
     int number = skipToLast ? AnswerTimes.PROBE_PASSES : last.passes() + 1;
+    if (number == 1 && !pacing.hasTimeForTwoPasses() && mayLackALeader(term, target)) {
+      number = 2;
+    }
     Pass pass = new Pass(term.key(), number, target);
     probe(term, pass, pacing);
     listener.onPass(term, pass, nowUs);
@@ -190,6 +193,14 @@ public final class ProbePlanner {
         && planned != null
         && planned.window().contains(target.interval())
         && planned.bits() >= binsFor(term, target.interval(), target.width()).bits();
+  }
+
+  /** Returns whether a ranked sum may need new keys, which its first pass does not ask for. */
+  private static boolean mayLackALeader(LiveTerm term, ProbeTarget target) {
+    return term.isCoarse()
+        && !(term.reduction() instanceof Quantile)
+        && !term.term().isOfHistogram()
+        && !isWatchedLeaderTooWide(term, target);
   }
 
   /**
