@@ -777,3 +777,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3620](bug-3620-cells-that-cost-a-bit.md) | A digest's cells cost a bit each, and counted as no work. |
 | [3621](bug-3621-page-lost-with-a-change-of-thread.md) | A page without a row was lost when its alert changed threads. |
 | [3601](bug-3601-ranking-wastes-its-only-probe.md) | A ranked sum spent its only probe on the keys that it already watched. |
+| [3602](bug-3602-discarded-profile-is-never-told-again.md) | An owner discarded a profile, and the relay never told it again. |

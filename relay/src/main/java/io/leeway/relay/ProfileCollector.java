@@ -135,6 +135,18 @@ final class ProfileCollector {
     }
   }
 
+  /**
+   * The catalog has recorded a source. Its owner may have discarded its profile before that, while
+   * it was in this relay's session and not on the latest roster.
+   */
+  void onRecorded(String source) {
+    Heard heard = bySource.get(source);
+    if (heard != null) {
+      heard.isTold = false;
+      untold.add(source);
+    }
+  }
+
   /** Sends what is due, and returns when to be called again. The relay must have a session. */
   long poll(long nowUs, Consumer<Frame> owner) {
     if (!untold.isEmpty() && nowUs >= nextBatchAtUs && flush(owner)) {

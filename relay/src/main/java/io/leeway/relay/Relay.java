@@ -833,6 +833,11 @@ public final class Relay implements StateMachine, Link.Listener {
         runs.onRecords(records, now, clock.monotonicUs());
         records.restored().forEach(id -> tellIfRestored(id, now));
         records.records().forEach(record -> tellIfFirst(record, now));
+        if (!records.whole()) {
+          records.records().stream()
+              .filter(record -> record.number() != RunId.UNKNOWN)
+              .forEach(record -> profiles.onRecorded(record.source()));
+        }
       } else if (frame instanceof OverheardRuns overheard && now != null) {
         runs.onOverheard(overheard, now);
       } else if (session != null) {

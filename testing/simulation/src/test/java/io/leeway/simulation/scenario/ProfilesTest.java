@@ -8,6 +8,9 @@ import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
+import io.leeway.link.HeardProfiles;
+import io.leeway.link.Heartbeat;
+import io.leeway.link.RunRecords;
 import io.leeway.model.profile.Holding;
 import io.leeway.model.profile.SoughtSeries;
 import io.leeway.model.query.Query;
@@ -29,6 +32,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** How the names of servers' metrics reach the catalog, and how long they stay there. */
@@ -165,6 +169,39 @@ class ProfilesTest {
     fleet.runBeats(14);
 
     assertThat(isAcknowledged).isTrue();
+    assertThat(holdersOf("sum(lag)")).containsExactly("db");
+  }
+
+  /**
+   * An owner discards the profile of a server that its latest roster lacks. The server may be back
+   * before the relay has seen it leave.
+   */
+  @Test
+  void aDiscardedProfileIsToldAgainWhenItsServerIsRecorded() {
+    Network network = fleet.world.network();
+    AtomicBoolean isRecorded = new AtomicBoolean();
+    Network.Lie discarding =
+        message ->
+            message instanceof HeardProfiles && !isRecorded.get() ? List.of() : List.of(message);
+    fleet.world.relaysOf("ams").forEach(relay -> network.corrupt(relay, discarding));
+    List<RunRecords> records = new ArrayList<>();
+    Network.Lie recordingAgain =
+        message -> {
+          if (message instanceof RunRecords told && !told.whole()) {
+            records.add(told);
+          } else if (message instanceof Heartbeat && isRecorded.get()) {
+            return Stream.concat(Stream.of(message), records.stream()).toList();
+          }
+          return List.of(message);
+        };
+    fleet.world.coordinators().forEach(host -> network.corrupt(host, recordingAgain));
+    fleet.show(db, "lag", "job", Map.of("db", 1.0));
+    fleet.runBeats(8);
+    assertThat(holdersOf("sum(lag)")).isEmpty();
+
+    isRecorded.set(true);
+    fleet.runBeats(8);
+
     assertThat(holdersOf("sum(lag)")).containsExactly("db");
   }
 
