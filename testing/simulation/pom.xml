@@ -15,8 +15,8 @@
   <description>The production state machines in one deterministic thread, and the rivals they are measured against.</description>
 
   <properties>
-    <!-- These tests compute for long enough to repay the optimising compiler. -->
-    <argLine>-XX:+UseParallelGC</argLine>
+    <!-- These tests compute for long enough to repay the optimising compiler. Each planted bug compiles the product again. -->
+    <argLine>-XX:+UseParallelGC -XX:ReservedCodeCacheSize=1g</argLine>
     <!-- The planted bugs test the simulation and not Leeway. Run them with -DexcludedGroups=none, as .ci/run does. -->
     <excludedGroups>planted-bugs</excludedGroups>
   </properties>
