@@ -471,3 +471,4 @@ This awaits a second reader. [The entry](many-silent-servers.md) tells of the ch
 | --- | --- |
 | `FarRegionsTest`, on relays that are both useless (3560) | Stricter. The old scene now allows no swap, and the old limits hold in a scene that still causes swaps. |
 | the marked case of bug 2030 (3580) | Sound. It passes by the new rule, and the case that still fails has a marked test of its own. |
+| `ClaimedMembers` | Of two runs of one id in two zones, it named the one without a record for its zone, and took the record from any amended roster of the instant. Where those differed, it gave both runs one name, and `Membership` found one member too many. It now asks the answering coordinator's roster first. Seed 7000136 showed it, and 7020013 with `--large`. |

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out who answers say that their members are: those of the roster that counted, and any
@@ -69,9 +70,11 @@ public final class ClaimedMembers {
    * Returns an answer as the invariants read it, which tell servers apart by their ids. Its counts
    * include the relabelled servers that it allows for under their new labels, and a server that has
    * the id of one in another zone is named for both.
+   *
+   * @param own its coordinator's roster. Amended rosters may differ on which zone has an id
    */
-  public Answer asModelled(Answer answer, FleetModel fleet) {
-    UnaryOperator<Result> change = result -> asModelled(result, answer, fleet);
+  public Answer asModelled(Answer answer, @Nullable Roster own, FleetModel fleet) {
+    UnaryOperator<Result> change = result -> asModelled(result, answer, own, fleet);
     return new Answer(
         answer.query(),
         answer.revision(),
@@ -91,7 +94,7 @@ public final class ClaimedMembers {
     return mark < 0 ? name : name.substring(0, mark);
   }
 
-  private Result asModelled(Result result, Answer answer, FleetModel fleet) {
+  private Result asModelled(Result result, Answer answer, @Nullable Roster own, FleetModel fleet) {
     Coverage told = result.coverage();
     List<MissingMembers.Part> parts = told.missing().parts();
     if (parts.stream().noneMatch(part -> part.zone().isOfUnenrolled())) {
@@ -104,7 +107,7 @@ public final class ClaimedMembers {
         new MissingMembers(
             told.missing().count(),
             parts.stream()
-                .map(part -> renamed(part, ofAnswer, roster, answer.timestampUs(), fleet))
+                .map(part -> renamed(part, ofAnswer, roster, own, answer.timestampUs(), fleet))
                 .toList());
     return result.withCoverage(
         new Coverage(told.members(), all, told.tolerated(), told.excluded()));
@@ -114,6 +117,7 @@ public final class ClaimedMembers {
       MissingMembers.Part part,
       List<MissingMembers.Part> all,
       Roster roster,
+      @Nullable Roster ofCoordinator,
       long instantUs,
       FleetModel fleet) {
     Zone zone = part.zone();
@@ -125,7 +129,7 @@ public final class ClaimedMembers {
       Member one = zone.member(position);
       String greeted = zoneOf(one, fleet);
       boolean isAtHome =
-          zonesOf(one, fleet).anyMatch(homeOf(one.id(), zone, roster, instantUs, fleet)::equals);
+          zonesOf(one, fleet).anyMatch(homeOf(one.id(), zone, roster, ofCoordinator, instantUs, fleet)::equals);
       boolean isRival = fleet.wasRefused(one.id()) && isBesideInventory(one, part, all);
       String name =
           (isAtHome && !isRival) || greeted.isEmpty() ? one.id() : one.id() + "@" + greeted;
@@ -144,11 +148,13 @@ public final class ClaimedMembers {
    * it.
    */
   private String homeOf(
-      String id, Zone undescribed, Roster roster, long instantUs, FleetModel fleet) {
+      String id, Zone undescribed, Roster roster, @Nullable Roster own, long instantUs, FleetModel fleet) {
     Stream<String> ofRecords =
-        Stream.concat(
+        Stream.of(
+                Stream.ofNullable(own),
                 history.amendedAt(instantUs, roster).stream(),
                 history.enrolments().stream().map(CatalogHistory.Enrolment::roster))
+            .flatMap(some -> some)
             .filter(later -> later.version() >= roster.version())
             .flatMap(later -> later.zones().stream())
             .filter(zone -> !zone.isOfUnenrolled() && zone.positionOf(id) >= 0)
