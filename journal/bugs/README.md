@@ -778,3 +778,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3621](bug-3621-page-lost-with-a-change-of-thread.md) | A page without a row was lost when its alert changed threads. |
 | [3601](bug-3601-ranking-wastes-its-only-probe.md) | A ranked sum spent its only probe on the keys that it already watched. |
 | [3602](bug-3602-discarded-profile-is-never-told-again.md) | An owner discarded a profile, and the relay never told it again. |
+| [3603](bug-3603-twins-keep-an-old-mark.md) | Twins keep the mark of a range that has been widened. |

@@ -129,7 +129,8 @@ public final class ClaimedMembers {
       Member one = zone.member(position);
       String greeted = zoneOf(one, fleet);
       boolean isAtHome =
-          zonesOf(one, fleet).anyMatch(homeOf(one.id(), zone, roster, ofCoordinator, instantUs, fleet)::equals);
+          zonesOf(one, fleet)
+              .anyMatch(homeOf(one.id(), zone, roster, ofCoordinator, instantUs, fleet)::equals);
       boolean isRival = fleet.wasRefused(one.id()) && isBesideInventory(one, part, all);
       String name =
           (isAtHome && !isRival) || greeted.isEmpty() ? one.id() : one.id() + "@" + greeted;
@@ -148,7 +149,12 @@ public final class ClaimedMembers {
    * it.
    */
   private String homeOf(
-      String id, Zone undescribed, Roster roster, @Nullable Roster own, long instantUs, FleetModel fleet) {
+      String id,
+      Zone undescribed,
+      Roster roster,
+      @Nullable Roster own,
+      long instantUs,
+      FleetModel fleet) {
     Stream<String> ofRecords =
         Stream.of(
                 Stream.ofNullable(own),
