@@ -403,6 +403,9 @@ A second reader has accepted these. `OverloadTest`'s lower limits on what is ser
 The replay's clients now test just what the Java client does, and withdraw at the answer's own expiry, so one that expires too late is still an offence.
 The planted bug of a ranking's ceilings is caught by `FallenLeaders` and no longer by a seed (ee6f49aa3), so nothing shows that the random trials reach it.
 
+`ShedInOrder` had gone blind, which its planted bug showed. It looked only for a lesser query that was answered *after* an alert had been shed, and since 544f3cff5 the shed answers come last.
+It still does, and now also refuses the other order at three beats in a row. A cut in the middle of a beat can give that order honestly, but cuts do not come at every beat.
+
 | check | change |
 | --- | --- |
 | `OverloadTest` | A step takes 240 µs and not 200, so every case is a heavier overload. Frames had become smaller, so 2,000 queries no longer just fitted, and two cases failed because more was served or admitted than should fit. No assertion has changed. |
