@@ -28,7 +28,7 @@ record Session(
         roster,
         slots,
         checker,
-        new HeardRuns((id, fingerprint) -> true, Long.MIN_VALUE / 2),
+        new HeardRuns((id, fingerprint) -> true, id -> false, Long.MIN_VALUE / 2),
         new Dropouts(),
         new Forecasts());
   }

@@ -18,6 +18,12 @@ final class TwinHandover {
     this.sources = sources;
   }
 
+  /** Returns whether this relay has heard twins of an id, or still doubts it. */
+  boolean isTwinned(String id, long nowUs) {
+    SourceState source = sources.find(id);
+    return source != null && source.isTwinned(nowUs);
+  }
+
   void onTold(Twins twins) {
     ofOtherRelay = twins;
   }

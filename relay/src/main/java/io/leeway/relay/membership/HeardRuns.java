@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class HeardRuns {
   private final Set<RunsOfId> unsettled = new LinkedHashSet<>();
 
   private final BiPredicate<String, Fingerprint> rosterDescribes;
+  private final Predicate<String> isTwinned;
   private final long startedAtUs;
   private Timetable timetable = Timetable.DEFAULT;
 
@@ -60,9 +62,16 @@ public final class HeardRuns {
   private long wrongTokenAtUs = Run.NEVER;
   private boolean hasNews;
 
-  /** Takes a test of whether the roster has an id with a {@link Member#fingerprint}. */
-  public HeardRuns(BiPredicate<String, Fingerprint> rosterDescribes, long nowUs) {
+  /**
+   * Starts with no runs.
+   *
+   * @param rosterDescribes tests whether the roster has an id with a {@link Member#fingerprint}
+   * @param isTwinned tests whether an id is taken to have twins, which another relay may have heard
+   */
+  public HeardRuns(
+      BiPredicate<String, Fingerprint> rosterDescribes, Predicate<String> isTwinned, long nowUs) {
     this.rosterDescribes = rosterDescribes;
+    this.isTwinned = isTwinned;
     this.startedAtUs = nowUs;
   }
 
@@ -342,6 +351,9 @@ public final class HeardRuns {
             && !run.leaving
             && !run.hasEnded()) {
           RunState state = ofId.stateOf(run, servingSinceUs, nowUs, timetable);
+          if (state == RunState.JOINING && isTwinned.test(ofId.id())) {
+            state = RunState.TWIN;
+          }
           listed.add(run.values.compare(run.member, state, metrics));
         }
       }

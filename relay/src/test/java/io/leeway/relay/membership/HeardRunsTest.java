@@ -32,7 +32,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class HeardRunsTest {
   private static final long SECOND_US = 1_000_000;
 
-  private final HeardRuns runs = new HeardRuns((id, fingerprint) -> false, 0);
+  private final HeardRuns runs = new HeardRuns((id, fingerprint) -> false, id -> false, 0);
   private final List<RunClaim> claims = new ArrayList<>();
   private final RunReporter reporter =
       new RunReporter(runs, frame -> claims.addAll(((RunClaims) frame).claims()));
