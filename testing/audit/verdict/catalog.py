@@ -7,10 +7,12 @@ from typing import Any
 
 from .reasons import MAX_NAMES
 from .record import Record
-from .truth import BEAT_US, LEASE_US
+from .truth import BEAT_US, LEASE_US, Truth
 
 # A relay believes neither twin until it has not heard them alternate for two leases.
 TWINS_ARE_DOUBTED_US = 2 * LEASE_US + BEAT_US
+# A silence that begins meanwhile does not show that one has stopped, so the doubt goes on after it.
+DOUBT_IS_RESUMED_US = 4 * LEASE_US + BEAT_US
 
 
 def revisions_are_current(record):
@@ -193,10 +195,21 @@ def impostors_are_not_heard(record):
         span_us = data["timestamp_us"] - TWINS_ARE_DOUBTED_US, answer["at_us"]
         suspects = _may_be_missing(record, answer) if record.put_of(answer) else ()
         has_twin = any(record.truth.was_twinned(id, *span_us) for id in suspects)
+        has_twin |= any(_is_doubted_again(record.truth, id, answer) for id in suspects)
         if put := record.put_of(answer):
             claimants = record.truth.claimants(put["query"]["where"], data["timestamp_us"])
             has_twin |= bool(claimants.intersection(suspects, record.truth.labels))
         yield data.get("reason") != "duplicate_source" or has_twin, answer
+
+
+def _is_doubted_again(truth: Truth, id: str, answer: dict[str, Any]) -> bool:
+    """Whether it has just come back from a silence that began while its twins were doubted."""
+    return id in truth.twins and any(
+        truth.was_twinned(id, from_us - TWINS_ARE_DOUBTED_US, from_us)
+        and until_us <= answer["at_us"]
+        and answer["data"]["timestamp_us"] <= until_us + DOUBT_IS_RESUMED_US
+        for from_us, until_us in truth.silences[id]
+    )
 
 
 def _may_be_missing(record, answer):
