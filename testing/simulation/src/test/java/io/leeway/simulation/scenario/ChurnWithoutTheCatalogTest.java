@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers come and go while the catalog cannot record them, and count as if it had. */
 class ChurnWithoutTheCatalogTest {
@@ -109,6 +110,27 @@ class ChurnWithoutTheCatalogTest {
 
     scene.startRun("a3", "a", 1);
     assertThat(answersTo("all", scene.run(3 * BEAT_US))).allMatch(one -> one.members() == 9);
+    assertBoundedOver(9);
+  }
+
+  @Test
+  void aRelabelledServerIsNotLeftOutAndCountsOnceTheCatalogIsBack() {
+    Runnable restore = relabelDuringAnOutage();
+    assertThat(answersTo("all", scene.run(10 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.members() == 9);
+    restore.run();
+    scene.run(4 * BEAT_US);
+
+    assertBoundedOver(9);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3681: an amendment cannot replace a record")
+  void aRelabelledServerCountsDuringTheOutage() {
+    relabelDuringAnOutage();
+    scene.run(10 * BEAT_US);
+
     assertBoundedOver(9);
   }
 
@@ -229,6 +251,15 @@ class ChurnWithoutTheCatalogTest {
         .isNotEmpty()
         .extracting(Answer::status, Answer::members)
         .containsOnly(tuple(Status.BOUNDED, members));
+  }
+
+  private Runnable relabelDuringAnOutage() {
+    SourceHost first = scene.startRun("a3", "a", 1);
+    scene.run(5 * BEAT_US);
+    Runnable restore = beginOutage();
+    first.kill();
+    scene.startRun("a3", "a", 2);
+    return restore;
   }
 
   private Runnable beginOutage() {
