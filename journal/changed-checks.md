@@ -440,7 +440,9 @@ A relay now refuses such agents, so what these tests showed can no longer happen
 
 ## With answers without the catalog
 
-These await a second reader. [The entry](without-the-catalog.md) tells of the change.
+[The entry](without-the-catalog.md) tells of the change. A second reader found none looser than answering without the catalog requires. A first read comes before any acknowledgement,
+so the new date is the stricter one. Two checks lean on others. `CatalogHistory` takes the catalog's word for who is established, so only `WritesBeyondACut.Unknown` catches a newcomer that acknowledges.
+`TrueAmendments` accepts any earlier goodbye of an id, and leaves a server that has come back to `WhoCounts`. `PostponedRosterTest` also has one script that now stalls the catalog's writes.
 
 | check | change |
 | --- | --- |
@@ -449,6 +451,14 @@ These await a second reader. [The entry](without-the-catalog.md) tells of the ch
 | `AwaitedInstantsTest`, `LateListTest`, `LateRetirementTest`, both `MissingMembersTest`, `ScenariosTest`, `UnsettledRosterTest`, `PageDeliveryTest`, `CutOffCoordinatorTest`, `AutoscalingTest`, `PostponedRosterTest` | Their cases of unconfirmed answers stopped only the catalog. A listed coordinator is now down as well, and the assertions are the same. |
 | `CatalogTimeTest`, the server's `OverloadTest` | The first admits its coordinator before it starts. The second requires that a coordinator may not write, where it required that it was unhealthy. |
 | The audit's `no_quorum_no_bound`, `no_quorum_no_reply`, `no_quorum_is_said` and `no_quorum_is_not_blind` | They held whenever the catalog had no quorum. That is still so of writes. For answers and reads they now hold when a coordinator is out of reach too, which two new faults arrange. The old drill now requires that every answer stays bounded. |
+
+## With twins after a silence
+
+This awaits a second reader.
+
+| check | change |
+| --- | --- |
+| The audit's `impostors_are_not_heard` | It forbade what [bug 2052](bugs/bug-2052-a-zones-only-relay-forgets-twins-in-an-outage.md) requires. With seed 1, a server was cut off 2.5 s after its twin had stopped, and was doubted for four leases after the cut, which made 1,054 breaches. The check now allows that time, and only after a silence that began while the id was doubted. |
 
 ## From tracing seeds
 

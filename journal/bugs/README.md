@@ -779,3 +779,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3601](bug-3601-ranking-wastes-its-only-probe.md) | A ranked sum spent its only probe on the keys that it already watched. |
 | [3602](bug-3602-discarded-profile-is-never-told-again.md) | An owner discarded a profile, and the relay never told it again. |
 | [3603](bug-3603-twins-keep-an-old-mark.md) | Twins keep the mark of a range that has been widened. |
+| [3680](bug-3680-twin-is-taken-for-a-relabelling.md) | For one beat after a failover, a twin was taken for a relabelling. |
+| [3681](bug-3681-relabelled-without-the-catalog.md) | A server that is relabelled without the catalog is missing until that is back. |
+| [3682](bug-3682-restarts-forget-a-page-without-a-row.md) | A page without a row is forgotten if every coordinator restarts. |

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Page;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Alerts page while the catalog takes no writes, and get their rows when it is back. */
 class PagesWithoutRowsTest {
@@ -39,6 +41,39 @@ class PagesWithoutRowsTest {
     fleet.runBeats(4);
     assertThat(fleet.activePages("hot")).isEmpty();
     assertThat(rowless()).isEmpty();
+  }
+
+  @Test
+  void aDeadServersPageGetsItsRow() {
+    pageAndDieDuringAnOutage().run();
+    fleet.runBeats(10);
+
+    assertThat(fleet.activePages("hot")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3682: only the coordinators' memory has a page without a row")
+  void soDoesItIfEveryCoordinatorHasRestarted() {
+    Runnable restore = pageAndDieDuringAnOutage();
+    fleet.world.coordinators().forEach(Host::kill);
+    fleet.world.coordinators().forEach(Host::start);
+    restore.run();
+    fleet.runBeats(10);
+
+    assertThat(fleet.activePages("hot")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void soDoesItIfOneCoordinatorHasRestarted(int number) {
+    Runnable restore = pageAndDieDuringAnOutage();
+    fleet.world.coordinators().get(number).kill();
+    fleet.world.coordinators().get(number).start();
+    fleet.runBeats(5);
+    restore.run();
+    fleet.runBeats(10);
+
+    assertThat(fleet.activePages("hot")).hasSize(1);
   }
 
   @Test
@@ -117,6 +152,16 @@ class PagesWithoutRowsTest {
     List<Page> pages = fleet.world.coordinators().get(0).coordinatorApi().rowlessPagesOf("hot");
     assertThat(pages).anyMatch(page -> page.group().equals(Page.OVERFLOW));
     assertThat(pages.stream().mapToLong(Page::bytes).sum()).isBetween(1_900_000L, 2_010_000L);
+  }
+
+  private Runnable pageAndDieDuringAnOutage() {
+    Runnable restore = beginOutageWith("heat > 80 for 4s tolerate 1 missing");
+    show(99);
+    fleet.runBeats(6);
+    server.kill();
+    fleet.runBeats(3);
+    assertThat(rowless()).containsExactly("a", "a", "a");
+    return restore;
   }
 
   private Runnable beginOutageWith(String rule) {
