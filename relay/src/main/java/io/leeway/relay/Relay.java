@@ -142,7 +142,11 @@ public final class Relay implements StateMachine, Link.Listener {
     this.stalls = new StallWatch(clock.monotonicUs());
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
     this.profiles = new ProfileCollector(sourceTable, config.heapBytes());
-    this.runs = new HeardRuns(sourceTable::describes, id -> twins.isTwinned(id, clock.monotonicUs()), clock.monotonicUs());
+    this.runs =
+        new HeardRuns(
+            sourceTable::describes,
+            id -> twins.isTwinned(id, clock.monotonicUs()),
+            clock.monotonicUs());
     this.runReporter = new RunReporter(runs, uplink::send);
   }
 
