@@ -484,5 +484,6 @@ This awaits a second reader. [The entry](many-silent-servers.md) tells of the ch
 | --- | --- |
 | `FarRegionsTest`, on relays that are both useless (3560) | Stricter. The old scene now allows no swap, and the old limits hold in a scene that still causes swaps. |
 | the marked case of bug 2030 (3580) | Sound. It passes by the new rule, and the case that still fails has a marked test of its own. |
-| the audit's `impostors_are_not_heard` (5ebf3ba8f) | **Looser,** and accepted. It allows `duplicate_source` only for a twinned server whose silence began while it was doubted, and only for the four leases that the guarantees already state, and a beat. |
+| the audit's `impostors_are_not_heard` (5ebf3ba8f) | **Looser,** and accepted. It allows `duplicate_source` only for a twinned server whose silence began while it was doubted, and only for four leases and a beat. That doubt is the stated cost of the mend of bug 2052, and keeps an answer unknown. The guarantees did not say so until this change. |
+| `ShedInOrder` (8f05574f2) | Stricter. It keeps its old rule, and adds one. |
 | `ClaimedMembers` | Of two runs of one id in two zones, it named the one without a record for its zone, and took the record from any amended roster of the instant. Where those differed, it gave both runs one name, and `Membership` found one member too many. It now asks the answering coordinator's roster first. Seed 7000136 showed it, and 7020013 with `--large`. |
