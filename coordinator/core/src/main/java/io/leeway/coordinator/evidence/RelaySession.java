@@ -56,6 +56,7 @@ public final class RelaySession {
 
   private final LongSupplier relayHeapBytes;
   private final Predicate<String> wasRetired;
+  private final Predicate<String> hasLeftUnrecorded;
   private final Layout layout;
   private final ZoneTerms terms;
   private final ComparedSeries comparedSeries;
@@ -83,7 +84,7 @@ public final class RelaySession {
 
   /** Creates a session with a relay whose heap is no limit. */
   public RelaySession(long session, Zone zone, List<Metric> metrics) {
-    this(session, zone, metrics, () -> Long.MAX_VALUE, source -> false);
+    this(session, zone, metrics, () -> Long.MAX_VALUE, source -> false, source -> false);
   }
 
   public RelaySession(
@@ -91,8 +92,10 @@ public final class RelaySession {
       Zone zone,
       List<Metric> metrics,
       LongSupplier relayHeapBytes,
-      Predicate<String> wasRetired) {
+      Predicate<String> wasRetired,
+      Predicate<String> hasLeftUnrecorded) {
     this.wasRetired = wasRetired;
+    this.hasLeftUnrecorded = hasLeftUnrecorded;
     this.relayHeapBytes = relayHeapBytes;
     this.session = session;
     this.zone = zone;
@@ -144,6 +147,11 @@ public final class RelaySession {
   /** Returns whether a source was lately retired, other than by its own goodbye. */
   boolean wasRetired(String source) {
     return wasRetired.test(source);
+  }
+
+  /** Returns whether the zone's latest amendment has a source's goodbye. */
+  boolean hasLeftUnrecorded(String source) {
+    return hasLeftUnrecorded.test(source);
   }
 
   public List<Metric> metrics() {

@@ -76,6 +76,7 @@ public final class OwnedZone {
   private final long spreadUs;
   private final LongSupplier sessionNumbers;
   private final Predicate<String> wasRetired;
+  private final Predicate<String> hasLeftUnrecorded;
   private final long ownedSinceUs;
   private final RelayChoice choice;
   private final ZoneAmender amender;
@@ -115,9 +116,11 @@ public final class OwnedZone {
       long spreadUs,
       LongSupplier sessionNumbers,
       Predicate<String> wasRetired,
+      Predicate<String> hasLeftUnrecorded,
       Decisions decisions,
       long nowUs) {
     this.wasRetired = wasRetired;
+    this.hasLeftUnrecorded = hasLeftUnrecorded;
     this.number = number;
     this.spikeBudget = new TokenBucket(SPIKES_AT_ONCE, SPIKES_PER_SECOND, nowUs);
     this.digestBudget = new TokenBucket(STEPS_AT_ONCE, STEPS_PER_SECOND, nowUs);
@@ -476,7 +479,12 @@ public final class OwnedZone {
     if (begins) {
       relaySession =
           new RelaySession(
-              sessionNumbers.getAsLong(), zone, metrics, active::heapBytes, wasRetired);
+              sessionNumbers.getAsLong(),
+              zone,
+              metrics,
+              active::heapBytes,
+              wasRetired,
+              hasLeftUnrecorded);
       timetable = newTimetable;
 
       assigned.clear();

@@ -649,6 +649,7 @@ public final class RelayManager {
                     spreadUs,
                     () -> ++sessions,
                     rosterUpdater::wasRetired,
+                    id -> rosterUpdater.hasLeftUnrecorded(id, zone.number()),
                     decisions,
                     nowUs));
     if (relay.hasSentStatus() && !ownedZone.relays().contains(relay)) {

@@ -13,6 +13,7 @@ import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.RunId;
 import io.leeway.model.membership.RunState;
+import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.TimeFix;
@@ -181,6 +182,9 @@ public final class RosterUpdater {
         new RunRecords(false, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (RunClaim claim : claims) {
       RunId run = claim.run();
+      if (claim.leaving() && isRemovalUnsettled(run.source(), zone)) {
+        continue;
+      }
       RunState state = judge(zone, claim, now);
       if (isSettled(run.source(), zone)) {
         answer.records().add(recordOf(run.source(), zone));
@@ -217,6 +221,11 @@ public final class RosterUpdater {
     return runs().wasRetired(source);
   }
 
+  /** Returns whether a zone's latest amendment has a source's goodbye. */
+  boolean hasLeftUnrecorded(String source, int zone) {
+    return replica.catalog().rosters().amendments().latestOf(zone).left().containsKey(source);
+  }
+
   /** Returns all of a zone's records. */
   RunRecords describeAll(Zone zone) {
     List<RunId> records =
@@ -250,6 +259,15 @@ public final class RosterUpdater {
     int inSettled = settled.positionOf(source);
     return position < 0
         || (inSettled >= 0 && settled.member(inSettled).equals(zone.member(position)));
+  }
+
+  /**
+   * Answers go on without a removal that is not settled. Until it is, the relay must repeat the
+   * goodbye, so that the zone can be amended, and must give the agent no receipt.
+   */
+  private boolean isRemovalUnsettled(String source, Zone zone) {
+    Roster settled = requireNonNull(replica.catalog().rosters().settledAt(Long.MAX_VALUE));
+    return zone.positionOf(source) < 0 && settled.versionOf(zone).positionOf(source) >= 0;
   }
 
   /** A zone is told nothing of another zone's records. */

@@ -119,7 +119,12 @@ class ZoneLimitTest {
     ZonePlan plan =
         new ZonePlan(
             new RelaySession(
-                1, roster.zones().get(0), roster.metrics(), () -> usableBytes, source -> false),
+                1,
+                roster.zones().get(0),
+                roster.metrics(),
+                () -> usableBytes,
+                source -> false,
+                source -> false),
             ofTerms);
     BitSet selected = new BitSet();
     selected.set(0, servers);

@@ -51,6 +51,7 @@ class DigestBudgetTest {
           ReportTimes.SPREAD_US,
           () -> 1,
           source -> false,
+          source -> false,
           new Decisions("c1", new LoneReplica(Clock.SYSTEM).replica),
           0);
   private final List<KeyedValue> values =

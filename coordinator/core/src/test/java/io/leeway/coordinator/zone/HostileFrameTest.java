@@ -24,6 +24,7 @@ class HostileFrameTest {
             ReportTimes.SPREAD_US,
             () -> 1,
             source -> false,
+            source -> false,
             new Decisions("c1", new LoneReplica(Clock.SYSTEM).replica),
             0);
 

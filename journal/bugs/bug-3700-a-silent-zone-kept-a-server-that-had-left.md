@@ -1,0 +1,24 @@
+# Bugs 3700 and 3701: servers that had left were named as missing
+
+**How it showed.** One run of `bench --series --living --sources 60000 --queries 5000`, at about `a5a54b2a5`, was on a starved host. Its coordinators stalled for 5 to 20 s again and again.
+It had 32,820 offences of `reported`, first "a stranger, or one twice, among [n283, n302, s51263..]" in a `zone_silent` answer, and 7 of `members`, first 479 where there were 478.
+Its record is lost. Reading the code found two ways to such answers, and the simulation shows both. **That they caused that run's offences is likely, and not proven.**
+Both add a missing member, so they widen an answer, or miscount its members.
+
+**Bug 3700: a list kept a server that an amendment had taken out.** When a relay's version of its zone is not the instant's, `HeardBeyondRoster` lists the members that only the relay's has, unless that is the earlier one.
+It tells by the catalog's revision, which an amendment does not change (7879b3ba7). So a relay that was late with an amendment seemed to be ahead, and the server that had said goodbye was listed as joining.
+A list stays in force while its zone is silent, so the server outlasted its receipt. It is named before the silent zones' members.
+
+**Fix.** A server whose goodbye is in the zone's latest amendment is listed only if it comes back, as for an earlier roster.
+
+**Bug 3701: a goodbye was answered before its roster was settled.** The news of a commit waits for the settling, but the reply to a repeated claim did not. That was harmless while answers waited too, and since db8c9f869 they go on by the settled roster.
+If the catalog was then lost, the relay claimed no more, so the zone was not amended. An owner that was 0.3 s late at the beat also left the relay with the proposed roster, and the agent had its receipt and could stop.
+
+**Fix.** `RosterUpdater.answer` says nothing of a goodbye until its removal is settled.
+
+**Tests.** `GoodbyeReceiptTest`. Each of its three failed before the fixes.
+
+**What failed.** Two real benches before the fixes had no offence. They had 5,000 living servers of gauges and 520 queries, and the catalog, the relays and the coordinators were paused with SIGSTOP for 1 to 16 s at a time.
+
+**Not mended, and known only from reading.** A relay that connects between a goodbye's commit and its settling is sent all the records, without that one, and so could still give an early receipt. It goes on claiming, so the zone is amended.
+And a list that names a joining server stays in force for as long as its zone is silent, even if that server has since left.

@@ -1,0 +1,94 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.link.Reassignment;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Plan;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.SimulatedLog.Way;
+import io.leeway.simulation.world.SourceHost;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Once an agent has the receipt for its goodbye, its server soon leaves every confirmed answer. */
+class GoodbyeReceiptTest {
+  private final ScenarioCluster scene = new ScenarioCluster();
+  private final SourceHost leaving = scene.source("a1");
+
+  @Test
+  void aGoodbyeThatIsCommittedAndNotSettledIsStillAmended() {
+    leaveAndLoseTheCatalog();
+    scene.run(5 * BEAT_US);
+
+    assertThat(confirmedAnswers()).isNotEmpty().allMatch(one -> one.members() == 7);
+  }
+
+  /** The owner is too late to take back the roster that it gave its relays in advance. */
+  @Test
+  void itHasNoReceiptUntilItIsSettled() {
+    Runnable restore = leaveAndLoseTheCatalog();
+    scene.run(scene.catalog().rosters().latestStartUs() - 100_000 - scene.nowUs());
+    Runnable resume = scene.ownerOf("a").pause();
+    scene.run(400_000);
+    resume.run();
+
+    for (long untilUs = scene.nowUs() + 5 * BEAT_US; scene.nowUs() < untilUs; scene.run(10_000)) {
+      assertThat(leaving.source().isRetired()).isFalse();
+    }
+    restore.run();
+    scene.run(4 * BEAT_US);
+    assertThat(leaving.source().isRetired()).isTrue();
+    assertThat(confirmedAnswers()).isNotEmpty().allMatch(one -> one.members() == 7);
+  }
+
+  @Test
+  void aZoneThatFallsSilentBeforeItsRelayHasTheAmendmentDoesNotKeepTheServer() {
+    Runnable restore = scene.world.log().impair((host, way) -> true, Conditions.CUT);
+    scene.run(BEAT_US);
+    scene
+        .world
+        .network()
+        .corrupt(
+            scene.ownerOf("a"),
+            sent ->
+                sent instanceof Reassignment || sent instanceof Plan ? List.of() : List.of(sent));
+    leaving.source().leave();
+    scene.run(4 * BEAT_US);
+    scene
+        .world
+        .relays()
+        .forEach(
+            relay ->
+                scene
+                    .world
+                    .network()
+                    .corrupt(relay, sent -> sent instanceof Digest ? List.of() : List.of(sent)));
+    restore.run();
+    scene.run(6 * BEAT_US);
+
+    assertThat(leaving.source().isRetired()).isTrue();
+    assertThat(confirmedAnswers())
+        .isNotEmpty()
+        .allSatisfy(one -> assertThat(one.missingSources()).doesNotContain("a1"));
+  }
+
+  private Runnable leaveAndLoseTheCatalog() {
+    scene.runPastBeat(400_000);
+    leaving.source().leave();
+    while (scene.catalog().rosters().isEnrolled("a1")) {
+      scene.run(100);
+    }
+    return scene.world.log().impair((host, way) -> way == Way.WRITING, Conditions.CUT);
+  }
+
+  private List<Answer> confirmedAnswers() {
+    return answersTo("all", scene.run(2 * BEAT_US)).stream()
+        .filter(answer -> answer.reason() != Reason.CATALOG_UNCONFIRMED)
+        .toList();
+  }
+}
