@@ -19,6 +19,7 @@ If the catalog was then lost, the relay claimed no more, so the zone was not ame
 **Tests.** `GoodbyeReceiptTest`. Each of its three failed before the fixes.
 
 **What failed.** Two real benches before the fixes had no offence. They had 5,000 living servers of gauges and 520 queries, and the catalog, the relays and the coordinators were paused with SIGSTOP for 1 to 16 s at a time.
+Nor had `replay` of 3,000 such servers, with `--slowdown` of 10, 30, 200 and 500.
 
-**Not mended, and known only from reading.** A relay that connects between a goodbye's commit and its settling is sent all the records, without that one, and so could still give an early receipt. It goes on claiming, so the zone is amended.
+**Bug 3702 stays open for that run.** Two more ways are known only from reading. A relay that connects between a goodbye's commit and its settling is sent all the records, without that one, and so could still give an early receipt. It goes on claiming, so the zone is amended.
 And a list that names a joining server stays in force for as long as its zone is silent, even if that server has since left.
