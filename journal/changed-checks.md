@@ -487,3 +487,12 @@ This awaits a second reader. [The entry](many-silent-servers.md) tells of the ch
 | the audit's `impostors_are_not_heard` (5ebf3ba8f) | **Looser,** and accepted. It allows `duplicate_source` only for a twinned server whose silence began while it was doubted, and only for four leases and a beat. That doubt is the stated cost of the mend of bug 2052, and keeps an answer unknown. The guarantees did not say so until this change. |
 | `ShedInOrder` (8f05574f2) | Stricter. It keeps its old rule, and adds one. |
 | `ClaimedMembers` | Of two runs of one id in two zones, it named the one without a record for its zone, and took the record from any amended roster of the instant. Where those differed, it gave both runs one name, and `Membership` found one member too many. It now asks the answering coordinator's roster first. Seed 7000136 showed it, and 7020013 with `--large`. |
+
+## A second reading of the checks that failing seeds changed
+
+| check | verdict |
+| --- | --- |
+| `OwnRanges`, for an answer that is read again (3f48b62d7) | Sound. An answer is held to what was known when it was given. |
+| leases and cleared marks, dated by when a coordinator first read them (47a7c0506) | **Looser** for as long as no coordinator has read the commit, and accepted. Nobody can have been told of the change by then, which is how changes of queries are now dated too. |
+| `GaugesAsSeries`, on `by (id)` (6bb81fe9e) | Sound. It follows the manual's meaning of `id` for a metric that is not declared. |
+| `ClaimedMembers`, on twins in two zones (345daf244) | Accepted. It takes from the answering coordinator's roster only which of two twins bears the plain name. |

@@ -159,3 +159,15 @@ These too were written before the machines were borrowed.
 
 1. Did the threads and the steps make `kestrel` slower or dearer? That needs one quiet machine of 32 cores.
 2. At full size, do the other servers' queries stay usable while half of the sites are silent? That needs the 17 machines.
+
+**Gauges cost about the same.** These runs of `kestrel` had seed 8201, a warm-up of 70 s and a measured minute. All passed, and were 100% bounded.
+The last two pairs alternated. Four earlier starts failed on a port that the machine had given to another socket, so the first two runs were not a pair.
+
+| | `0c237e072` | | | with threads and steps | | |
+| --- | --- | --- | --- | --- | --- | --- |
+| central cores | 3.01 | 2.36 | 2.18 | 2.69 | 2.46 | 2.28 |
+| of which coordinators | 1.29 | 0.98 | 0.91 | 1.15 | 1.10 | 1.00 |
+| age p99, s | 0.29 | 0.50 | 0.22 | 0.28 | 0.26 | 0.20 |
+| reports, % | 1.80 | 1.75 | 1.75 | 1.77 | 1.73 | 1.73 |
+
+In both pairs the coordinators took about a tenth more, which was not traced. They now also write their history. The relays allocate a third less, and take no less time.
