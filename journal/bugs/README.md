@@ -783,3 +783,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3681](bug-3681-relabelled-without-the-catalog.md) | A server that is relabelled without the catalog is missing until that is back. |
 | [3682](bug-3682-restarts-forget-a-page-without-a-row.md) | A page without a row is forgotten if every coordinator restarts. |
 | [3700 to 3702](bug-3700-a-silent-zone-kept-a-server-that-had-left.md) | A server that had left was named as missing, by a late relay's list or after an early receipt. |
+| [3720](bug-3720-wait-under-an-open-page.md) | Under an open page, a wait passed over a failure that another coordinator had recorded. |
+| [3721](bug-3721-failure-that-no-row-records.md) | A failure that no row records is lost when its alert moves. *Open.* |

@@ -24,10 +24,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Agents are asked about a beat that lacks evidence, or that this coordinator missed: see {@link
  * Gap} and {@link Replay}. If its samples are lost, the wait starts again, but only once. Any other
- * such beat is left out of the window, if the group's row in the catalog is older than that beat.
- * Any coordinator that saw the condition fail then has removed the row. None is left out of the
- * last {@link AnswerTimes#UNBROKEN_WAIT_US} for which the condition has held, since the trouble may
- * have ended unseen. A history that is new begins with the wait that the row records.
+ * such beat is left out of the window, if the wait in the group's row is older than that beat. Any
+ * coordinator that saw the condition fail then has removed the row, or dated its wait anew. None is
+ * left out of the last {@link AnswerTimes#UNBROKEN_WAIT_US} for which the condition has held, since
+ * the trouble may have ended unseen. A history that is new begins with the wait that the row
+ * records.
  *
  * <p>Late reports can change a beat's verdict, so the latest few are kept, and the state is worked
  * out from them each time.
@@ -362,9 +363,12 @@ final class AlertHistory {
         new WaitRun(firstRecent - 1, Math.max(0, held), recorded.waited().pausedUs() / beatUs);
   }
 
+  /** A page that was kept open through a failure is dated by the start of its new wait. */
   private boolean mayPause(long beat) {
     return row != null
-        && (row.phase() == Page.Phase.OPEN || row.sinceUs() < beat * timetable.beatUs());
+        && (row.hasFinishedItsWait()
+            || (row.phase() == Page.Phase.OPEN ? row.atUs() : row.sinceUs())
+                < beat * timetable.beatUs());
   }
 
   private static int slotOf(long beat) {
