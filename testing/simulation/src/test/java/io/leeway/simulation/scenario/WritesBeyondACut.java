@@ -36,6 +36,29 @@ public final class WritesBeyondACut {
     }
   }
 
+  /** The writer is far from its peers, so they hear of its write well before they can copy it. */
+  public static final class Far implements Runnable {
+    @Override
+    public void run() {
+      ScenarioCluster scene = new ScenarioCluster();
+      CoordinatorHost writer = scene.world.coordinators().get(0);
+      scene
+          .world
+          .network()
+          .impair(
+              (from, to) ->
+                  (from == writer && to instanceof CoordinatorHost)
+                      || (to == writer && from instanceof CoordinatorHost),
+              Conditions.delayed(SECOND_US / 5, 0));
+      scene.run(3 * BEAT_US);
+      scene.world.log().impair((host, way) -> host != writer, Conditions.CUT);
+      // The next beat is a tenth of a second after the write.
+      scene.run(BEAT_US - SECOND_US - SECOND_US / 10);
+      deleteEachZonesQuery(writer);
+      scene.run(3 * BEAT_US);
+    }
+  }
+
   /** The writer restarts, and reads the log only up to just before its own write. */
   public static final class Restarted implements Runnable {
     @Override

@@ -749,6 +749,8 @@ reports[source] = said = new SourceReport(
               entry(
                   Bug.A_RESTARTED_COORDINATOR_AGREES_WITHOUT_THE_CATALOG,
                   new WritesBeyondACut.Restarted()),
+              entry(
+                  Bug.A_COPY_AGREES_WITH_A_PEER_THAT_HAS_READ_FURTHER, new WritesBeyondACut.Far()),
               entry(Bug.A_NEW_COORDINATOR_ACKNOWLEDGES_AT_ONCE, new WritesBeyondACut.Unknown()),
               entry(Bug.ALERTS_ARE_SHED_FIRST, new ShedAlerts()),
               entry(
