@@ -171,3 +171,9 @@ The last two pairs alternated. Four earlier starts failed on a port that the mac
 | reports, % | 1.80 | 1.75 | 1.75 | 1.77 | 1.73 | 1.73 |
 
 In both pairs the coordinators took about a tenth more, which was not traced. They now also write their history. The relays allocate a third less, and take no less time.
+
+**A wide silence no longer collapses the coordinators.** In one run at `ccd41da03`, with seed 8301, 33,272 servers were cut off for 18 s of the warm-up. They were flagged in 2.0 s. No relay was swapped, no link broken and no zone adopted,
+then or when the whole fleet stopped, and there was no offence. Whether the other servers' queries stayed usable was not measured apart, since the cluster was shedding before the cut.
+
+**Slow machines do not carry the load.** That run's coordinators had the slowest machines of any: the loop took 1.6 to 2.4 s, against 1.0 to 1.3 s in the run that was 99.39% usable. Their heaps were not fixed.
+It was 74.1% usable, with an age of 0.70 s and 1.65 s at the 99th percentile, and 38 puts were never acknowledged.
