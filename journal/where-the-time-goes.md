@@ -175,5 +175,12 @@ In both pairs the coordinators took about a tenth more, which was not traced. Th
 **A wide silence no longer collapses the coordinators.** In one run at `ccd41da03`, with seed 8301, 33,272 servers were cut off for 18 s of the warm-up. They were flagged in 2.0 s. No relay was swapped, no link broken and no zone adopted,
 then or when the whole fleet stopped, and there was no offence. Whether the other servers' queries stayed usable was not measured apart, since the cluster was shedding before the cut.
 
-**Slow machines do not carry the load.** That run's coordinators had the slowest machines of any: the loop took 1.6 to 2.4 s, against 1.0 to 1.3 s in the run that was 99.39% usable. Their heaps were not fixed.
-It was 74.1% usable, with an age of 0.70 s and 1.65 s at the 99th percentile, and 38 puts were never acknowledged.
+**The heap may matter more than the machines.** That run's coordinators had the slowest machines of any: the loop took 1.6 to 2.4 s, against 1.0 to 1.3 s in the run that was 99.39% usable.
+We first blamed them for its poor figures, but a second run on the same machines was far better. Neither had an offence, and both failed for a lag of 5 s at the first step.
+
+| at `ccd41da03` | usable | age p50, p99, s | reports | puts never acknowledged |
+| --- | --- | --- | --- | --- |
+| seed 8301, with the silence, and a heap that grows to 8 GB | 74.05% | 0.70, 1.65 | 4.8% | 38 |
+| seed 8302, with a fixed heap of 8 GB that is touched at the start | 98.84% | 0.63, 1.23 | 7.5% | 0 |
+
+The first was shedding before its silence began. But the second also ran on memory that its virtual machines had used before, so the heap's part is not measured by itself, and the packages are unchanged.

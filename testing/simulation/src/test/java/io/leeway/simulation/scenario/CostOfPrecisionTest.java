@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Healthy fleets whose queries need more polls or probes than usual. */
 class CostOfPrecisionTest {
@@ -70,7 +69,6 @@ class CostOfPrecisionTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 603: there is no time for all the probes that an unwatched key needs")
   void aRankingIsBoundedOverLongLinksWhenAnUnwatchedKeyJumpsCloseToItsLeaders() {
     fleet
         .world

@@ -12,11 +12,14 @@ import io.leeway.simulation.truth.Page.Line;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.SourceHost;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three sites are far from the coordinators, and have a server each with 60 customers. */
 class FarRankingTest {
@@ -25,6 +28,19 @@ class FarRankingTest {
   @ParameterizedTest
   @ValueSource(longs = {100_000, 150_000})
   void aNewLeaderIsFoundByTheOnlyProbeThatThereIsTimeFor(long oneWayUs) {
+    assertStaysBounded(oneWayUs, 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 603: there is no time for a ranking's second probe",
+      withExceptions = AssertionError.class)
+  void aNewLeaderIsFoundWhenFiveFallAtOnce() {
+    assertStaysBounded(150_000, 5);
+  }
+
+  /** So many of the customers that follow the largest lose nearly all their traffic. */
+  private void assertStaysBounded(long oneWayUs, int falling) {
     ScenarioCluster scene =
         new ScenarioCluster(
             world ->
@@ -39,8 +55,7 @@ class FarRankingTest {
     scene.put("customers", "topk(2, sum by (customer) (traffic)) within 2%");
     scene.run(20 * BEAT_US);
 
-    traffic[1] = 1;
-    traffic[2] = 1;
+    Arrays.fill(traffic, 1, 1 + falling, 1);
 
     assertThat(answersTo("customers", scene.run(4 * BEAT_US)))
         .extracting(Answer::status)
