@@ -380,7 +380,7 @@ A second reader found each as strict as before, or stricter. None of them has a 
 | `TrueTolerances` | It is stricter. A missing server counts in its app whether or not a last report of it can have been kept. |
 | `OtlpSendersTest.anotherInstanceOfAJobLeavesTheProfileAsItIs` | Its second instance has another value of a label, which a profile now lists. A third, with the same value, must leave the whole profile as it is, and the second its names. |
 | `PrometheusInputTest.aJobIsUnreadInItsProfileUntilItsPageComesAndKeepsItsNamesThroughAFailure` | It expects the same names, and the values of labels too. |
-| The marked test of bug 2030 | It passes since bug 3580 was mended, because no query had asked its server before. A new marked test has an earlier query. This awaits a second reader. |
+| The marked test of bug 2030 | It passes since bug 3580 was mended, because no query had asked its server before. A new marked test has an earlier query. A second reader has accepted this. |
 
 ## With the timeline
 
@@ -454,7 +454,7 @@ so the new date is the stricter one. Two checks lean on others. `CatalogHistory`
 
 ## With twins after a silence
 
-This awaits a second reader.
+A second reader's verdict is below.
 
 | check | change |
 | --- | --- |
@@ -462,7 +462,7 @@ This awaits a second reader.
 
 ## From tracing seeds
 
-These await a second reader.
+A second reader's verdicts are below.
 
 | check | change |
 | --- | --- |
@@ -472,7 +472,7 @@ These await a second reader.
 
 ## From many silent servers
 
-This awaits a second reader. [The entry](many-silent-servers.md) tells of the change.
+A second reader's verdict is below. [The entry](many-silent-servers.md) tells of the change.
 
 | check | change |
 | --- | --- |
