@@ -44,7 +44,7 @@ A seed that nothing was tuned on (90417, 2,500 servers, 3,000 queries) was judge
 | Alerts that lack the very same members share the steps of `Absentees`. | It was 1.3 to 2.9% of the full-size thread. With 3,000 servers its samples fell from 48 to 33. | yes |
 | An evaluator keeps a mirror of each sender's keys (`SummaryParcel`). | Looking keys up again was 3.4% of all threads with 6,000 servers. | yes |
 | A zone's index of holders is made from the last one. | It was about 1.5% of the full-size thread, and each evaluator has its own. | yes |
-| A beat's queries are first looked at when every zone has been heard, and not at its start. | 4% of answering, in the queue. It also removes a quarter of the counted steps by which `OverloadTest` is calibrated. | no, branch `answers-fewer-looks` |
+| A beat's queries are first looked at when every zone has been heard, and not at its start. | 4% of answering, in the queue. It also removes a quarter of the counted steps by which `OverloadTest` is calibrated. | no, in [a patch](patches/fewer-looks.diff) |
 | Reusing a group's evaluation from the last beat. | Not built. In the full-size record only counts of filesystems mostly kept their intervals. Of the groups of rates, 12 to 28% did, and no ranking. | no |
 | Not drafting a settled query again when an amendment only narrows its term. | Not built. Such drafts were under 1% of all. | no |
 

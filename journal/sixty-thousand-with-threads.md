@@ -84,7 +84,7 @@ They had seed 7704, and came before the comparison. The first two shared a machi
 
 The shares flatter the cluster, since a query that was never sent is owed no answer.
 
-**They do not show that a fixed heap helps, so it was not adopted.** The hosts differed by more than the heaps could. Its code is on the branch `fullsize-heap`.
+**They do not show that a fixed heap helps, so it was not adopted.** The hosts differed by more than the heaps could. Its code is in [a patch](patches/fixed-heap.diff).
 We first took the second run's collecting to mean that its heap was too small, and then the third run to mean that it was not. Neither follows. On a quiet host 3.8 GB carries the load, and whether more would save collecting is untested.
 
 **A starved cluster goes round in a cycle.** In all three, at most half of the queries were admitted before the first step. When shedding ended, hundreds of waiting puts were admitted within seconds.

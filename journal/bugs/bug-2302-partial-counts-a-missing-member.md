@@ -17,7 +17,7 @@ is missing from another, is counted twice. That is shown in the simulation, and 
 That is the attempt that was rejected for [1653](bug-1653-relabelled-server-in-a-ratio.md), and it cannot work for terms with different selectors. A flag on each reading would give the names, but agents of versions 11 and 12 send none, so `PartialWindows` would have to stay beside it.
 
 **Built, and not kept.** A second term ranks the servers by the count's own expression, and so names up to 100 of them. Those that are missing are then subtracted. It needs nothing new of agents, and passes
-the marked test and all the scripts of queries. The code is on the branch `named-partials`. There were three reasons against it:
+the marked test and all the scripts of queries. The code is in [a patch](../patches/named-partials.diff). There were three reasons against it:
 
 - An alert on a ratio of two rates goes from four terms to six, and so would every such rule that allows partial windows. That was not timed.
 - Beyond 100 new servers it is as wrong as before.
