@@ -1,0 +1,89 @@
+package io.leeway.coordinator.step;
+
+import io.leeway.model.formula.Truth;
+import io.leeway.protocol.number.Range;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+
+/**
+ * What is known of a query at the last beat at or before a step's time.
+ *
+ * @param groups a query without groups has at most one, which has no labels
+ * @param unlisted stands for each group that is not among those
+ */
+public record Step(List<Group> groups, Value unlisted) {
+  /** One of a step's values, with its labels. */
+  public record Group(SortedMap<String, String> labels, Value value) {}
+
+  /**
+   * What is known of one group.
+   *
+   * @param exists whether it truly has a value
+   * @param certain holds that value, if it has one
+   * @param reportedExists whether it has a value over the members that reported
+   * @param reported holds that value, if it has one
+   * @param tolerated whether the step's own query tolerated the missing members. A reader may be
+   *     stricter
+   */
+  public record Value(
+      Truth exists,
+      Range certain,
+      Truth reportedExists,
+      Range reported,
+      int members,
+      int missing,
+      boolean tolerated) {
+    public static final Value UNKNOWN =
+        new Value(Truth.UNKNOWN, Range.ALL, Truth.UNKNOWN, Range.ALL, 0, 0, false);
+    public static final Value ABSENT =
+        new Value(Truth.FALSE, Range.ALL, Truth.FALSE, Range.ALL, 0, 0, true);
+
+    private static final Comparator<Value> BEST_REPORTED_FIRST =
+        Comparator.comparing((Value value) -> value.reportedExists == Truth.UNKNOWN)
+            .thenComparing(value -> !value.tolerated)
+            .thenComparingInt(Value::missing)
+            .thenComparingDouble(value -> value.reported.width());
+
+    /**
+     * Copies contradict each other only if a rule was edited at that beat. Either is then right, so
+     * this one is kept.
+     */
+    Value merge(Value other) {
+      double lo = Math.max(certain.lo(), other.certain.lo());
+      double hi = Math.min(certain.hi(), other.certain.hi());
+      if (lo > hi || (exists != Truth.UNKNOWN && exists == other.exists.not())) {
+        return this;
+      }
+      Value best = BEST_REPORTED_FIRST.compare(this, other) <= 0 ? this : other;
+      return new Value(
+          exists == Truth.UNKNOWN ? other.exists : exists,
+          new Range(lo, hi),
+          best.reportedExists,
+          best.reported,
+          best.members,
+          best.missing,
+          best.tolerated);
+    }
+  }
+
+  /** Returns what is known from two copies of one step, which different answers may have given. */
+  public Step merge(Step other) {
+    if (equals(other)) {
+      return this;
+    }
+    Map<SortedMap<String, String>, Value> others = new LinkedHashMap<>();
+    other.groups.forEach(group -> others.put(group.labels, group.value));
+    Map<SortedMap<String, String>, Value> merged = new LinkedHashMap<>();
+    for (Group group : groups) {
+      merged.put(
+          group.labels, group.value.merge(others.getOrDefault(group.labels, other.unlisted)));
+    }
+    others.forEach((labels, value) -> merged.putIfAbsent(labels, value.merge(unlisted)));
+    return new Step(
+        merged.entrySet().stream().map(one -> new Group(one.getKey(), one.getValue())).toList(),
+        unlisted.merge(other.unlisted));
+  }
+}
