@@ -96,6 +96,14 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Give each coordinator so many threads that answer the queries of series.")
   int evaluators;
 
+  // There are none by default, for the same reason. With some, --costs also says how long the
+  // coordinator's own thread would take beside them. See journal/the-coordinators-own-thread.md.
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Give each coordinator so many threads that share its tasks.")
+  int workers;
+
   // Costs are off by default, since they differ from run to run and no other figure does. Turn them
   // on to see what a change does to a coordinator's thread. See journal/folding.md.
   @Option(
@@ -131,7 +139,7 @@ public final class ReplayCommand implements Callable<Integer> {
             coordinators);
     Workload workload = asSeries.applyTo(workloadOption.read());
     Replay.Extras extras =
-        new Replay.Extras(questions, evaluators, costs ? System.err::println : null, slowdown);
+        new Replay.Extras(questions, evaluators, workers, costs ? System.err::println : null, slowdown);
     Replay.Result result =
         recordDir == null
             ? Replay.run(workload, setup, extras)

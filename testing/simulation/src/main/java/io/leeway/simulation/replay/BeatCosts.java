@@ -6,6 +6,7 @@ import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Effort;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SimulatedThread;
+import io.leeway.simulation.world.TimedWorkers;
 import io.leeway.simulation.world.Wiretap;
 import io.leeway.simulation.world.World;
 import java.util.List;
@@ -63,6 +64,11 @@ final class BeatCosts implements Wiretap {
       lines.accept(
           "          evaluators, ms: "
               + evaluators.stream().map(one -> one.nanos() / 1_000_000).toList());
+    }
+    if (world.workers() instanceof TimedWorkers timed && timed.count() > 0) {
+      LongSummaryStatistics all = of(Effort::nanos);
+      long leftNanos = (all.getSum() - timed.takeSavedNanos()) / Math.max(1, all.getCount());
+      lines.accept("          with workers, ms: " + leftNanos / 1_000_000);
     }
     bytesByKind.clear();
     efforts = measureAnew();

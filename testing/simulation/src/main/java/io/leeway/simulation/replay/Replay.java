@@ -11,6 +11,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Roster;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Timeline;
+import io.leeway.simulation.world.TimedWorkers;
 import io.leeway.simulation.world.World;
 import io.leeway.simulation.world.Writes;
 import io.leeway.workload.Outline;
@@ -75,12 +76,13 @@ public final class Replay {
    *
    * @param questions how many {@link Askers} ask in a second
    * @param evaluators how many threads each coordinator has for the queries of series
+   * @param workers how many threads help each coordinator's own
    * @param costs is told what each beat has cost the coordinators
    * @param slowdown how many times their real processor time the coordinators' work takes
    */
   public record Extras(
-      int questions, int evaluators, @Nullable Consumer<String> costs, double slowdown) {
-    public static final Extras NONE = new Extras(0, 0, null, 0);
+      int questions, int evaluators, int workers, @Nullable Consumer<String> costs, double slowdown) {
+    public static final Extras NONE = new Extras(0, 0, 0, null, 0);
   }
 
   /** A replay puts all its queries at once, with code that is not yet compiled. */
@@ -138,6 +140,7 @@ public final class Replay {
     }
     Replay replay = new Replay(workload, setup);
     replay.world.setEvaluators(extras::evaluators);
+    replay.world.setWorkers(new TimedWorkers(extras.workers()));
     replay.enrolFleet(setup.settings());
     Askers askers = new Askers(replay.world, workload);
     askers.schedule(replay.deployment, replay.timeline.nowUs(), extras.questions());

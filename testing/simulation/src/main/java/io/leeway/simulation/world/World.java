@@ -61,7 +61,7 @@ public final class World {
     return evaluators.getAsInt();
   }
 
-  Workers workers() {
+  public Workers workers() {
     return workers;
   }
 
