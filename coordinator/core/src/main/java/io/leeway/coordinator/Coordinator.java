@@ -235,7 +235,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
             latestAnswers,
             answerListener,
             wiring,
-            wiring::answerTimes);
+            wiring::answerTimes,
+            workers);
     Lots lots = new Lots(registry, threads.evaluators());
     this.staffing =
         new Staffing(evaluators, lots, registry, budget, threads.fewQueries(), config.heapBytes());
@@ -376,7 +377,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   }
 
   private long doWhatIsDue() {
-    digests.release();
+    long digestsDueUs = digests.poll(rounds::awaitsMoreZonesUntilUs);
     if (loader.isLoading()) {
       loader.takeTurn();
       busyHeartbeats.onStep();
@@ -387,7 +388,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     peers.onPoll(now.monotonicUs());
     peers.setHistory(replica.history());
     pollPeerLog(now);
-    long nextUs = health.poll(now);
+    long nextUs = Math.min(digestsDueUs, health.poll(now));
     shedding.poll(now, replica.catalog(), health.isLoaded());
     nextUs =
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));

@@ -18,17 +18,16 @@ import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.StreakTold;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,15 +146,24 @@ final class Evaluators {
     }
 
     byte[] zones = encode(partial.with(new Summaries()));
-    for (EvaluatorHandle reader : running) {
-      int bit = 1 << reader.lot();
-      IntPredicate isOfLot = row -> (lots[row] & bit) != 0;
-      if (partial.first()
-          || !partial.zones().isEmpty()
-          || IntStream.range(0, lots.length).anyMatch(isOfLot)) {
-        SummaryParcel rows = reader.packer().pack(sender, summaries, isOfLot);
-        reader.post(evaluator -> evaluator.onPartial(sender, (Partial) decode(zones), rows));
-      }
+    int wanted = Arrays.stream(lots).reduce(0, (some, others) -> some | others);
+    boolean isForAll = partial.first() || !partial.zones().isEmpty();
+    List<EvaluatorHandle> readers =
+        running.stream().filter(one -> isForAll || (wanted & 1 << one.lot()) != 0).toList();
+    SummaryParcel[] parcels = new SummaryParcel[readers.size()];
+    threads
+        .workers()
+        .forEach(
+            parcels.length,
+            summaries.size(),
+            at -> {
+              int bit = 1 << readers.get(at).lot();
+              parcels[at] =
+                  readers.get(at).packer().pack(sender, summaries, row -> (lots[row] & bit) != 0);
+            });
+    for (int at = 0; at < parcels.length; at++) {
+      SummaryParcel rows = parcels[at];
+      readers.get(at).post(evaluator -> evaluator.onPartial(sender, (Partial) decode(zones), rows));
     }
   }
 

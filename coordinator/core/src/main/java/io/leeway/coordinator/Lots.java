@@ -1,6 +1,7 @@
 package io.leeway.coordinator;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -8,6 +9,7 @@ import io.leeway.model.query.Term;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -31,21 +33,23 @@ final class Lots {
 
   private final TermRegistry registry;
   private final BitSet[] numbers;
+
+  /** By the keys of the terms that have been asked about since their queries changed. */
   private final Long2IntMap ofTerms = new Long2IntOpenHashMap();
 
   /* These are by the numbers of the queries. */
   private @Nullable LiveQuery[] dealt = {};
   private int[] lots = {};
+  private final List<List<LiveTerm>> terms = new ArrayList<>();
 
   private BitSet replaced = new BitSet();
-  private long dealtVersion = -1;
+  private long dealtChanges = -1;
   private long termsVersion = -1;
 
   Lots(TermRegistry registry, int count) {
     this.registry = registry;
     this.numbers = new BitSet[count];
     Arrays.setAll(numbers, lot -> new BitSet());
-    ofTerms.defaultReturnValue(-1);
   }
 
   /** Returns a query's lot among so many, or {@link #NONE}. It depends on its expression alone. */
@@ -87,23 +91,44 @@ final class Lots {
     deal();
     if (termsVersion != registry.version() + registry.groupChanges()) {
       termsVersion = registry.version() + registry.groupChanges();
-      ofTerms.clear();
-      for (LiveQuery query : registry.queries()) {
-        int lot = lots[query.number()];
-        for (LiveTerm term : query.terms()) {
-          ofTerms.mergeInt(
-              term.key(), lot == NONE ? OF_NONE : 1 << lot, (one, other) -> one | other);
-        }
+      forgetChangedTerms();
+    }
+    int bits = ofTerms.get(key);
+    if (bits != 0) {
+      return bits;
+    }
+    LiveTerm term = registry.withKey(key);
+    if (term == null) {
+      return -1;
+    }
+    for (LiveGroup group : term.groups()) {
+      int lot = lots[group.query().number()];
+      bits |= lot == NONE ? OF_NONE : 1 << lot;
+    }
+    ofTerms.put(key, bits);
+    return bits;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A query keeps its list until its terms change.
+  private void forgetChangedTerms() {
+    while (terms.size() < dealt.length) {
+      terms.add(List.of());
+    }
+    for (int number = 0; number < terms.size(); number++) {
+      LiveQuery query = registry.withNumber(number);
+      List<LiveTerm> present = query == null ? List.of() : query.terms();
+      if (terms.get(number) != present) {
+        terms.set(number, present).forEach(term -> ofTerms.remove(term.key()));
+        present.forEach(term -> ofTerms.remove(term.key()));
       }
     }
-    return ofTerms.get(key);
   }
 
   private void deal() {
-    if (dealtVersion == registry.version()) {
+    if (dealtChanges == registry.queryChanges()) {
       return;
     }
-    dealtVersion = registry.version();
+    dealtChanges = registry.queryChanges();
     dealt = Arrays.copyOf(dealt, registry.numbers().length());
     lots = Arrays.copyOf(lots, dealt.length);
     Arrays.stream(numbers).forEach(BitSet::clear);

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,9 @@ final class Staffing {
   /** One starts only with room to spare, so that it is not soon dismissed again. */
   private static final double OF_HEAP_AT_START = 0.2;
 
+  /** The lots are weighed again once all the queries' memory has changed by one part in so many. */
+  private static final int PARTS_OF_A_CHANGE = 100;
+
   /* Each evaluator's copy of the catalog takes about this much. */
   private static final long BYTES_PER_SOURCE = 600;
   private static final long BYTES_PER_QUERY = 3_000;
@@ -40,6 +44,11 @@ final class Staffing {
   private final long heapBytes;
   private final BitSet stuck = new BitSet();
   private boolean hasBegun;
+
+  /** By lot, what its queries' results took when all the queries took {@link #weighedBytes}. */
+  private long[] bytesOfTerms = {};
+
+  private long weighedBytes;
 
   Staffing(
       Evaluators evaluators,
@@ -67,9 +76,15 @@ final class Staffing {
     long ofCatalog =
         BYTES_PER_SOURCE * catalog.rosters().latest().sources()
             + BYTES_PER_QUERY * registry.queries().size();
+    long inAll = budget.use().usedBytes();
+    if (bytesOfTerms.length == 0
+        || Math.abs(inAll - weighedBytes) > weighedBytes / PARTS_OF_A_CHANGE) {
+      weighedBytes = inAll;
+      bytesOfTerms = IntStream.range(0, lots.count()).mapToLong(this::weigh).toArray();
+    }
     long bytes = 0;
     for (int lot = stuck.nextClearBit(0); lot < lots.count(); lot = stuck.nextClearBit(lot + 1)) {
-      bytes += ofCatalog + bytesOfTerms(lot);
+      bytes += ofCatalog + bytesOfTerms[lot];
       EvaluatorHandle evaluator = evaluators.of(lot);
       if (evaluator == null && bytes <= OF_HEAP_AT_START * heapBytes) {
         LOG.info("Starting evaluator {} of {}", lot + 1, lots.count());
@@ -82,7 +97,7 @@ final class Staffing {
     evaluators.running().forEach(EvaluatorHandle::callRoll);
   }
 
-  private long bytesOfTerms(int lot) {
+  private long weigh(int lot) {
     return lots.numbersOf(lot).stream()
         .mapToObj(registry::withNumber)
         .filter(Objects::nonNull)

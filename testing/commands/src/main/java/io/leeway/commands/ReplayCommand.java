@@ -139,7 +139,8 @@ public final class ReplayCommand implements Callable<Integer> {
             coordinators);
     Workload workload = asSeries.applyTo(workloadOption.read());
     Replay.Extras extras =
-        new Replay.Extras(questions, evaluators, workers, costs ? System.err::println : null, slowdown);
+        new Replay.Extras(
+            questions, evaluators, workers, costs ? System.err::println : null, slowdown);
     Replay.Result result =
         recordDir == null
             ? Replay.run(workload, setup, extras)

@@ -57,6 +57,7 @@ public final class Roster {
 
   private volatile @Nullable CommonNames commonNames;
   private volatile @Nullable List<Zone> zonesWithMaintenance;
+  private volatile long firstExpiryUs;
   private volatile int sources = -1;
   private int @Nullable [] sizes;
 
@@ -198,9 +199,13 @@ public final class Roster {
    * sources that count again, so no answer may rely on it.
    */
   public boolean hasExpiredAt(long instantUs) {
-    return zones.stream()
-        .flatMap(zone -> zone.maintenance().values().stream())
-        .anyMatch(untilUs -> untilUs <= instantUs);
+    if (firstExpiryUs == 0) {
+      firstExpiryUs =
+          zonesWithMaintenance().stream()
+              .flatMap(zone -> zone.maintenance().values().stream())
+              .reduce(Long.MAX_VALUE, Math::min);
+    }
+    return !zonesWithMaintenance().isEmpty() && firstExpiryUs <= instantUs;
   }
 
   public Roster withMetric(long newVersion, Metric metric) {

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.model.query.Matcher;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -23,6 +25,27 @@ final class SelectorIndex {
     final Map<Matcher, SelectorIndex> edges = new LinkedHashMap<>(2);
     final Map<String, List<SelectorIndex>> equalTo = new HashMap<>(2);
     final Map<Matcher, SelectorIndex> inequalities = new LinkedHashMap<>(2);
+
+    /** Shows the end of each edge that a member of some {@linkplain #kindOf kind} passes. */
+    void forEachPassedBy(Object kind, Consumer<SelectorIndex> action) {
+      if (kind instanceof String value) {
+        equalTo.getOrDefault(value, List.of()).forEach(action);
+        inequalities.forEach(
+            (matcher, node) -> {
+              if (matcher.accepts(value)) {
+                action.accept(node);
+              }
+            });
+      } else {
+        // A server that lacks the label may pass any equality, and have its series tested instead.
+        edges.forEach(
+            (matcher, node) -> {
+              if (matcher.acceptsAbsent((Boolean) kind)) {
+                action.accept(node);
+              }
+            });
+      }
+    }
   }
 
   /** The selectors whose matchers end here. */
@@ -50,33 +73,64 @@ final class SelectorIndex {
   void route(List<SlotChange> changes, BiConsumer<MemberSetCache, List<SlotChange>> receiver) {
     if (!changes.isEmpty()) {
       caches.forEach(cache -> receiver.accept(cache, changes));
-      byLabel.forEach(
-          (label, branch) ->
-              divide(changes, label, branch)
-                  .forEach((node, passing) -> node.route(passing, receiver)));
+      byLabel.forEach((label, branch) -> route(changes, label, branch, receiver));
     }
   }
 
-  private static Map<SelectorIndex, List<SlotChange>> divide(
-      List<SlotChange> changes, String label, Branch branch) {
-    Map<SelectorIndex, List<SlotChange>> passing = new LinkedHashMap<>();
-    for (SlotChange change : changes) {
-      Consumer<SelectorIndex> pass =
-          node -> passing.computeIfAbsent(node, first -> new ArrayList<>()).add(change);
-      String value = change.member().label(label);
-      if (!value.isEmpty()) {
-        branch.equalTo.getOrDefault(value, List.of()).forEach(pass);
-      }
-      // A server that lacks the label may pass any equality, and have its series tested instead.
-      (value.isEmpty() ? branch.edges : branch.inequalities)
-          .forEach(
-              (matcher, node) -> {
-                if (change.member().passes(matcher)) {
-                  pass.accept(node);
-                }
-              });
+  /**
+   * Many edges mostly pass the same changes: all of them, or those with one value. So each value is
+   * tested once, and such edges share a list.
+   */
+  private static void route(
+      List<SlotChange> changes,
+      String label,
+      Branch branch,
+      BiConsumer<MemberSetCache, List<SlotChange>> receiver) {
+    Object[] kinds = new Object[changes.size()];
+    boolean areAlike = true;
+    for (int at = 0; at < kinds.length; at++) {
+      kinds[at] = kindOf(changes.get(at).member(), label);
+      areAlike &= kinds[at].equals(kinds[0]);
     }
-    return passing;
+    if (areAlike) {
+      branch.forEachPassedBy(kinds[0], node -> node.route(changes, receiver));
+      return;
+    }
+    Map<Object, List<SlotChange>> byKind = new LinkedHashMap<>();
+    for (int at = 0; at < kinds.length; at++) {
+      byKind.computeIfAbsent(kinds[at], first -> new ArrayList<>()).add(changes.get(at));
+    }
+    Map<SelectorIndex, List<Object>> passing = new LinkedHashMap<>();
+    for (Object kind : byKind.keySet()) {
+      branch.forEachPassedBy(
+          kind, node -> passing.computeIfAbsent(node, first -> new ArrayList<>(2)).add(kind));
+    }
+    passing.forEach(
+        (node, passed) ->
+            node.route(
+                passed.size() == 1
+                    ? requireNonNull(byKind.get(passed.get(0)))
+                    : passed.size() == byKind.size()
+                        ? changes
+                        : only(changes, kinds, new HashSet<>(passed)),
+                receiver));
+  }
+
+  /** Returns a member's value of a label or, if it has none, whether it has series. */
+  private static Object kindOf(Member member, String label) {
+    String value = member.label(label);
+    return value.isEmpty() ? (Object) member.metrics().inputs() : value;
+  }
+
+  private static List<SlotChange> only(
+      List<SlotChange> changes, Object[] kinds, Set<Object> wanted) {
+    List<SlotChange> kept = new ArrayList<>();
+    for (int at = 0; at < kinds.length; at++) {
+      if (wanted.contains(kinds[at])) {
+        kept.add(changes.get(at));
+      }
+    }
+    return kept;
   }
 
   private SelectorIndex findOrAdd(Matcher matcher) {

@@ -142,6 +142,11 @@ public final class LocalAggregator {
     schedule.expectToTake(costUs);
   }
 
+  /** Returns a time until which a partial would wait, even if so many more zones had come. */
+  public long awaitsMoreZonesUntilUs(int zones) {
+    return schedule.awaitsMoreZonesUntilUs(zones);
+  }
+
   public long dueAtUs() {
     return schedule.dueAtUs();
   }

@@ -92,6 +92,19 @@ final class PartialSchedule {
     return dueAtUs;
   }
 
+  /** Returns a time until which a partial would wait, even if so many more zones had come. */
+  long awaitsMoreZonesUntilUs(int zones) {
+    int near = 0;
+    long untilUs = NEVER;
+    for (int zone = awaited.nextSetBit(0); zone >= 0; zone = awaited.nextSetBit(zone + 1)) {
+      if (roundTripUs[zone] <= reachUs) {
+        near++;
+        untilUs = Math.min(untilUs, prolonged(waitUntilUs[zone]));
+      }
+    }
+    return near > zones ? untilUs : Long.MIN_VALUE;
+  }
+
   /** While other zones' digests are still arriving, a late one is probably only queued. */
   private long prolonged(long untilUs) {
     long gapEndsAtUs = lastArrivalAtUs + AnswerTimes.DIGEST_GAP_US + patienceUs;

@@ -28,7 +28,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,16 +155,7 @@ public final class ZonePlans implements SubjectNumbers {
    * change the same zone, and none may change anything else that another reads.
    */
   void forEach(int tasks, long subjects, IntConsumer task) {
-    int helpers = context.workers().helpersFor(CELLS_PER_SUBJECT * subjects);
-    if (helpers == 0) {
-      IntStream.range(0, tasks).forEach(task);
-    } else {
-      context
-          .workers()
-          .runAll(
-              IntStream.range(0, tasks).<Runnable>mapToObj(at -> () -> task.accept(at)).toList(),
-              helpers);
-    }
+    context.workers().forEach(tasks, CELLS_PER_SUBJECT * subjects, task);
   }
 
   /** Returns among how many threads it is worth sharing some work on so many subjects. */

@@ -94,6 +94,11 @@ public final class Summaries {
     return size;
   }
 
+  /** Returns about how much work copying or encoding all its rows is, counted in cells. */
+  public long weight() {
+    return (long) size() + values.cells();
+  }
+
   public long term(int row) {
     return terms[row];
   }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,14 @@ public final class TermIndex<T extends ResolvedTerm> {
     }
   }
 
+  /** The selectors that a change of a zone touches, among those of the terms up to a serial. */
+  private record Touched(Zone before, Zone after, long serial, List<MemberSetCache> memberships) {}
+
   private final RosterScanner scanner;
+
+  /** By zone, the last change. Its layout follows that first, and its evidence a moment later. */
+  private final Map<Integer, Touched> lastChanges = new HashMap<>();
+
   private final Long2ObjectSortedMap<T> bySerial = new Long2ObjectRBTreeMap<>();
   private final List<@Nullable T> byNumber = new ArrayList<>();
   private final BitSet numbers = new BitSet();
@@ -96,9 +104,21 @@ public final class TermIndex<T extends ResolvedTerm> {
       // lose the zone that it has just been given.
       return withMembersIn(after, roster);
     }
-    List<T> changed = new ArrayList<>();
-    for (MemberSetCache membership : scanner.touchedBetween(before, after)) {
-      changed.addAll(byMembership.getOrDefault(membership, List.of()));
+    Touched touched = lastChanges.remove(after.number());
+    if (touched == null
+        || touched.before != before
+        || touched.after != after
+        || before.size() == 0) {
+      touched = new Touched(before, after, lastSerial, scanner.touchedBetween(before, after));
+      lastChanges.put(after.number(), touched);
+    }
+    List<T> changed = new ArrayList<>(addedSince(touched.serial));
+    for (MemberSetCache membership : touched.memberships) {
+      for (T term : byMembership.getOrDefault(membership, List.of())) {
+        if (term.serial <= touched.serial) {
+          changed.add(term);
+        }
+      }
     }
     return changed;
   }

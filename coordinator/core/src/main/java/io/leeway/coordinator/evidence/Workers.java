@@ -1,6 +1,8 @@
 package io.leeway.coordinator.evidence;
 
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Runs a coordinator's tasks side by side, while its own thread takes part and does nothing else.
@@ -26,12 +28,13 @@ public interface Workers {
   int count();
 
   /**
-   * Returns how many helpers some work is worth. Each should have about a millisecond of it.
+   * Returns how many helpers some work is worth. Each should have about half a millisecond of it,
+   * which is several times what waking takes.
    *
    * @param cells how many it goes through
    */
   default int helpersFor(long cells) {
-    return (int) Math.min(count(), cells / 10_000);
+    return (int) Math.min(count(), cells / 3_000);
   }
 
   /**
@@ -42,4 +45,16 @@ public interface Workers {
    * @return the processor time that each task took, in microseconds
    */
   long[] runAll(List<Runnable> tasks, int helpers);
+
+  /** Runs so many numbered tasks, side by side if they go through enough cells in all. */
+  default void forEach(int tasks, long cells, IntConsumer task) {
+    int helpers = helpersFor(cells);
+    if (helpers == 0 || tasks < 2) {
+      IntStream.range(0, tasks).forEach(task);
+    } else {
+      runAll(
+          IntStream.range(0, tasks).<Runnable>mapToObj(at -> () -> task.accept(at)).toList(),
+          helpers);
+    }
+  }
 }

@@ -51,7 +51,7 @@ final class ZoneTerms {
     zone = next;
     changes++;
     serial = index.lastSerial();
-    keepUnchanged(index, changed);
+    renewEntries(index, changed, roster);
     removals = index.removals();
     changed.stream().forEach(number -> add(requireNonNull(index.withNumber(number)), roster));
   }
@@ -85,7 +85,12 @@ final class ZoneTerms {
   /** Returns the number of a term's tally in some evidence, or -1 if it has none. */
   @SuppressWarnings("ReferenceEquality") // An equal subject is only searched for.
   int findTally(int entry, ZoneEvidence evidence) {
-    if (!evidence.has(tallyNumbers[entry], subjects[entry])) {
+    if (evidence.has(tallyNumbers[entry], subjects[entry])) {
+      return tallyNumbers[entry];
+    } else if (subjects[entry].equals(evidence.tallies().subject(tallyNumbers[entry]))) {
+      // A subject mostly keeps its number when its members change.
+      subjects[entry] = evidence.subject(tallyNumbers[entry]);
+    } else {
       RelaySession session = evidence.relaySession();
       boolean isKnownToLack =
           evidence.tallies().subject(tallyNumbers[entry]) == null
@@ -113,39 +118,55 @@ final class ZoneTerms {
     }
   }
 
-  private void keepUnchanged(TermIndex<?> index, BitSet changed) {
-    int kept = 0;
-    for (int entry = 0; entry < size; entry++) {
+  /** Changes or drops the entries of some terms where they are, and takes those out of the set. */
+  private void renewEntries(TermIndex<?> index, BitSet changed, Roster roster) {
+    boolean hasLostTerms = removals != index.removals();
+    for (int entry = size - 1; entry >= 0; entry--) {
       int number = termNumbers[entry];
-      if (!changed.get(number)
-          && (removals == index.removals() || index.withNumber(number) == terms[entry])) {
-        terms[kept] = terms[entry];
-        subjects[kept] = subjects[entry];
-        termNumbers[kept] = number;
-        tallyNumbers[kept] = tallyNumbers[entry];
-        members[kept] = members[entry];
-        ofOneCell[kept++] = ofOneCell[entry];
+      if (hasLostTerms && index.withNumber(number) != terms[entry]) {
+        drop(entry);
+      } else if (changed.get(number)) {
+        changed.clear(number);
+        if (!setMembers(entry, terms[entry], roster)) {
+          drop(entry);
+        }
       }
     }
-    Arrays.fill(terms, kept, size, null);
-    Arrays.fill(subjects, kept, size, null);
-    size = kept;
+  }
+
+  /** The last entry takes its place. */
+  private void drop(int entry) {
+    size--;
+    terms[entry] = terms[size];
+    subjects[entry] = subjects[size];
+    termNumbers[entry] = termNumbers[size];
+    tallyNumbers[entry] = tallyNumbers[size];
+    members[entry] = members[size];
+    ofOneCell[entry] = ofOneCell[size];
+    Arrays.fill(terms, size, size + 1, null);
+    Arrays.fill(subjects, size, size + 1, null);
   }
 
   private void add(ResolvedTerm term, Roster roster) {
-    MemberSet.Slice slice = term.resolveMembers(roster).slice(zone.number());
-    if (slice == null) {
-      return;
-    }
     if (size == terms.length) {
       grow(size + size / 2 + 1);
     }
-    terms[size] = term;
-    subjects[size] = term.subjectOf(zone, slice.positions());
-    termNumbers[size] = term.number;
-    tallyNumbers[size] = -1;
-    members[size] = slice.positions().size();
-    ofOneCell[size++] = term.hasOneCell() ? term.question().combination() : null;
+    if (setMembers(size, term, roster)) {
+      terms[size] = term;
+      termNumbers[size] = term.number;
+      tallyNumbers[size] = -1;
+      ofOneCell[size++] = term.hasOneCell() ? term.question().combination() : null;
+    }
+  }
+
+  /** Returns false if the term has no members in the zone. */
+  private boolean setMembers(int entry, ResolvedTerm term, Roster roster) {
+    MemberSet.Slice slice = term.resolveMembers(roster).slice(zone.number());
+    if (slice != null) {
+      subjects[entry] = term.subjectOf(zone, slice.positions());
+      members[entry] = slice.positions().size();
+    }
+    return slice != null;
   }
 
   private void grow(int room) {

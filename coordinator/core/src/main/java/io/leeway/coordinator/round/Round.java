@@ -143,6 +143,12 @@ final class Round {
     return isClosed() || (isBeat() && evaluator.isDark(zone.number()));
   }
 
+  long awaitsMoreZonesUntilUs(int zones) {
+    return isBeat() && !isClosed()
+        ? Math.min(own.awaitsMoreZonesUntilUs(zones), zoneTimeouts.checkAtUs())
+        : Long.MIN_VALUE;
+  }
+
   boolean hasHeard(Zone zone) {
     return merger.covers(zone.number());
   }

@@ -97,6 +97,12 @@ public final class Rounds {
     }
   }
 
+  /** Returns until when an instant has no use for so many digests, since it waits for others. */
+  public long awaitsMoreZonesUntilUs(long instantUs, int zones) {
+    Round round = rounds.get(instantUs);
+    return round == null ? Long.MIN_VALUE : round.awaitsMoreZonesUntilUs(zones);
+  }
+
   public void onPartial(String sender, Partial partial, TimeFix now) {
     Round round = open(partial.instantUs(), now);
     if (round != null) {
@@ -211,8 +217,12 @@ public final class Rounds {
       return round.roster();
     }
     RosterHistory rosters = context.catalog().rosters();
+    // A beat has no round until its first poll.
     return Objects.requireNonNullElse(
-        rosters.expectedAt(timetable().beatAfter(beatUs)), rosters.latest());
+        round == null
+            ? rosters.inForceAt(beatUs)
+            : rosters.expectedAt(timetable().beatAfter(beatUs)),
+        rosters.latest());
   }
 
   /** A large fleet changes many times while it may, and each version would have to be followed. */
@@ -222,7 +232,8 @@ public final class Rounds {
   }
 
   /**
-   * Finds the groups and the prices of a large fleet's next roster before its beat waits for that.
+   * Finds the groups, the members and the prices of a large fleet's next roster before its beat
+   * waits for that.
    */
   private void admitNextRoster(long nextBeatUs, TimeFix now) {
     if (admittedBeatUs != nextBeatUs
@@ -231,6 +242,7 @@ public final class Rounds {
       Roster next = context.catalog().rosters().expectedAt(nextBeatUs);
       if (next != null && next.sources() >= LARGE_FLEET) {
         registry.admit(next);
+        registry.findMembersIn(next);
       }
     }
   }

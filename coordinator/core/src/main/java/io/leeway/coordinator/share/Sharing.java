@@ -7,6 +7,7 @@ import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Frame;
 import io.leeway.model.roster.Roster;
@@ -48,14 +49,15 @@ public final class Sharing {
       LatestAnswers latestAnswers,
       AnswerListener clients,
       AnsweredQueries.Pages pages,
-      Supplier<AnswerTimes> times) {
+      Supplier<AnswerTimes> times,
+      Workers workers) {
     this.peers = peers;
     this.registry = registry;
     this.answered = new AnsweredQueries(self, registry, clients, pages, times, peers::broadcast);
     if (answering == Answering.ALL) {
       answered.keepAnswering(Set.of(), Long.MAX_VALUE);
     }
-    this.subscribers = new Subscribers(peers);
+    this.subscribers = new Subscribers(peers, workers);
     this.counts = new ClusterCounts(answered, latestAnswers, peers, subscribers);
     this.reads = new PendingReads(latestAnswers);
   }

@@ -4,6 +4,7 @@ import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.SummaryReader;
 import io.leeway.coordinator.evidence.SummaryWriter;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.PeerMoves;
 import io.leeway.coordinator.frame.Subscription;
@@ -20,6 +21,7 @@ import java.util.function.LongPredicate;
 /** Sends each peer the summaries that it has subscribed to, or all of them until it subscribes. */
 public final class Subscribers implements FeedbackReaders {
   private final Peers peers;
+  private final Workers workers;
 
   /** Only for the peers that do not want every term. */
   private final Map<String, LongSet> termsByPeer = new HashMap<>();
@@ -34,7 +36,8 @@ public final class Subscribers implements FeedbackReaders {
 
   private int changesOfSharers;
 
-  Subscribers(Peers peers) {
+  Subscribers(Peers peers, Workers workers) {
+    this.workers = workers;
     this.peers = peers;
   }
 
@@ -73,12 +76,25 @@ public final class Subscribers implements FeedbackReaders {
 
   /** For a partial with news of its zones, which every peer needs. */
   public void sendToAll(Partial partial) {
-    peers.ids().forEach(peer -> peers.send(peer, select(peer, partial)));
+    send(List.copyOf(peers.ids()), partial);
   }
 
   /** For a partial that only has new summaries. */
   public void sendToSubscribers(Partial partial) {
-    peers.ids().forEach(peer -> sendUnlessEmpty(peer, partial));
+    send(peers.ids().stream().filter(peer -> partial.hasAny(wantedBy(peer))).toList(), partial);
+  }
+
+  /** Each peer has a writer of its own, so their partials are encoded side by side. */
+  private void send(List<String> some, Partial partial) {
+    List<SummaryWriter> writers = some.stream().map(this::writerFor).toList();
+    Partial[] selected = new Partial[some.size()];
+    workers.forEach(
+        some.size(),
+        partial.summaries().weight(),
+        at -> selected[at] = partial.forPeer(wantedBy(some.get(at)), writers.get(at)));
+    for (int at = 0; at < selected.length; at++) {
+      peers.send(some.get(at), selected[at]);
+    }
   }
 
   /** Returns the partials that are the first to be sent to a peer on a new link. */
@@ -99,8 +115,11 @@ public final class Subscribers implements FeedbackReaders {
   }
 
   private Partial select(String peer, Partial partial) {
-    return partial.forPeer(
-        wantedBy(peer), sentByPeer.computeIfAbsent(peer, first -> new SummaryWriter()));
+    return partial.forPeer(wantedBy(peer), writerFor(peer));
+  }
+
+  private SummaryWriter writerFor(String peer) {
+    return sentByPeer.computeIfAbsent(peer, first -> new SummaryWriter());
   }
 
   private LongPredicate wantedBy(String peer) {

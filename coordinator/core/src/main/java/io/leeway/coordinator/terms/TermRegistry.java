@@ -240,6 +240,15 @@ public final class TermRegistry {
                 contain(query, () -> query.terms().forEach(term -> term.resolveMembers(newest))));
   }
 
+  /** Resolves the members that an admitted roster changes, so that its beat need not. */
+  public void findMembersIn(Roster next) {
+    rosters.values().stream()
+        .filter(other -> other.revision() < next.revision())
+        .max(Comparator.comparingLong(Roster::revision))
+        .ifPresent(
+            last -> scanner.touchedBetween(last, next).forEach(members -> members.resolve(next)));
+  }
+
   public LiveQuery put(StandingQuery standing) {
     budget.put(standing);
     LiveQuery query = queries.get(standing.id());

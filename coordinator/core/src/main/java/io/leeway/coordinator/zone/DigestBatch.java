@@ -6,6 +6,7 @@ import io.leeway.link.Link;
 import io.leeway.link.Stamp;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Progress;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.WallClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,12 +17,21 @@ import java.util.Queue;
 import java.util.stream.Stream;
 
 /**
- * Holds the digests that come between two polls, so that {@link Workers} can apply them to their
- * sessions side by side. The frames are then handled one at a time, in the order of each link.
+ * Gathers digests, so that {@link Workers} can apply them to their sessions side by side. The
+ * frames are then handled one at a time, in the order of each link.
+ *
+ * <p>A beat's digests come one by one. So large ones are kept until each thread can have one, but
+ * only while the partial would wait for other zones anyway, and no other frame is behind them.
  */
 public final class DigestBatch {
   /** No heartbeat is sent while the workers are waited for, so they take only so many at once. */
   private static final int DIGESTS_PER_THREAD = 8;
+
+  /** Says how long an instant's evidence is not needed. */
+  public interface Waits {
+    /** Returns until when, on the monotonic clock, more than so many zones are waited for. */
+    long awaitsMoreZonesUntilUs(long instantUs, int zones);
+  }
 
   private final RelayManager relays;
   private final Workers workers;
@@ -30,6 +40,14 @@ public final class DigestBatch {
 
   /** Each queue has a digest, and then whatever its link has brought since. */
   private Map<Link, Queue<Frame>> held = new LinkedHashMap<>();
+
+  /* These describe the digests that are held. */
+  private long instantUs;
+  private long heldSinceUs;
+  private boolean mayWait;
+
+  /** About how much work the last of a beat's first digests was. */
+  private long stepsOfOne;
 
   public DigestBatch(RelayManager relays, Workers workers, WallClock clock, Progress progress) {
     this.progress = progress;
@@ -43,19 +61,41 @@ public final class DigestBatch {
     Queue<Frame> frames = held.get(link);
     if (frames != null && !(frame instanceof Stamp)) {
       frames.add(frame);
+      mayWait &= frame instanceof Digest digest && digest.instantUs() == instantUs;
       return true;
-    } else if (workers.count() > 0 && frame instanceof Digest) {
+    } else if (workers.count() > 0 && frame instanceof Digest digest) {
+      if (held.isEmpty()) {
+        instantUs = digest.instantUs();
+        heldSinceUs = clock.read().monotonicUs();
+        mayWait = workers.helpersFor(stepsOfOne) > 0;
+      }
+      mayWait &= digest.instantUs() == instantUs;
       held.put(link, new ArrayDeque<>(List.of(frame)));
       return true;
     }
     return false;
   }
 
-  /** Handles all the frames that it holds. */
-  public void release() {
+  /** Handles all the frames that it holds unless they can wait, and returns when to be called. */
+  public long poll(Waits waits) {
     if (held.isEmpty()) {
-      return;
+      return Long.MAX_VALUE;
     }
+    if (mayWait && held.size() <= workers.count()) {
+      long untilUs =
+          Math.min(
+              heldSinceUs + AnswerTimes.DIGEST_GAP_US,
+              waits.awaitsMoreZonesUntilUs(instantUs, held.size()));
+      if (clock.read().monotonicUs() < untilUs) {
+        return untilUs;
+      }
+    }
+    release();
+    return Long.MAX_VALUE;
+  }
+
+  private void release() {
+
     Queue<Map.Entry<Link, Queue<Frame>>> waiting = new ArrayDeque<>(held.entrySet());
     held = new LinkedHashMap<>();
     int most = DIGESTS_PER_THREAD * (1 + workers.count());
@@ -89,8 +129,9 @@ public final class DigestBatch {
     List<Runnable> tasks = new ArrayList<>();
     long steps = 0;
     for (Map.Entry<Link, Queue<Frame>> ofLink : wave) {
-      EarlyRead read =
-          relays.readEarly(ofLink.getKey(), (Digest) ofLink.getValue().element(), nowUs);
+      Digest digest = (Digest) ofLink.getValue().element();
+      EarlyRead read = relays.readEarly(ofLink.getKey(), digest, nowUs);
+      stepsOfOne = read != null && digest.first() ? read.expectedSteps() : stepsOfOne;
       tasks.add(read == null ? () -> {} : read);
       steps += read == null ? 0 : read.expectedSteps();
     }

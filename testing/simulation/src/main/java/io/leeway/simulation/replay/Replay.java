@@ -10,8 +10,8 @@ import io.leeway.model.membership.Pins;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Roster;
 import io.leeway.simulation.world.Host;
-import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.TimedWorkers;
+import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
 import io.leeway.simulation.world.Writes;
 import io.leeway.workload.Outline;
@@ -81,7 +81,11 @@ public final class Replay {
    * @param slowdown how many times their real processor time the coordinators' work takes
    */
   public record Extras(
-      int questions, int evaluators, int workers, @Nullable Consumer<String> costs, double slowdown) {
+      int questions,
+      int evaluators,
+      int workers,
+      @Nullable Consumer<String> costs,
+      double slowdown) {
     public static final Extras NONE = new Extras(0, 0, 0, null, 0);
   }
 

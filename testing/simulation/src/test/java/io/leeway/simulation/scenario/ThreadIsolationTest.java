@@ -4,7 +4,6 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.Summariser;
 import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.terms.TermStatistics;
@@ -36,7 +35,11 @@ class ThreadIsolationTest {
           "OwnedZone",
           "RelayManager",
           "Coordinator",
+          "Evaluators",
           "LastReportStore");
+
+  /** A task works for one of these, and may write only what no other of them can reach. */
+  private static final Set<String> OWNERS = Set.of("RelaySession", "SummaryWriter", "Packer");
 
   /** Threads may race to fill this cache of values, as its comment says. */
   private static final String HARMLESS = "Slack > Slack[]";
@@ -49,13 +52,14 @@ class ThreadIsolationTest {
   private static final class WatchedWorkers implements Workers {
     final Set<String> races = new TreeSet<>();
 
-    /** By session, the task of the present batch that has written to its zone. */
+    /** By owner, the task of the present batch that has written to its objects. */
     final Map<Object, Runnable> writers = new IdentityHashMap<>();
 
     List<Object> roots = List.of();
     Consumer<ObjectGraph> plantedWrite = all -> {};
     int objectsWritten;
     int lanes;
+    final Set<String> ownersWritten = new TreeSet<>();
 
     @Override
     public int count() {
@@ -78,7 +82,9 @@ class ThreadIsolationTest {
       ObjectGraph instances = new ObjectGraph(roots, object -> false);
       ObjectGraph statics = new ObjectGraph(instances.classes(), object -> false);
       Map<Object, ObjectGraph> zones = new IdentityHashMap<>();
-      instances.all(RelaySession.class::isInstance).forEach(one -> zones.put(one, ownedBy(one)));
+      instances
+          .all(one -> OWNERS.contains(one.getClass().getSimpleName()))
+          .forEach(one -> zones.put(one, ownedBy(one)));
 
       List<Object> ofLane =
           new ObjectGraph(List.of(task), next -> !(next instanceof Summariser))
@@ -105,6 +111,9 @@ class ThreadIsolationTest {
       long reaching = zones.values().stream().filter(zone -> zone.has(written)).count();
       zones.forEach(
           (session, zone) -> {
+            if (zone.has(written)) {
+              ownersWritten.add(session.getClass().getSimpleName());
+            }
             if (zone.has(written)
                 && (reaching > 1
                     || !writers.computeIfAbsent(session, first -> task).equals(task))) {
@@ -127,6 +136,17 @@ class ThreadIsolationTest {
 
     assertThat(workers.lanes).isPositive();
     assertThat(workers.objectsWritten).isGreaterThan(100);
+    assertThat(workers.races).isEmpty();
+  }
+
+  @Test
+  void aPartialIsEncodedForEachReaderWithoutWritingWhatTheyShare() {
+    ScenarioCluster cluster = new SeriesCluster(2, workers).cluster;
+    cluster.source("a1").kill();
+    workers.roots = List.of(cluster.world.coordinators().get(0).coordinatorApi());
+    cluster.run(2 * BEAT_US);
+
+    assertThat(workers.ownersWritten).contains("SummaryWriter", "Packer");
     assertThat(workers.races).isEmpty();
   }
 
