@@ -44,6 +44,7 @@ import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.RecordedZones;
+import io.leeway.coordinator.keeper.Steps;
 import io.leeway.coordinator.load.Shedding;
 import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.notice.CatalogConfirmations;
@@ -129,6 +130,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final PageKeeper pages;
   private final Alerts alerts;
   private final LatestAnswers latestAnswers;
+  private final Steps steps;
   private final TimeBudget timeBudget;
   private final RecordedOutliers recordedOutliers;
   private final OutlierRegistry outliers;
@@ -169,10 +171,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
         answerListener,
         failures,
         Progress.IGNORED,
-        Threads.NONE);
+        Threads.NONE,
+        Steps.Host.inMemory());
   }
 
-  /** Creates one that has more threads, and tells {@code steps} of each step of its own work. */
+  /** Creates one that has more threads, and tells {@code progress} of each step of its own work. */
   public Coordinator(
       CoordinatorConfig config,
       Clock clock,
@@ -181,8 +184,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
       CatalogLog log,
       AnswerListener answerListener,
       FailureListener failures,
-      Progress steps,
-      Threads threads) {
+      Progress progress,
+      Threads threads,
+      Steps.Host keeperHost) {
     Wiring wiring = new Wiring();
     Announce announcement = new Announce(config.id(), config.address(), config.httpAddress());
     this.config = config;
@@ -216,7 +220,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
             new RosterUpdater(replica, clock.monotonicUs()),
             wiring);
     this.digests = new DigestBatch(relayManager, workers, wallClock, wiring::onProgress);
-    this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager, steps);
+    this.busyHeartbeats =
+        new BusyHeartbeats(clock, wallClock, peers, health, relayManager, progress);
     QueryBudget budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
     this.timeBudget = budget.time();
     TermRegistry registry = new TermRegistry(budget, replica.scanner());
@@ -245,7 +250,17 @@ public final class Coordinator implements StateMachine, Link.Listener {
     PutPacer pacer = new PutPacer(budget);
     this.shedding = new Shedding(clock, peers, registry, sharing.answered(), pacer);
     shedding.countEvaluators(delegation::takeBusiestUs);
-    latestAnswers.setObserver(shedding::onAnswers);
+    this.steps =
+        new Steps(
+            keeperHost,
+            threads.own(),
+            replica,
+            peers,
+            sharing.answered()::isAtHome,
+            evaluators::onFolded,
+            failures);
+    latestAnswers.addObserver(shedding::onAnswers);
+    latestAnswers.addObserver(steps::onAnswers);
     this.briefing = new Briefing(evaluators, health, shedding, sharing.subscribers(), wiring);
     this.retries = new Retries(latestAnswers);
     this.rounds = new Rounds(wiring, registry, latestAnswers, workers);
@@ -282,7 +297,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
             pages,
             new EvidenceRouter(replica, rounds, outliers, lastReports),
             evaluators,
-            delegation);
+            delegation,
+            steps);
     this.catalogChanges =
         new CatalogChangeRouter(
             replica,
@@ -394,6 +410,10 @@ public final class Coordinator implements StateMachine, Link.Listener {
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));
     updateSubscription(now);
     updateEvaluators(now);
+
+    if (health.isLoaded() && health.trustsClock()) {
+      nextUs = Math.min(nextUs, steps.poll(now));
+    }
 
     pages.reconsider(latestAnswers);
     nextUs = Math.min(nextUs, rounds.poll(now));

@@ -35,6 +35,7 @@ import io.leeway.coordinator.round.RoundContext;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.EvaluatedQueries;
 import io.leeway.coordinator.share.FeedbackReaders;
+import io.leeway.coordinator.step.FoldedWindows;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -146,6 +147,7 @@ final class Evaluator implements StateMachine {
   private final QueryChangeRouter queryChanges;
   private final Map<String, Measurement> toldMeasurements = new HashMap<>();
   private Outlook outlook = Outlook.NONE;
+  private FoldedWindows windows = FoldedWindows.NONE;
   private List<String> watched = List.of();
   private long closedBeatUs = Long.MIN_VALUE;
 
@@ -202,6 +204,14 @@ final class Evaluator implements StateMachine {
 
   void onOutlook(Outlook next) {
     outlook = next;
+  }
+
+  void onFolded(FoldedWindows latest) {
+    windows = latest;
+  }
+
+  FoldedWindows windows() {
+    return windows;
   }
 
   void onOrders(List<EvaluatorShare.Order> orders, boolean tunesAll) {

@@ -12,6 +12,7 @@ import io.leeway.coordinator.evidence.ReportChanges;
 import io.leeway.coordinator.evidence.Summaries;
 import io.leeway.coordinator.evidence.SummaryParcel;
 import io.leeway.coordinator.frame.Confirmation;
+import io.leeway.coordinator.step.FoldedWindows;
 import io.leeway.coordinator.thread.Threads;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.ReplaysTold;
@@ -44,6 +45,7 @@ final class Evaluators {
   private final Map<Integer, EvaluatorThread> threadsByLot = new HashMap<>();
   private final List<EvaluatorHandle> running = new ArrayList<>();
   private Evaluator.Outlook outlook = Evaluator.Outlook.NONE;
+  private FoldedWindows windows = FoldedWindows.NONE;
 
   Evaluators(
       CoordinatorConfig config,
@@ -81,11 +83,13 @@ final class Evaluators {
     HistoryId history = replica.history();
     Supplier<byte[]> snapshot = replica.snapshotLater();
     Evaluator.Outlook present = outlook;
+    FoldedWindows folded = windows;
     started.post(
         evaluator -> {
           evaluator.logListener().onHistory(history);
           evaluator.logListener().onSnapshot(0, snapshot.get());
           evaluator.onOutlook(present);
+          evaluator.onFolded(folded);
         });
     greetings.forEach(
         (sender, frames) -> {
@@ -189,6 +193,11 @@ final class Evaluators {
     if (EvidenceRouter.takes(frame)) {
       onEvidence(self, frame, /* sharesHistory= */ true);
     }
+  }
+
+  void onFolded(FoldedWindows latest) {
+    windows = latest;
+    post(evaluator -> evaluator.onFolded(latest));
   }
 
   void onConfirmed(Confirmation confirmation, long asOfUs) {

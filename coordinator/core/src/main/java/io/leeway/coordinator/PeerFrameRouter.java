@@ -18,10 +18,12 @@ import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.coordinator.frame.PeerMoves;
 import io.leeway.coordinator.frame.StatisticsReply;
 import io.leeway.coordinator.frame.StatisticsRequest;
+import io.leeway.coordinator.frame.StepFrame;
 import io.leeway.coordinator.frame.Subscription;
 import io.leeway.coordinator.frame.SurveyReply;
 import io.leeway.coordinator.frame.SurveyRequest;
 import io.leeway.coordinator.frame.WatchedQueries;
+import io.leeway.coordinator.keeper.Steps;
 import io.leeway.coordinator.load.Shedding;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.Sharing;
@@ -51,7 +53,8 @@ record PeerFrameRouter(
     PageKeeper pages,
     EvidenceRouter evidence,
     Evaluators evaluators,
-    Delegation delegation) {
+    Delegation delegation,
+    Steps steps) {
   void onFrame(String peer, Frame frame, TimeFix now) {
     if (frame instanceof PeerHeartbeat heartbeat) {
       // After a step our time interval is so wide that it overlaps every peer's, and agreement
@@ -105,6 +108,8 @@ record PeerFrameRouter(
     } else if (frame instanceof ReplaysTold replies) {
       pages.onReplaysTold(replies);
       evaluators.onReply(replies);
+    } else if (frame instanceof StepFrame letter) {
+      steps.onFrame(peer, letter);
     } else if (frame instanceof SurveyRequest request) {
       surveyor.onRequest(peer, request, now.monotonicUs());
     } else if (frame instanceof SurveyReply reply) {

@@ -7,6 +7,7 @@ import io.leeway.coordinator.Coordinator;
 import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.failure.FailureLog;
 import io.leeway.coordinator.frame.CoordinatorFrames;
+import io.leeway.coordinator.keeper.Steps;
 import io.leeway.model.roster.Progress;
 import io.leeway.network.Addresses;
 import io.leeway.network.EventLoops;
@@ -139,7 +140,8 @@ public final class CoordinatorHost implements AutoCloseable {
                       api.answerListener(),
                       new FailureLog(),
                       Progress.IGNORED,
-                      threads.forCoordinator());
+                      threads.forCoordinator(),
+                      Steps.Host.inMemory());
               log.start(made.logListener());
               Witnesses witnesses = new Witnesses(made, runner, log, options.credentials());
               closers.push(witnesses::close);

@@ -118,9 +118,9 @@ public final class LatestAnswers {
     answerListener.onDeleted(query);
   }
 
-  /** Sets who is shown each batch of answers as it is given. */
-  public void setObserver(Consumer<List<Answer>> observer) {
-    this.observer = observer;
+  /** Adds to those who are shown each batch of answers as it is given. */
+  public void addObserver(Consumer<List<Answer>> another) {
+    observer = observer.andThen(another);
   }
 
   public void onPut(StandingQuery query) {

@@ -30,6 +30,7 @@ public final class CoordinatorFrames {
           .with(131, ReportChanges.class, ReportChanges::read)
           .with(132, LastTallies.class, LastTallies::read)
           .with(240, TimelineFrame.class, TimelineFrame::read)
+          .with(241, StepFrame.class, StepFrame::read)
           .with(250, LogPosition.class, LogPosition::read)
           .with(251, LogEntries.class, LogEntries::read)
           .with(252, ZoneAmendment.class, ZoneAmendment::read)

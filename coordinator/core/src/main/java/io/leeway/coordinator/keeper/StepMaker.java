@@ -66,7 +66,8 @@ public final class StepMaker {
         reported == null ? Range.ALL : reported,
         result.members(),
         result.missing(),
-        result.coverage().tolerated());
+        result.coverage().tolerated(),
+        /* isNaN= */ false);
   }
 
   private static Value absent(Result result, boolean knowsMembers) {
@@ -78,7 +79,8 @@ public final class StepMaker {
         Range.ALL,
         result.members(),
         result.missing(),
-        result.coverage().tolerated());
+        result.coverage().tolerated(),
+        /* isNaN= */ false);
   }
 
   private static Value unknown(Result result) {
@@ -89,7 +91,8 @@ public final class StepMaker {
         Range.ALL,
         result.members(),
         result.missing(),
-        /* tolerated= */ false);
+        /* tolerated= */ false,
+        /* isNaN= */ false);
   }
 
   private static boolean isEmpty(Result result) {

@@ -109,6 +109,11 @@ public final class AnsweredQueries {
     return subscription.includes(term);
   }
 
+  public boolean isAtHome(String id) {
+    LiveQuery query = registry.query(id);
+    return query != null && homes.includes(query);
+  }
+
   /** Whether this coordinator is the home of a query that has the term. */
   public boolean isHomeOf(LiveTerm term) {
     return homes.includes(term);

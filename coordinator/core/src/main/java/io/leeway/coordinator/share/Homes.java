@@ -194,6 +194,10 @@ final class Homes {
     return (BitSet) numbers.clone();
   }
 
+  boolean includes(LiveQuery query) {
+    return atHome.get(query.number());
+  }
+
   boolean includes(LiveTerm term) {
     return term.isReadByAnyOf(atHome);
   }

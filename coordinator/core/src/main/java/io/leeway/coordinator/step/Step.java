@@ -27,6 +27,7 @@ public record Step(List<Group> groups, Value unlisted) {
    * @param reported holds that value, if it has one
    * @param tolerated whether the step's own query tolerated the missing members. A reader may be
    *     stricter
+   * @param isNaN whether it is known to be no number, as 0/0 is
    */
   public record Value(
       Truth exists,
@@ -35,11 +36,12 @@ public record Step(List<Group> groups, Value unlisted) {
       Range reported,
       int members,
       int missing,
-      boolean tolerated) {
+      boolean tolerated,
+      boolean isNaN) {
     public static final Value UNKNOWN =
-        new Value(Truth.UNKNOWN, Range.ALL, Truth.UNKNOWN, Range.ALL, 0, 0, false);
+        new Value(Truth.UNKNOWN, Range.ALL, Truth.UNKNOWN, Range.ALL, 0, 0, false, false);
     public static final Value ABSENT =
-        new Value(Truth.FALSE, Range.ALL, Truth.FALSE, Range.ALL, 0, 0, true);
+        new Value(Truth.FALSE, Range.ALL, Truth.FALSE, Range.ALL, 0, 0, true, false);
 
     private static final Comparator<Value> BEST_REPORTED_FIRST =
         Comparator.comparing((Value value) -> value.reportedExists == Truth.UNKNOWN)
@@ -65,7 +67,8 @@ public record Step(List<Group> groups, Value unlisted) {
           best.reported,
           best.members,
           best.missing,
-          best.tolerated);
+          best.tolerated,
+          best.isNaN);
     }
   }
 

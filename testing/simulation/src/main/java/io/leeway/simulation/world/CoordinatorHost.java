@@ -7,6 +7,8 @@ import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.keeper.Steps;
+import io.leeway.coordinator.thread.Mailbox;
 import io.leeway.coordinator.thread.Threads;
 import io.leeway.link.Link;
 import io.leeway.protocol.time.StateMachine;
@@ -18,13 +20,14 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a coordinator. It keeps nothing on disk, so every restart is one with an empty disk. */
+/** Runs a coordinator. It keeps only steps on its disk. */
 public final class CoordinatorHost extends Host {
   /** What a host runs in place of a coordinator. */
   public interface StandIn extends StateMachine, Link.Listener {}
 
   private final CoordinatorConfig config;
   private final Function<CoordinatorHost, AnswerListener> answerListenerOfEachLife;
+  private final SimulatedDisk disk;
   private @Nullable Coordinator coordinator;
   private @Nullable StandIn standIn;
   private List<SimulatedThread> evaluators = List.of();
@@ -35,12 +38,17 @@ public final class CoordinatorHost extends Host {
       Function<CoordinatorHost, AnswerListener> answerListenerOfEachLife) {
     super(world, config.id());
     this.config = config;
+    this.disk = new SimulatedDisk(world);
     this.answerListenerOfEachLife = answerListenerOfEachLife;
     world.network().listen(config.address(), this);
   }
 
   public CoordinatorConfig config() {
     return config;
+  }
+
+  public SimulatedDisk disk() {
+    return disk;
   }
 
   @Override
@@ -96,8 +104,15 @@ public final class CoordinatorHost extends Host {
             answerListenerOfEachLife.apply(this),
             FailureListener.RETHROW,
             processor(),
-            threadsOf(life));
+            threadsOf(life),
+            keeperHostOf(life));
     return coordinator;
+  }
+
+  private Steps.Host keeperHostOf(SimulatedProcess life) {
+    Pipe pipe = new Pipe(world, () -> SimulatedThread.HANDOVER);
+    Mailbox keeper = event -> pipe.send(() -> life.handle(event));
+    return new Steps.Host(keeper, disk.open(life, keeper));
   }
 
   /** Its evaluators answer all the queries of series, however few there are. */

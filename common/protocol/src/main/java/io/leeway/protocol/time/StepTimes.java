@@ -1,0 +1,23 @@
+package io.leeway.protocol.time;
+
+/** The waits of keeping steps. A wrong one costs only a window's being unknown for a while. */
+public final class StepTimes {
+  /** Windows are folded this often, so a step that comes by its beat's deadline is in the next. */
+  public static final long TICK_US = 250_000;
+
+  /** A step that has not come this long after its time is asked for. */
+  public static final long OVERDUE_US = 1_000_000;
+
+  /** Windows are folded for instants this far ahead, in case the next tick is late. */
+  public static final long FOLDED_AHEAD_US = 2_000_000;
+
+  /** A peer's reply may wait for its disk, which gives up sooner than this. */
+  public static final long REPLY_US = 10_000_000;
+
+  /** Steps that some keeper could not tell of are looked for again this often. */
+  public static final long RETRY_US = 5_000_000;
+
+  public static final long DAY_US = 86_400_000_000L;
+
+  private StepTimes() {}
+}

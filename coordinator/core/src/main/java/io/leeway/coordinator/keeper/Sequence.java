@@ -1,0 +1,291 @@
+package io.leeway.coordinator.keeper;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.leeway.coordinator.step.Folded;
+import io.leeway.coordinator.step.Folder;
+import io.leeway.coordinator.step.StepKey;
+import io.leeway.coordinator.step.Window;
+import io.leeway.coordinator.step.Window.Span;
+import io.leeway.protocol.time.StepTimes;
+import io.leeway.protocol.time.Timetable;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps of one key, as far back as its windows reach. A window is folded from the whole blocks
+ * that it covers, and from the steps of the open blocks at its two ends.
+ */
+final class Sequence {
+  /** A block is opened this many steps before a window's end comes to it. */
+  private static final int READ_AHEAD = 16;
+
+  private static final int ID_BYTES = 12;
+
+  final StepKey key;
+  final String id;
+  private final StepCodec codec = new StepCodec();
+
+  private final NavigableMap<Long, Block> blocks = new TreeMap<>();
+  private final Map<Window<?>, Map<Span, Folded<?>>> folded = new HashMap<>();
+  private List<Window<?>> windows = List.of();
+  private Set<Folder<?>> folders = Set.of();
+  private long reachUs;
+  private long firstDue;
+
+  /** Blocks from before the steps began are looked for, back to this one, while they have any. */
+  private long firstSought = Long.MAX_VALUE;
+
+  /**
+   * The numbers of the steps that windows may now be asked for, and of the first that is not late.
+   */
+  private long firstNeeded;
+
+  private long overdueUntil;
+
+  /** All the steps before this number are held, or have been looked for everywhere. */
+  private long settledUntil = Long.MIN_VALUE;
+
+  /** Answers may now be for the instants between these. */
+  private long answeredFromUs;
+
+  private long answeredUntilUs;
+  private boolean isReviewDue;
+  private int stepBytes = 1_000;
+
+  Sequence(StepKey key, long cluster) {
+    this.key = key;
+    this.id = hashOf(cluster + "/" + key.stepUs() + "/" + key.name());
+  }
+
+  /** Sets its windows, and the time of the first step that must exist. */
+  void set(List<Window<?>> present, long firstDueUs) {
+    if (!present.equals(windows) || firstDue != key.firstFrom(firstDueUs)) {
+      windows = present;
+      Set<Folder<?>> all = new HashSet<>();
+      present.forEach(window -> all.add(window.folder()));
+      folders = all;
+      reachUs = present.stream().mapToLong(one -> one.lengthUs() + one.offsetUs()).max().orElse(0);
+      firstDue = key.firstFrom(firstDueUs);
+      firstSought = Math.min(firstSought, startOf(firstDue) - Block.SIZE);
+      folded.keySet().retainAll(present);
+      isReviewDue = true;
+    }
+  }
+
+  long firstDue() {
+    return firstDue;
+  }
+
+  long overdueUntil() {
+    return overdueUntil;
+  }
+
+  boolean isBrief() {
+    return reachUs <= StepDisk.BRIEF_DAYS * StepTimes.DAY_US;
+  }
+
+  /** Returns the size of the last step that it took in, by which work is paced. */
+  int stepBytes() {
+    return stepBytes;
+  }
+
+  Collection<Block> blocks() {
+    return blocks.values();
+  }
+
+  Block blockOf(long number) {
+    return blocks.computeIfAbsent(startOf(number), first -> new Block(this, first));
+  }
+
+  /** Drops all its blocks, so that none is checked. */
+  void end() {
+    blocks.clear();
+  }
+
+  boolean has(Block block) {
+    return block.equals(blocks.get(block.first));
+  }
+
+  /** Merges in a record, and returns its block if that was news, or else null. */
+  @Nullable Block put(StepRecord record) {
+    long number = key.firstFrom(record.timeUs());
+    Block block = blockOf(number);
+    stepBytes = record.body().length == 0 ? stepBytes : record.body().length;
+    if (!block.put(block.placeOf(number), codec.decode(record.body()))) {
+      return null;
+    }
+    forgetFolds(number, number + 1);
+    return block;
+  }
+
+  void onRead(Block block, List<StepRecord> records) {
+    for (StepRecord record : records) {
+      stepBytes = record.body().length == 0 ? stepBytes : record.body().length;
+      block.put(block.placeOf(key.firstFrom(record.timeUs())), codec.decode(record.body()));
+    }
+    block.onRead();
+    forgetFolds(block.first, block.first + Block.SIZE);
+  }
+
+  /** Moves on to the present, and shows the blocks that must be read, checked or closed. */
+  void advance(long nowUs, Timetable timetable, Consumer<Block> needsWork) {
+    answeredFromUs = nowUs - timetable.answerLifetimeUs();
+    answeredUntilUs = nowUs + StepTimes.FOLDED_AHEAD_US;
+    firstNeeded = key.firstFrom(answeredFromUs - reachUs);
+    long overdue = key.firstFrom(nowUs - StepTimes.OVERDUE_US);
+    if (overdue == overdueUntil && !isReviewDue) {
+      return;
+    }
+    overdueUntil = overdue;
+    isReviewDue = false;
+    blocks.headMap(startOf(firstNeeded)).clear();
+    blocks.tailMap(overdue + 2 * Block.SIZE).clear();
+    long oldest = Math.max(firstSought, startOf(firstNeeded));
+    for (long first = startOf(overdue + READ_AHEAD); first >= oldest; first -= Block.SIZE) {
+      if (needsWork(blockOf(first))) {
+        needsWork.accept(blockOf(first));
+      }
+    }
+  }
+
+  /** Returns whether new steps still go to a block, so that it is open and has no folds. */
+  boolean isNewest(Block block) {
+    return block.first + Block.SIZE > overdueUntil;
+  }
+
+  /** Folds a block that has been checked, and closes it unless a window is about to end in it. */
+  void onChecked(Block block) {
+    block.refold(isNewest(block) ? Set.of() : folders);
+    forgetFolds(block.first - Block.SIZE, block.first + Block.SIZE);
+    if (block.first == firstSought && block.hasHadAny()) {
+      firstSought -= Block.SIZE;
+      isReviewDue = true;
+    }
+    maybeClose(block);
+  }
+
+  void maybeClose(Block block) {
+    if (!mustBeOpen(block)) {
+      block.close();
+    }
+  }
+
+  /** Returns the time of the first step from an instant on that is neither held nor checked. */
+  long unsettledFrom(long instantUs) {
+    long from = Math.max(key.firstFrom(instantUs), Math.max(firstDue, firstNeeded));
+    settledUntil = Math.max(settledUntil, from);
+    for (Block block = blocks.get(startOf(settledUntil));
+        block != null && block.isSettled(block.placeOf(settledUntil));
+        block = blocks.get(startOf(settledUntil))) {
+      settledUntil++;
+    }
+    return settledUntil * key.stepUs();
+  }
+
+  /** Folds each window for the instants that may be answered, and returns whether any changed. */
+  boolean foldInto(Map<Window<?>, Map<Span, Folded<?>>> all) {
+    boolean isChanged = false;
+    for (Window<?> window : windows) {
+      Map<Span, Folded<?>> before = folded.getOrDefault(window, Map.of());
+      Map<Span, Folded<?>> now = new HashMap<>();
+      for (long atUs = answeredFromUs; atUs <= answeredUntilUs; atUs = window.nextChangeUs(atUs)) {
+        Span span = window.spanAt(atUs);
+        Folded<?> known = before.get(span);
+        now.put(span, known == null ? fold(window.folder(), span) : known);
+      }
+      if (!before.keySet().equals(now.keySet())) {
+        folded.put(window, now);
+        all.put(window, Map.copyOf(now));
+        isChanged = true;
+      }
+    }
+    return isChanged;
+  }
+
+  private boolean needsWork(Block block) {
+    if (mustBeOpen(block) ? !block.isRead() : block.isOpen()) {
+      return true;
+    } else if (!isNewest(block)) {
+      return block.checked() < Block.SIZE || !block.hasFolds(folders);
+    }
+    for (int place = 0; place < block.placeOf(overdueUntil); place++) {
+      if (!block.isSettled(place)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mustBeOpen(Block block) {
+    for (Window<?> window : windows) {
+      Span oldest = window.spanAt(answeredFromUs);
+      Span newest = window.spanAt(answeredUntilUs);
+      if (overlaps(block, oldest.from(), newest.from() + READ_AHEAD)
+          || overlaps(block, oldest.until() - 1, newest.until() + READ_AHEAD)) {
+        return true;
+      }
+    }
+    return isNewest(block) && block.first <= overdueUntil + READ_AHEAD;
+  }
+
+  private static boolean overlaps(Block block, long from, long until) {
+    return block.first < until && from < block.first + Block.SIZE;
+  }
+
+  private void forgetFolds(long from, long until) {
+    for (Map<Span, Folded<?>> spans : folded.values()) {
+      spans.keySet().removeIf(span -> span.from() < until && from < span.until());
+    }
+  }
+
+  private <F> Folded<F> fold(Folder<F> folder, Span span) {
+    long from = Math.min(span.until(), Math.max(span.from(), firstSought));
+    int unsought = (int) (from - span.from());
+    // While the oldest block may turn out to have steps, so may those before it.
+    boolean isSought = unsought == 0 || blockOf(firstSought).checked() > 0;
+    List<F> runs = new ArrayList<>();
+    int steps = 0;
+    int gaps = 0;
+    int lost = 0;
+    int unloaded = isSought ? 0 : unsought;
+    int early = unsought - unloaded;
+    for (; from < span.until(); from = startOf(from) + Block.SIZE) {
+      Block block = blockOf(from);
+      Folded<F> run = block.fold(folder, block.placeOf(from), block.placeOf(span.until()));
+      runs.add(run.value());
+      steps += run.steps();
+      gaps += run.gaps();
+      lost += run.lost();
+      unloaded += run.unloaded();
+      early += run.early();
+    }
+    return new Folded<>(folder.combine(runs), steps, gaps, lost, unloaded, early);
+  }
+
+  private static long startOf(long number) {
+    return number - Math.floorMod(number, Block.SIZE);
+  }
+
+  private static String hashOf(String text) {
+    try {
+      byte[] hash = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
+      return Base64.getEncoder().encodeToString(Arrays.copyOf(hash, ID_BYTES));
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+}
