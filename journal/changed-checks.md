@@ -496,3 +496,13 @@ A second reader's verdict is below. [The entry](many-silent-servers.md) tells of
 | leases and cleared marks, dated by when a coordinator first read them (47a7c0506) | **Looser** for as long as no coordinator has read the commit, and accepted. Nobody can have been told of the change by then, which is how changes of queries are now dated too. |
 | `GaugesAsSeries`, on `by (id)` (6bb81fe9e) | Sound. It follows the manual's meaning of `id` for a metric that is not declared. |
 | `ClaimedMembers`, on twins in two zones (345daf244) | Accepted. It takes from the answering coordinator's roster only which of two twins bears the plain name. |
+
+## From the mends of bugs 3300 and 2030
+
+These tests required the wrong answer itself, in a scene whose evidence is that of the bug. Each now requires that the answer is unknown.
+
+| check | change |
+| --- | --- |
+| `UnreadInputsTest.aCopyIsMissedOnceAnotherServerShowsWhatItsJobGives` | It required a bounded sum without a copy of Redis whose job was `varnish`. |
+| `UnreadInputsTest.anUnreadInputOfAnotherJobOnAnotherServerCostsNothing` (3100), and the same scene in `testing/prometheus/inputs.py` | It required a bounded sum because a job was called `node`. It now requires that once some server has read that job, and that the server is missing until then. |
+| two rows of `NeighbouringInputsTest` | They required a sum beside unread jobs called `varnish` and `prod-shop-exporter`. |

@@ -16,6 +16,8 @@ These were weighed by argument, and only the last was built.
 
 ## Where no server has read the job
 
+The choice below has been replaced: names now only add doubt, as [bug 3300](bugs/bug-3300-copy-under-another-job-is-left-out.md) tells.
+
 | option | why not, or why |
 | --- | --- |
 | Give way, as before. | A sum is silently short. |

@@ -1,6 +1,6 @@
 # Bug 3300: a copy of an exporter that has never answered is left out of a bounded sum
 
-**Partly open.** A copy is still left out if the jobs' names mislead, as with `queue` beside `redis`, or if its job gives other metrics elsewhere.
+Mended, but for [one assumption](../../docs/guarantees.md#what-no-design-can-see): a job whose every read exporter is of one kind has no exporter of another.
 
 Found on real processes, in a trial of [one input's trouble](../one-input-and-its-limits.md).
 
@@ -18,7 +18,16 @@ Found on real processes, in a trial of [one input's trouble](../one-input-and-it
 
 **The third form** is mended by [what the job gives on other servers](../unread-inputs.md), and failing that by the jobs' names.
 
-**What is left** was for a while listed among the things that no design can see. That was wrong: an agent could say "unknown". With real processes, `sum(redis_clients)` was bounded beside an unread `queue`.
-To put every such job in doubt would take a server out of all its sums while any service that is configured on it has yet to be deployed, so it is not done. `UnreadInputsTest.aCopyWhoseJobIsNamedAfterItsRoleIsNotLeftOut` is expected to fail.
+**The names of jobs** then left three ways to a short sum: `queue` beside `redis`, a job that is named after another well-known exporter, and a job that gives other metrics elsewhere.
+All had one cause, that a guess could show a metric to be another input's. Now a name can only add doubt, and the lists of well-known exporters are deleted.
 
-**Tests.** `DaemonTest.anExporterThatDoesNotComeBackFromARebootStillClaimsWhatItGave` and `NeighbouringInputsTest.aSelectorThatNamesBothJobsNeedsBothInputs`. The third form has `aCopyUnderAnotherJobThatHasNeverAnsweredIsNotLeftOut` and `UnreadInputsTest`.
+A job that has been read elsewhere counts as another kind only by a metric that all its read pages have, and no page with the sought metric has. So a job of mixed exporters shows nothing.
+Nor does a Redis primary under `queue` show that a replica under `queue` lacks `redis_replica_lag`, as it did.
+
+**Cost.** An exporter that is configured, lists no `metrics`, and has been read nowhere in the fleet takes its server out of aggregates. That was already so unless the names happened to suit.
+The first form of [3100](bug-3100-unread-input-on-a-server-without-the-metric.md), whose exporter has a page, is not affected.
+
+**Why the assumption stays.** Let `queue` be RabbitMQ on every server that has read it. On one more server it has never answered, and is RabbitMQ in one run and Redis in another. Every process gets the same bytes in both.
+An answer that is right in the second run must miss that server from every metric that anybody gives, and so must it in the first, which is bug 3100 for every exporter that is down at its agent's first start.
+
+**Tests.** `DaemonTest.anExporterThatDoesNotComeBackFromARebootStillClaimsWhatItGave` and `NeighbouringInputsTest.aSelectorThatNamesBothJobsNeedsBothInputs`. The third form has `aCopyUnderAnotherJobThatHasNeverAnsweredIsNotLeftOut` and `UnreadInputsTest`, which also has the three ways above.

@@ -8,6 +8,7 @@ import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.MetricNames;
+import io.leeway.agent.series.Scrape;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.simulation.world.SourceHost;
@@ -15,7 +16,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a job gives on other servers says whether an exporter that never answered has a metric. */
 class UnreadInputsTest {
@@ -27,6 +27,10 @@ class UnreadInputsTest {
     addUnreadInput(fleet.addServer("db", "a"), "node");
     fleet.put("q", "sum(sessions) within 1%");
     fleet.runBeats(6);
+    assertThat(fleet.latest("q").missingSources()).containsExactly("db");
+
+    fleet.show(fleet.addServer("web", "b"), "node_load1", "job", Map.of("node", 1.0));
+    fleet.runBeats(20);
 
     assertThat(fleet.latest("q").status()).isEqualTo(Status.BOUNDED);
   }
@@ -44,7 +48,6 @@ class UnreadInputsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3300: the first copy's job is named after the metric, and this one's is not")
   void aCopyWhoseJobIsNamedAfterItsRoleIsNotLeftOut() {
     SourceHost both = fleet.addServer("both", "a");
     fleet.show(both, "redis_clients", "job", Map.of("redis", 10.0));
@@ -56,13 +59,13 @@ class UnreadInputsTest {
   }
 
   @Test
-  void aCopyIsMissedOnceAnotherServerShowsWhatItsJobGives() {
+  void aCopyIsMissedBeforeAndAfterAnotherServerShowsWhatItsJobGives() {
     SourceHost both = fleet.addServer("both", "a");
     fleet.show(both, "redis_clients", "job", Map.of("redis", 10.0));
     addUnreadInput(both, "varnish");
     fleet.put("q", "sum(redis_clients) within 1%");
     fleet.runBeats(4);
-    assertThat(fleet.latest("q").status()).isEqualTo(Status.BOUNDED);
+    assertThat(fleet.latest("q").missingSources()).containsExactly("both");
 
     fleet.show(fleet.addServer("far", "b"), "redis_clients", "job", Map.of("varnish", 90.0));
     fleet.runBeats(50);
@@ -86,6 +89,39 @@ class UnreadInputsTest {
 
     assertThat(fleet.latest("q").status()).isEqualTo(Status.BOUNDED);
     assertThat(requireNonNull(fleet.latest("q").range()).hi()).isBetween(10.0, 10.1);
+  }
+
+  @Test
+  void aJobThatGivesOnlySomeOfAnExportersMetricsElsewhereMayGiveTheOthersHere() {
+    SourceHost both = fleet.addServer("both", "a");
+    fleet.show(both, pageOf("cache", "redis_clients", "redis_replica_lag"));
+    addUnreadInput(both, "queue");
+    fleet.show(fleet.addServer("primary", "b"), pageOf("queue", "redis_clients"));
+    fleet.put("q", "sum(redis_replica_lag) within 1%");
+    fleet.runBeats(30);
+
+    assertThat(fleet.latest("q").missingSources()).containsExactly("both");
+  }
+
+  @Test
+  void aJobOfSeveralKindsOfExporterMayBeOfAnyKind() {
+    SourceHost both = fleet.addServer("both", "a");
+    fleet.show(both, pageOf("redis", "redis_clients"));
+    addUnreadInput(both, "queue");
+    fleet.show(fleet.addServer("one", "b"), pageOf("queue", "rabbitmq_messages", "go_threads"));
+    fleet.show(fleet.addServer("two", "b"), pageOf("queue", "kafka_brokers"));
+    fleet.put("q", "sum(redis_clients) within 1%");
+    fleet.runBeats(30);
+
+    assertThat(fleet.latest("q").missingSources()).containsExactly("both");
+  }
+
+  private static Scrape pageOf(String job, String... metrics) {
+    Scrape.Builder page = new Scrape.Builder(name -> true);
+    for (String metric : metrics) {
+      page.add(metric, Labels.of("job", job), 1);
+    }
+    return page.build();
   }
 
   /** Does what a daemon does for an exporter that has never answered. */
