@@ -178,7 +178,7 @@ final class LastValues {
     /** Notes that a source was asked, and sent no report. */
     void keepAbsence(int position, long instantUs) {
       keepNothing(position, instantUs, /* hasNoSeries= */ false);
-      teller.onAbsent(position, sources[position].id, instantUs);
+      teller.onAbsent(position, sources[position].id);
     }
 
     /**

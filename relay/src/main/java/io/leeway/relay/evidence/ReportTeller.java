@@ -49,7 +49,6 @@ final class ReportTeller {
     /** Whether it sent no report. The owner is told so even if none of its values is known. */
     boolean isAbsent;
 
-    long silentSinceUs = LastReport.NOT_SILENT;
 
     @Nullable LastReport told;
 
@@ -99,11 +98,10 @@ final class ReportTeller {
     }
   }
 
-  void onAbsent(int position, String id, long instantUs) {
+  void onAbsent(int position, String id) {
     Missing source = at(position, id);
-    if (source.silentSinceUs == LastReport.NOT_SILENT) {
+    if (!source.isAbsent) {
       source.isAbsent = true;
-      source.silentSinceUs = instantUs;
       changed.set(position);
     }
   }
@@ -112,7 +110,6 @@ final class ReportTeller {
     Missing source = position < sources.length ? sources[position] : null;
     if (source != null && source.isAbsent) {
       source.isAbsent = false;
-      source.silentSinceUs = LastReport.NOT_SILENT;
       changed.set(position);
     }
   }
@@ -176,7 +173,6 @@ final class ReportTeller {
     }
     Missing source = at(position, report.server());
     source.isAbsent = true;
-    source.silentSinceUs = Math.min(source.silentSinceUs, report.silentSinceUs());
     noteTold(source, report);
     changed.set(position);
   }
@@ -209,7 +205,6 @@ final class ReportTeller {
   private @Nullable LastReport nextReport(int position, long room, long nowUs) {
     Missing source = requireNonNull(sources[position]);
     SortedMap<Long, LastValue> values = new TreeMap<>();
-    long sinceUs = Math.max(source.silentSinceUs, withheldUntilUs);
     boolean isNewcomer = source.lacked.values().stream().allMatch(LastValue::isNothing);
     TokenBucket budget = budget(isNewcomer, nowUs);
     boolean hasItsTurn = source.lacked.isEmpty() || budget.tryTake(0, nowUs);
@@ -217,14 +212,14 @@ final class ReportTeller {
     if (hasItsTurn) {
       source.lacked.forEach((question, last) -> add(position, question, last, values));
     } else if (!isNewcomer) {
-      return LastReport.pending(source.id, sinceUs);
+      return LastReport.pending(source.id);
     }
-    LastReport report = LastReport.of(source.id, sinceUs, values);
+    LastReport report = LastReport.of(source.id, values);
     if (!values.isEmpty() && !report.equals(source.told)) {
       budget.take(report.weight(), nowUs);
       if (toldWeight - weightOf(source.told) + report.weight() > room) {
         values.clear();
-        report = LastReport.of(source.id, sinceUs, values);
+        report = LastReport.of(source.id, values);
       }
     }
     return values.isEmpty() && !source.isAbsent ? null : report;

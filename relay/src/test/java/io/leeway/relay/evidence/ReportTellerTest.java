@@ -104,7 +104,7 @@ class ReportTellerTest {
 
   private void lose(int position) {
     teller.onLack(position, "s" + position, QUESTION, ReportTeller.UNREAD);
-    teller.onAbsent(position, "s" + position, 0);
+    teller.onAbsent(position, "s" + position);
   }
 
   /** Returns how many bytes the changes took. */

@@ -23,11 +23,7 @@ public final class LastReport {
 
   private static final int INDEX_BYTES = 12;
 
-  /** The {@link #silentSinceUs} of a server that is heard. */
-  public static final long NOT_SILENT = Long.MAX_VALUE;
-
   private final String server;
-  private final long silentSinceUs;
   private final boolean isPending;
   private final Bytes encoded;
 
@@ -37,35 +33,29 @@ public final class LastReport {
 
   private LastReport(
       String server,
-      long silentSinceUs,
       boolean isPending,
       Bytes encoded,
       long[] questions,
       int[] offsets) {
     this.server = server;
-    this.silentSinceUs = silentSinceUs;
     this.isPending = isPending;
     this.encoded = encoded;
     this.questions = questions;
     this.offsets = offsets;
   }
 
-  public static LastReport of(String server, SortedMap<Long, LastValue> values) {
-    return of(server, NOT_SILENT, values);
-  }
-
   public static LastReport of(
-      String server, long silentSinceUs, SortedMap<Long, LastValue> values) {
-    return of(server, silentSinceUs, /* isPending= */ false, values);
+      String server, SortedMap<Long, LastValue> values) {
+    return of(server, /* isPending= */ false, values);
   }
 
   /** Returns a report which says only that the server's values are waiting for their turn. */
-  public static LastReport pending(String server, long silentSinceUs) {
-    return of(server, silentSinceUs, /* isPending= */ true, Collections.emptySortedMap());
+  public static LastReport pending(String server) {
+    return of(server, /* isPending= */ true, Collections.emptySortedMap());
   }
 
   private static LastReport of(
-      String server, long silentSinceUs, boolean isPending, SortedMap<Long, LastValue> values) {
+      String server, boolean isPending, SortedMap<Long, LastValue> values) {
     long[] questions = values.keySet().stream().mapToLong(Long::longValue).toArray();
     int[] offsets = new int[questions.length];
     WireWriter out = new WireWriter().unsigned(questions.length);
@@ -78,16 +68,11 @@ public final class LastReport {
       out.bytes(one.toBytes());
     }
     return new LastReport(
-        server, silentSinceUs, isPending, Bytes.of(out.toBytes()), questions, offsets);
+        server, isPending, Bytes.of(out.toBytes()), questions, offsets);
   }
 
   public String server() {
     return server;
-  }
-
-  /** Returns an instant since which no relay has had a report from the server. */
-  public long silentSinceUs() {
-    return silentSinceUs;
   }
 
   public boolean isPending() {
@@ -128,7 +113,6 @@ public final class LastReport {
     return this == other
         || (other instanceof LastReport that
             && server.equals(that.server)
-            && silentSinceUs == that.silentSinceUs
             && isPending == that.isPending
             && encoded.equals(that.encoded));
   }
@@ -144,12 +128,11 @@ public final class LastReport {
   }
 
   void write(WireWriter out) {
-    encoded.write(out.text(server).fixed64(silentSinceUs).flag(isPending));
+    encoded.write(out.text(server).flag(isPending));
   }
 
   static LastReport read(WireReader in) {
     String server = in.text();
-    long silentSinceUs = in.fixed64();
     boolean isPending = in.flag();
     Bytes encoded = Bytes.read(in);
     return encoded.decode(
@@ -164,7 +147,7 @@ public final class LastReport {
             int length = values.length();
             values.moveTo(values.position() + length);
           }
-          return new LastReport(server, silentSinceUs, isPending, encoded, questions, offsets);
+          return new LastReport(server, isPending, encoded, questions, offsets);
         });
   }
 

@@ -107,6 +107,18 @@ public final class SoughtSeries {
         : parts.stream().anyMatch(SoughtSeries::hasTests);
   }
 
+  /** Returns the labels of which a selector names the values that it wants. */
+  public List<String> pickedLabels() {
+    return selector == null
+        ? parts.stream().flatMap(part -> part.pickedLabels().stream()).distinct().toList()
+        : selector.tests().stream().filter(SoughtSeries::picks).map(LabelMatcher::label).toList();
+  }
+
+  /** Returns whether a profile may have the series, and does not list one of some labels. */
+  public boolean mayHaveAnyValueIn(Profile profile, List<String> labels) {
+    return labels.stream().anyMatch(label -> valuesIn(profile, label) == null);
+  }
+
   /** Returns whether a selector tests a label of series whose values a profile lists. */
   boolean testsValuesOf(Profile profile) {
     if (selector == null) {
@@ -231,8 +243,11 @@ public final class SoughtSeries {
     return !job.labels().getOrDefault(Job.LABEL, "").isEmpty()
         && selector.matchers().stream()
             .filter(test -> test.label().equals(Job.LABEL))
-            .map(LabelMatcher::kind)
-            .anyMatch(kind -> kind == LabelMatcher.Kind.EQUAL || kind == LabelMatcher.Kind.MATCHES);
+            .anyMatch(SoughtSeries::picks);
+  }
+
+  private static boolean picks(LabelMatcher test) {
+    return test.kind() == LabelMatcher.Kind.EQUAL || test.kind() == LabelMatcher.Kind.MATCHES;
   }
 
   /** A label that a job does not fix may have any value in its series, and so may pass. */

@@ -22,12 +22,8 @@ public final class LastReported {
     @Nullable LastValue valueOf(Zone zone, String server);
   }
 
-  /**
-   * Some servers of one zone, by their positions in the roster of the instant.
-   *
-   * @param lostUntilUs they may have given values until then, which nobody has kept
-   */
-  public record InZone(int zone, Positions sources, long lostUntilUs) {}
+  /** Some servers of one zone, by their positions in the roster of the instant. */
+  public record InZone(int zone, Positions sources) {}
 
   /** The parts of a result, which are described by its methods of the same names. */
   public record Total(KeyedSummary values, int pending, List<InZone> withoutReport) {}

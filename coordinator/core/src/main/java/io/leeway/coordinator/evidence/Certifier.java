@@ -558,7 +558,6 @@ public final class Certifier {
               + guests.count();
       return evaluate(
           asked,
-          standing.sinceUs(),
           group,
           terms,
           () -> ownSilence(asked, group, terms, answeredBy),
@@ -595,7 +594,6 @@ public final class Certifier {
       }
       return evaluate(
           query,
-          standing.sinceUs(),
           group,
           terms,
           () -> ownSilence(query, group, terms, answeredBy),
@@ -638,12 +636,11 @@ public final class Certifier {
                 List::of,
                 overlaps.witnessesOf(group, lendersTo(group), answeredBy));
           };
-      return evaluate(asked, standing.sinceUs(), group, terms, silence, members, agree, meter);
+      return evaluate(asked, group, terms, silence, members, agree, meter);
     }
 
     private Evaluation evaluate(
         Query asked,
-        long putUs,
         Group group,
         List<TermResult> terms,
         Supplier<Silence> silence,
@@ -675,7 +672,6 @@ public final class Certifier {
       ToleranceRule rule =
           new ToleranceRule(
               asked,
-              putUs,
               terms,
               index -> holdersOf(group, expression, index),
               view.catalog().settings().passingLabels(),

@@ -39,8 +39,7 @@ record GroupHolders(SoughtSeries sought, MemberSet members, Holdings holdings) {
     for (InZone some : servers) {
       Zone zone = members.roster().zone(some.zone());
       if (zone != null) {
-        for (int position :
-            some.sources().within(holdings.of(sought, zone).holders()).stream().toArray()) {
+        for (int position : holdersAmong(some, zone)) {
           Member member = zone.member(position);
           labels.removeIf(member.labels()::containsKey);
           profiles.addAll(holdings.profilesOf(zone, member));
@@ -55,6 +54,30 @@ record GroupHolders(SoughtSeries sought, MemberSet members, Holdings holdings) {
       listed.addAll(own == null ? List.of() : own);
     }
     return new Groups(labels, listed, isOpen);
+  }
+
+  /** Counts the holders among some servers that do not list the values of one of some labels. */
+  int countUnlisting(List<InZone> servers, List<String> labels) {
+    int count = 0;
+    for (InZone some : servers) {
+      Zone zone = members.roster().zone(some.zone());
+      if (zone != null) {
+        for (int position : holdersAmong(some, zone)) {
+          Member member = zone.member(position);
+          List<String> ofSeries = new ArrayList<>(labels);
+          ofSeries.removeIf(member.labels()::containsKey);
+          if (holdings.profilesOf(zone, member).stream()
+              .anyMatch(profile -> sought.mayHaveAnyValueIn(profile, ofSeries))) {
+            count++;
+          }
+        }
+      }
+    }
+    return count;
+  }
+
+  private int[] holdersAmong(InZone some, Zone zone) {
+    return some.sources().within(holdings.of(sought, zone).holders()).stream().toArray();
   }
 
   boolean includeAnyOf(List<InZone> servers) {

@@ -24,7 +24,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The last reports that go with one instant's partials, as each term reads them. */
@@ -179,9 +178,7 @@ final class KnownReports {
     private int servers;
     private int pending;
 
-    /** By {@link InZone#lostUntilUs}. */
-    private final Map<Long, BitSet> withoutReport = new TreeMap<>();
-
+    private final BitSet withoutReport = new BitSet();
     private int zoneNumber;
 
     Reader(ResolvedTerm term) {
@@ -214,25 +211,11 @@ final class KnownReports {
 
     Sum sum() {
       KeyedSummary values = servers == 0 ? KeyedSummary.EMPTY : ofServers.uncut();
-      List<InZone> unreported = new ArrayList<>(0);
-      withoutReport.forEach(
-          (untilUs, some) -> unreported.add(new InZone(zoneNumber, Positions.of(some), untilUs)));
+      List<InZone> unreported =
+          withoutReport.isEmpty()
+              ? List.of()
+              : List.of(new InZone(zoneNumber, Positions.of(withoutReport)));
       return new Sum(values, servers, ofZone, pending, unreported);
-    }
-
-    private BitSet lostUntil(long instantUs) {
-      return withoutReport.computeIfAbsent(instantUs, first -> new BitSet());
-    }
-
-    /** Only a silent server that may ever have given a value is taken to have lost one. */
-    private void addUnreported(int position, @Nullable LastReport report, long question) {
-      LastValue last = valueIn(report, question);
-      boolean hasLostNone =
-          report == null
-              || report.silentSinceUs() == LastReport.NOT_SILENT
-              || (last != null && last.isNothing());
-      lostUntil(hasLostNone ? Long.MIN_VALUE : requireNonNull(report).silentSinceUs())
-          .set(position);
     }
 
     /** A relay tells of every source that it has given up on, even if it has none of its values. */
@@ -248,7 +231,7 @@ final class KnownReports {
         if (report == null ? part.awaited() : report.isPending()) {
           pending++;
         } else if (!isNew && !add(member, last)) {
-          addUnreported(part.sources().get(place), report, question);
+          withoutReport.set(part.sources().get(place));
         }
       }
     }
@@ -263,8 +246,7 @@ final class KnownReports {
       LastTallies.Asked asked = LastTallies.Asked.of(term.subjectOf(zone, part.sources()));
       KeyedSummary tally = silent == null ? null : silent.tallies().values().get(asked);
       if (silent == null || tally == null || !term.accepts(tally, zone, part.sources())) {
-        part.sources()
-            .addTo(lostUntil(silent == null ? Long.MAX_VALUE : silent.tallies().silentAtUs()));
+        part.sources().addTo(withoutReport);
         return;
       }
       ofZone = tally;
@@ -278,8 +260,7 @@ final class KnownReports {
           lacked.clear(position);
         }
       }
-      lacked.stream()
-          .forEach(at -> addUnreported(at, silent.reports().of(zone.member(at).id()), question));
+      withoutReport.or(lacked);
     }
   }
 }

@@ -106,7 +106,7 @@ final class ReportPacer {
       }
       told.add(
           report.hasValues()
-              ? LastReport.pending(report.server(), report.silentSinceUs())
+              ? LastReport.pending(report.server())
               : report);
     }
     return new ReportChanges(

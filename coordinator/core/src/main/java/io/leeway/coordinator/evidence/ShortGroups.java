@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.Binary;
 import io.leeway.coordinator.answer.LastReported.InZone;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.formula.HistogramCells;
@@ -58,20 +60,14 @@ final class ShortGroups {
   /** The groups that are short by profiles, so that nothing says what value they have lost. */
   private final Set<SortedMap<String, String>> unvalued = new HashSet<>();
 
-  /** A server that went silent before this is not taken to have had any group that is unlisted. */
-  private final long countsFromUs;
-
   private boolean mayLackAnyGroup;
 
   ShortGroups(
       Query query,
-      long putUs,
       int index,
       TermResult result,
       List<String> passingLabels,
       int missingHolders) {
-    // To count the earlier ones would leave every new ranking unusable beside any dead server.
-    this.countsFromUs = query.alert() == null ? putUs : Long.MIN_VALUE;
     this.tolerance = query.tolerance();
     this.expression = query.expression();
     this.term = expression.terms().get(index);
@@ -103,6 +99,9 @@ final class ShortGroups {
     }
     if (missingHolders > 0 && !result.lastReported().withoutReport().isEmpty()) {
       findByProfiles(holders, labels());
+      if (mayLackAllOfAPick(holders)) {
+        found.add(Labels.NONE.toMap());
+      }
     }
     return found;
   }
@@ -129,6 +128,31 @@ final class ShortGroups {
     return any == null ? List.of() : List.copyOf(any.keySet());
   }
 
+  /**
+   * Returns whether the selector picks values that a server with no last report may have had, and
+   * that too few others have. No profile can count the holders of a value that none lists, so the
+   * servers that give the term a series are counted. A term that tests its samples has no such
+   * count, and goes by the holders alone, as it does with a last report.
+   */
+  private boolean mayLackAllOfAPick(GroupHolders holders) {
+    List<String> picked = new ArrayList<>(holders.sought().pickedLabels());
+    picked.removeIf(this::isLeftOut);
+    if (picked.isEmpty() || testsSamples(term.expression())) {
+      return false;
+    }
+    KeyedSummary held = result.summary().values();
+    KeyedSummary cells = term.isOfHistogram() ? HistogramCells.holdersOf(held) : held;
+    int left = IntStream.range(0, cells.size()).map(at -> serversWith(cells, at)).max().orElse(0);
+    return !held.hasRest()
+        && !spares(missingHolders, term.hasKeys() ? left : countOnlyGroup(held))
+        && !spares(holders.countUnlisting(result.lastReported().withoutReport(), picked), left);
+  }
+
+  private static boolean testsSamples(ServerExpression expression) {
+    return (expression instanceof Binary binary && binary.operator().isComparison())
+        || expression.operands().stream().anyMatch(ShortGroups::testsSamples);
+  }
+
   private void findByProfiles(GroupHolders holders, List<String> keys) {
     List<InZone> servers = result.lastReported().withoutReport();
     if (servers.isEmpty()) {
@@ -137,13 +161,7 @@ final class ShortGroups {
     List<String> kept = new ArrayList<>(keys);
     boolean isAnyReplaced = !kept.isEmpty() && kept.removeAll(expression.replacedLabels());
     GroupHolders.Groups groups = holders.groupsOf(servers, kept);
-    List<InZone> recent =
-        servers.stream().filter(some -> some.lostUntilUs() >= countsFromUs).toList();
-    mayLackAnyGroup =
-        (groups.isOpen()
-                && (recent.size() == servers.size()
-                    || holders.groupsOf(recent, groups.labels()).isOpen()))
-            || (isAnyReplaced && holders.includeAnyOf(recent));
+    mayLackAnyGroup = groups.isOpen() || (isAnyReplaced && holders.includeAnyOf(servers));
     List<String> labels = groups.labels();
     if (labels.equals(term.keys()) && !term.isOfHistogram() && term.namesKeysApart()) {
       // Most groups have so many servers left that no profile of theirs need be read.

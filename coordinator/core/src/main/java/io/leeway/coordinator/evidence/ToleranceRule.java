@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ToleranceRule {
   private final Query query;
-  private final long putUs;
   private final Expression expression;
   private final Tolerance tolerance;
   private final List<TermResult> terms;
@@ -57,19 +56,16 @@ final class ToleranceRule {
   /**
    * Finds what lacks too many.
    *
-   * @param putUs when the query's expression was registered
    * @param holders gives the holders of the term with an index
    * @param isNew whether some servers may have yet to answer the query for the first time
    */
   ToleranceRule(
       Query query,
-      long putUs,
       List<TermResult> terms,
       IntFunction<HolderCount> holders,
       List<String> passingLabels,
       boolean isNew) {
     this.query = query;
-    this.putUs = putUs;
     this.expression = query.expression();
     this.tolerance = query.tolerance();
     this.terms = terms;
@@ -165,7 +161,7 @@ final class ToleranceRule {
       noteShortTerm(index, areWarmingUp);
       return;
     }
-    ShortGroups groups = new ShortGroups(query, putUs, index, term, passing, missing.all());
+    ShortGroups groups = new ShortGroups(query, index, term, passing, missing.all());
     Set<SortedMap<String, String>> found = groups.find(holders.byGroup());
     if (found.stream().anyMatch(Map::isEmpty)
         || !groups.unvalued().stream().allMatch(group -> standsAlone(group.keySet()))

@@ -77,7 +77,7 @@ class KnownReportsTest {
 
   @Test
   void aReportIsPendingWhileItIsPacedOrItsServerIsAwaited() {
-    tell(LastReport.pending("s0", 0), LastReport.of("s1", new TreeMap<>()));
+    tell(LastReport.pending("s0"), LastReport.of("s1", new TreeMap<>()));
 
     LastReported last = known(NOW_US).of(byApp, missing(Reason.SOURCE_SILENT, true, 0, 1, 2));
 

@@ -157,10 +157,28 @@ class LostReportsTest {
   }
 
   @Test
-  void aRankingThatIsPutAfterADeathStaysUsableThroughATakeover() {
+  void aRankingThatIsPutAfterADeathWaitsForTheRetirementThroughATakeover() {
     showCustomers();
     fleet.runBeats(10);
     db.kill();
+    fleet.runBeats(4);
+    fleet.put("top", "topk(1, " + BY_CUSTOMER + ") within 1 tolerate 3 missing");
+    fleet.runBeats(6);
+    assertThat(usableOf("top", 2)).containsOnly(false);
+
+    first.kill();
+    assertThat(usableOf("top", 12)).containsOnly(false);
+
+    fleet.submit(new Command.Retire(List.of("db")));
+    fleet.runBeats(6);
+    assertThat(usableOf("top", 2)).containsOnly(true);
+  }
+
+  @Test
+  void itIsUsableBesideADeadServerThatHasNoneOfItsSeries() {
+    showCustomers();
+    fleet.runBeats(10);
+    cache.kill();
     fleet.runBeats(4);
     fleet.put("top", "topk(1, " + BY_CUSTOMER + ") within 1 tolerate 3 missing");
     fleet.runBeats(6);

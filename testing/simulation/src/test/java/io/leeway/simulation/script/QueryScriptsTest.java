@@ -100,12 +100,25 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2030: a profile lists no label that has many values")
   void norIsItIfAnEarlierQueryHadFoundThatServerSilent() {
     run(
         "ranking after a known death",
         manyCustomersOnADeadServer().replace("beat 8", "query all sum(sent) within 1\nbeat 8")
             + "expect top: unusable");
+  }
+
+  @Test
+  void anAlertOnOneOfManyCustomersIsNotClearWithoutAServerThatMayHaveHadIt() {
+    run(
+        "one of many groups",
+        manyCustomersOnADeadServer()
+            + """
+            query lost sum(sent{customer="c3"}) > 50 tolerate 1 missing allow no series
+            query kept sum(sent{customer="big"}) < 50 tolerate 1 missing
+            beat 14
+            expect lost: unknown
+            expect kept: clear
+            """);
   }
 
   private static String manyCustomersOnADeadServer() {
