@@ -1,6 +1,6 @@
 # Bug 1617: an outlier is forgotten if every coordinator dies before its mark is committed
 
-**Partly open.** A dead server that was last heard outside its declared range is assumed inside it, if its relay is replaced and every coordinator dies before the catalog has recorded that. Declare ranges that values cannot leave.
+Mended by [the coordinators' disks](#the-mend), which the last row of the table below proposed. What comes before that tells of the earlier attempts.
 
 It is what [bug 207](bug-207-forgotten-outliers.md) left.
 
@@ -14,7 +14,6 @@ A relay hands the outliers of series on to its next session, and tells of them w
 Another had a new coordinator take every server for an outlier that the first digest of its zone neither heard nor remembered. `OutlierTest` then failed, since a dead server lost both ends of its range in a restart of everything, and `anOutlierOutlastsItsRelaysToo` still did.
 
 **Tests.** `UncheckedRangeTest.anOutlierOutlastsAllThatKnewOfItWhileTheCatalogStalled`, `soDoesOneOfSeriesThatOnlyItsRelayRemembers` and `aSilentZoneKeepsItsRangesThroughARollingRestart`.
-`anOutlierOutlastsItsRelaysToo` is expected to fail.
 
 **Cost.** A zone that is silent through a restart of all coordinators at once, or through their upgrade, has open ranges until it is heard. Version 11 has one more frame.
 `OwnRanges` allows those open ends, in a silent zone that the answering coordinator has never counted. The audit's `the_missing_cost_their_own_range` allows them for a member of a zone that no answer has counted since all coordinators were killed.
@@ -40,3 +39,17 @@ The marked test needs an open end in that run, and `OwnRanges` forbids one in th
 | The relays of other zones hold the marks that the catalog lacks. | It would pass the marked test, which spares them. It would not survive a restart of everything, which is when all coordinators are most likely to die together. |
 | A relay writes its marks to a disk. | A relay has no state, and a partner or a new machine would not have the file. |
 | Each coordinator writes the marks that the catalog lacks to its `state_dir`, which now holds its history anyway. | It alone would survive a restart of everything, and could pass both checks. It was not tried. A coordinator could assume no range of a zone's dead servers until it had heard from a peer with such a disk, and a lost disk needs a rule too. |
+
+## The mend
+
+Every coordinator learns each zone's outliers from the partials, so each writes those that the catalog lacks to `outliers.json` (`UnrecordedOutliers`). An owner adds the marks that no partial shows, such as that of a series which has come back into its range.
+The file is empty nearly always, and is written on a thread of its own.
+
+The table feared a rule for waiting on peers' disks. None is needed, since a coordinator that has just started promises nothing until the catalog takes its writes. So it first gives the catalog its notes, by the command that restores a backup's marks, and only then checks its own health.
+Its evaluators and its peers read the marks from the log, as they do any others. No range is opened that was not really left, so `OwnRanges` is unchanged.
+
+An overlay of recalled marks in memory, with a frame to share it, was weighed first. It needed rules for when a mark leaves the overlay, in three kinds of replica.
+
+**What is assumed.** If every disk that had the mark is lost too, or every process dies in the milliseconds before a write ends, nothing differs from a death inside the range. A coordinator on a new machine knows no mark until one with its disk has started.
+
+**Tests.** `UncheckedRangeTest.anOutlierOutlastsItsRelaysToo` and the three after it, and `OutlierFileTest`. The two older tests now empty the disks, so they still try the earlier fix alone.

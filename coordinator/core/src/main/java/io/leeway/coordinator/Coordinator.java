@@ -1,5 +1,7 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.evidence.UnrecordedOutliers;
+import io.leeway.coordinator.evidence.OutlierDisk;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -151,6 +153,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final PeerFrameRouter peerFrames;
   private final CatalogChangeRouter catalogChanges;
   private final CoordinatorApi coordinatorApi;
+  private UnrecordedOutliers unrecordedOutliers;
   private long staffedBeatUs = Long.MIN_VALUE;
   private long maintainedBeatUs = Long.MIN_VALUE;
 
@@ -202,6 +205,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     peerLog.deliverTo(loader);
     this.recordedOutliers = new RecordedOutliers(config.id(), replica, clock.monotonicUs());
     this.outliers = new OutlierRegistry(recordedOutliers);
+    this.unrecordedOutliers = new UnrecordedOutliers(replica, outliers, OutlierDisk.NONE);
     peers.setListenerOfBroadcasts(evaluators::onBroadcast);
     this.lastReports = new LastReportStore(config.id(), peers::broadcast);
     this.health = new Health(config.id(), clock, replica, peers, peerLog, wallClock);
@@ -337,6 +341,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
             busyHeartbeats);
   }
 
+  /** Gives it a disk for the outliers that the catalog lacks, before it is first polled. */
+  public void keepOutliersOn(OutlierDisk disk) {
+    unrecordedOutliers = new UnrecordedOutliers(replica, outliers, disk);
+  }
+
   public CoordinatorApi coordinatorApi() {
     return coordinatorApi;
   }
@@ -404,7 +413,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     peers.onPoll(now.monotonicUs());
     peers.setHistory(replica.history());
     pollPeerLog(now);
-    long nextUs = Math.min(digestsDueUs, health.poll(now));
+    long nextUs =
+        Math.min(digestsDueUs, unrecordedOutliers.areRestored() ? health.poll(now) : Long.MAX_VALUE);
     shedding.poll(now, replica.catalog(), health.isLoaded());
     nextUs =
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));
@@ -423,6 +433,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     maybeDoMaintenance(now);
     failover.poll(now.monotonicUs());
     recordedOutliers.poll(now.monotonicUs());
+    unrecordedOutliers.poll();
     coordinatorApi.noteTrouble(now);
     decisions.noteQuorum(health);
     decisions.noteProblem(coordinatorApi.problem());

@@ -1,5 +1,7 @@
 package io.leeway.server;
 
+import org.jspecify.annotations.Nullable;
+import io.leeway.coordinator.evidence.OutlierDisk;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.catalog.zookeeper.ZooKeeperLog;
@@ -116,6 +118,7 @@ public final class CoordinatorHost implements AutoCloseable {
     closers.push(log::close);
     HostThreads threads = new HostThreads(runner, loops);
     closers.push(threads::close);
+    OutlierDisk outliers = openOutliers(options.stateDir());
     TcpLinks links =
         new TcpLinks(
             CoordinatorFrames.WIRE, loops, runner, meter.atCoordinator(), options.credentials());
@@ -142,6 +145,7 @@ public final class CoordinatorHost implements AutoCloseable {
                       Progress.IGNORED,
                       threads.forCoordinator(),
                       Steps.Host.inMemory());
+              made.keepOutliersOn(outliers);
               log.start(made.logListener());
               Witnesses witnesses = new Witnesses(made, runner, log, options.credentials());
               closers.push(witnesses::close);
@@ -170,6 +174,15 @@ public final class CoordinatorHost implements AutoCloseable {
             },
             runner);
     return identity;
+  }
+
+  private OutlierDisk openOutliers(@Nullable Path stateDir) {
+    if (stateDir == null) {
+      return OutlierDisk.NONE;
+    }
+    OutlierFile file = new OutlierFile(stateDir);
+    closers.push(file::close);
+    return file;
   }
 
   /** The coordinator stops first, since saving may take any time. */

@@ -180,7 +180,7 @@ public sealed interface FleetChange extends Command {
     }
   }
 
-  /** Brings back the marks of a backup. */
+  /** Brings back the marks of a backup, or of a coordinator's disk. */
   record RestoreOutliers(List<OutlierMarks.Saved> marks) implements FleetChange {
     static RestoreOutliers read(WireReader in) {
       return new RestoreOutliers(in.list(OutlierMarks.Saved::read));

@@ -52,6 +52,14 @@ public final class OutlierMarks {
     public int bitFor(int metric) {
       return metric * COUNT + ordinal();
     }
+
+    public static Mark ofBit(int bit) {
+      return values()[bit % COUNT];
+    }
+
+    public static int metricOf(int bit) {
+      return bit / COUNT;
+    }
   }
 
   /** Takes some marks from a source, and then gives it some. */
@@ -175,8 +183,8 @@ public final class OutlierMarks {
     SortedMap<String, List<Mark>> named = new TreeMap<>();
     for (int bit : marks.stream().toArray()) {
       named
-          .computeIfAbsent(metrics.get(bit / Mark.COUNT), first -> new ArrayList<>())
-          .add(Mark.values()[bit % Mark.COUNT]);
+          .computeIfAbsent(metrics.get(Mark.metricOf(bit)), first -> new ArrayList<>())
+          .add(Mark.ofBit(bit));
     }
     return named;
   }

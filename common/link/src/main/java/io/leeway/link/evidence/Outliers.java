@@ -25,11 +25,6 @@ public record Outliers(int metric, BitSet above, BitSet below) {
     return both;
   }
 
-  /** Returns whether each of some others is among these, on the same side. */
-  public boolean includes(Outliers others) {
-    return and(others).equals(this);
-  }
-
   /** Returns those of these that are not among some sources. */
   public Outliers besides(BitSet sources) {
     Outliers rest = and(none(metric));

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.evidence;
 
+import java.util.stream.Stream;
+import io.leeway.coordinator.evidence.OutlierDisk.Note;
+import io.leeway.catalog.state.OutlierMarks.Mark;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.link.evidence.Outliers;
@@ -177,7 +180,7 @@ public final class OutlierRegistry {
           zone.number(),
           !mayHaveLostOutliers(zone)
               && roster.declaredMetrics().stream()
-                  .allMatch(metric -> isRecorded(zone, metric, roster)));
+                  .allMatch(metric -> unrecorded(zone, metric, roster).isEmpty()));
     }
     return zones;
   }
@@ -196,15 +199,41 @@ public final class OutlierRegistry {
         && !vouchedFor.get(zone.number());
   }
 
-  private boolean isRecorded(Zone zone, Metric metric, Roster roster) {
+  /** Returns the marks that the catalog lacks, of all that have been heard here or told of. */
+  List<Note> unrecorded(Roster roster) {
+    List<Note> notes = new ArrayList<>(recorded == null ? List.of() : recorded.unwritten());
+    for (Zone zone : roster.zones()) {
+      Entry entry = entries.get(zone.number());
+      if (entry != null && !entry.byMetric().isEmpty()) {
+        roster.declaredMetrics().forEach(metric -> notes.addAll(unrecorded(zone, metric, roster)));
+      }
+    }
+    return notes.stream().distinct().toList();
+  }
+
+  private List<Note> unrecorded(Zone zone, Metric metric, Roster roster) {
     Outliers inMemory = remembered(zone, metric);
-    if (inMemory == null || recorded == null) {
-      return inMemory == null;
+    if (inMemory == null) {
+      return List.of();
     }
     int index = roster.metricIndex(metric.name());
     Outliers ofGauges = inMemory.besides(withoutGauge(inMemory, zone, metric));
-    return recorded.everHeard(zone, index).includes(inMemory)
-        && recorded.lastHeard(zone, index).includes(ofGauges);
+    Outliers ever = recorded == null ? Outliers.none(index) : recorded.everHeard(zone, index);
+    Outliers last = recorded == null ? Outliers.none(index) : recorded.lastHeard(zone, index);
+    return Stream.of(
+            notesOf(zone, metric, Mark.WAS_ABOVE, inMemory.above(), ever.above()),
+            notesOf(zone, metric, Mark.WAS_BELOW, inMemory.below(), ever.below()),
+            notesOf(zone, metric, Mark.ABOVE, ofGauges.above(), last.above()),
+            notesOf(zone, metric, Mark.BELOW, ofGauges.below(), last.below()))
+        .flatMap(some -> some)
+        .toList();
+  }
+
+  private static Stream<Note> notesOf(
+      Zone zone, Metric metric, Mark mark, BitSet heard, BitSet marked) {
+    return heard.stream()
+        .filter(source -> !marked.get(source))
+        .mapToObj(source -> new Note(zone.member(source).id(), metric.name(), mark));
   }
 
   /**

@@ -1,5 +1,9 @@
 package io.leeway.coordinator.evidence;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import io.leeway.coordinator.evidence.OutlierDisk.Note;
+import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.AsOwner.Tenure;
 import io.leeway.catalog.state.CatalogReplica;
@@ -45,6 +49,12 @@ public final class RecordedOutliers {
 
   /** By source, when an unsent change first cleared a mark. To set one is safe at any time. */
   private final Map<String, Tenure> clearedDuring = new HashMap<>();
+
+  /**
+   * The marks that are never cleared, and that this owner has yet to see in the catalog. No partial
+   * shows one of a series, or of a source that is inside its range again.
+   */
+  private final Set<Note> unwritten = new LinkedHashSet<>();
 
   /** For each zone, the positions that have each mark. It is of one state of the marks. */
   private final Map<Zone, Map<Integer, BitSet>> byZone = new WeakHashMap<>();
@@ -283,11 +293,36 @@ public final class RecordedOutliers {
       String id = zone.member(source).id();
       if (marked.get(source)) {
         changeOf(id).set().set(bit);
+        noteIfLasting(id, bit);
       } else if (clearable.get(source) && placement.owns(self, zone.number())) {
         clearedDuring.putIfAbsent(id, placement.tenureOf(zone));
         changeOf(id).cleared().set(bit);
       }
     }
+  }
+
+  private void noteIfLasting(String source, int bit) {
+    List<Metric> metrics = replica.catalog().rosters().latest().metrics();
+    Mark mark = Mark.ofBit(bit);
+    if ((mark == Mark.WAS_ABOVE || mark == Mark.WAS_BELOW)
+        && Mark.metricOf(bit) < metrics.size()
+        && unwritten.add(new Note(source, metrics.get(Mark.metricOf(bit)).name(), mark))) {
+      changes++;
+    }
+  }
+
+  /** Returns the lasting marks that this coordinator has found, and the catalog lacks. */
+  Set<Note> unwritten() {
+    RosterHistory rosters = replica.catalog().rosters();
+    unwritten.removeIf(
+        note -> {
+          int metric = rosters.latest().metricIndex(note.metric());
+          BitSet marks = replica.catalog().fleet().outliers().of(note.source());
+          return metric < 0
+              || rosters.member(note.source()) == null
+              || (marks != null && marks.get(note.mark().bitFor(metric)));
+        });
+    return unwritten;
   }
 
   private Change changeOf(String source) {

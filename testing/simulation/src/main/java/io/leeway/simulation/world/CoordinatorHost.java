@@ -1,5 +1,6 @@
 package io.leeway.simulation.world;
 
+import io.leeway.coordinator.evidence.OutlierDisk;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.Coordinator;
@@ -20,7 +21,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a coordinator. It keeps only steps on its disk. */
+/** Runs a coordinator. It keeps only steps and unrecorded outliers on its disk. */
 public final class CoordinatorHost extends Host {
   /** What a host runs in place of a coordinator. */
   public interface StandIn extends StateMachine, Link.Listener {}
@@ -31,6 +32,8 @@ public final class CoordinatorHost extends Host {
   private @Nullable Coordinator coordinator;
   private @Nullable StandIn standIn;
   private List<SimulatedThread> evaluators = List.of();
+
+  private List<OutlierDisk.Note> outliers = List.of();
 
   CoordinatorHost(
       World world,
@@ -106,7 +109,24 @@ public final class CoordinatorHost extends Host {
             processor(),
             threadsOf(life),
             keeperHostOf(life));
+    coordinator.keepOutliersOn(
+        new OutlierDisk() {
+          @Override
+          public List<Note> read() {
+            return outliers;
+          }
+
+          @Override
+          public void write(List<Note> notes) {
+            outliers = notes;
+          }
+        });
     return coordinator;
+  }
+
+  /** Its next life will know no outlier of its own, as on a new machine. */
+  public void loseOutliers() {
+    outliers = List.of();
   }
 
   private Steps.Host keeperHostOf(SimulatedProcess life) {

@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A range is assumed of a missing server only as far as its values bear that out. */
 class UncheckedRangeTest {
@@ -179,7 +178,7 @@ class UncheckedRangeTest {
   void anOutlierOutlastsAllThatKnewOfItWhileTheCatalogStalled() {
     Runnable endStall = loseAnOutlierInAStall();
     scene.impairUplink("b", Conditions.CUT);
-    restartCoordinators(endStall);
+    replaceCoordinators(endStall);
 
     assertThat(highestOf("all")).isInfinite();
   }
@@ -194,13 +193,12 @@ class UncheckedRangeTest {
     scene.run(2 * BEAT_US);
     assertThat(scene.ownerOf("b").coordinatorApi().overview().outOfRange()).isNotEmpty();
     server.kill();
-    restartCoordinators(endStall);
+    replaceCoordinators(endStall);
 
     assertThat(highestOf("b")).isInfinite();
   }
 
   @Test
-  @ExpectedToFail("Bug 1617: nothing is left of a mark once its relay has died too")
   void anOutlierOutlastsItsRelaysToo() {
     Runnable endStall = loseAnOutlierInAStall();
     scene.world.relaysOf("b").forEach(Host::kill);
@@ -208,6 +206,56 @@ class UncheckedRangeTest {
     restartCoordinators(endStall);
 
     assertThat(highestOf("all")).isInfinite();
+  }
+
+  @Test
+  void theDiskOfAnyOneCoordinatorIsEnough() {
+    Runnable endStall = loseAnOutlierInAStall();
+    CoordinatorHost owner = scene.ownerOf("b");
+    restartRelaysOfB();
+    restartCoordinators(
+        () -> {
+          owner.loseOutliers();
+          endStall.run();
+        });
+
+    assertThat(highestOf("all")).isInfinite();
+  }
+
+  @Test
+  void anOutlierOfSeriesOutlastsItsRelaysToo() {
+    SourceHost server = scene.startWithSeries("b3", "b", 100);
+    scene.run(5 * BEAT_US);
+    scene.runPastBeat(BEAT_US / 4);
+    Runnable endStall = stallCatalog();
+    scene.setSeries("b3", BEYOND_RANGE);
+    scene.run(2 * BEAT_US);
+    scene.setSeries("b3", 100);
+    scene.run(3 * BEAT_US);
+    server.kill();
+    restartRelaysOfB();
+    restartCoordinators(endStall);
+
+    assertThat(highestOf("b")).isInfinite();
+  }
+
+  @Test
+  void aServerThatCameBackIntoItsRangeDuringTheStallKeepsIt() {
+    Runnable endStall = stallCatalog();
+    scene.set("b1", BEYOND_RANGE);
+    scene.run(2 * BEAT_US);
+    scene.set("b1", 100);
+    scene.run(2 * BEAT_US);
+    scene.source("b1").kill();
+    restartRelaysOfB();
+    restartCoordinators(endStall);
+
+    assertThat(highestOf("all")).isFinite();
+  }
+
+  private void restartRelaysOfB() {
+    scene.world.relaysOf("b").forEach(Host::kill);
+    scene.world.relaysOf("b").forEach(Host::start);
   }
 
   @Test
@@ -233,6 +281,14 @@ class UncheckedRangeTest {
 
   private Runnable stallCatalog() {
     return scene.world.log().impair((host, way) -> way == SimulatedLog.Way.WRITING, Conditions.CUT);
+  }
+
+  private void replaceCoordinators(Runnable whileAllAreDead) {
+    restartCoordinators(
+        () -> {
+          scene.world.coordinators().forEach(CoordinatorHost::loseOutliers);
+          whileAllAreDead.run();
+        });
   }
 
   private void restartCoordinators(Runnable whileAllAreDead) {
