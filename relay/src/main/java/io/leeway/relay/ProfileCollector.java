@@ -149,14 +149,17 @@ final class ProfileCollector {
 
   /** Sends what is due, and returns when to be called again. The relay must have a session. */
   long poll(long nowUs, Consumer<Frame> owner) {
-    if (!untold.isEmpty() && nowUs >= nextBatchAtUs && flush(owner)) {
+    if (nowUs >= nextBatchAtUs && flush(owner)) {
       nextBatchAtUs = nowUs + ReportTimes.ROSTER_BATCH_US;
     }
     return untold.isEmpty() ? Long.MAX_VALUE : nextBatchAtUs;
   }
 
   /** Returns whether it sent anything. A server that is not enrolled waits for a new roster. */
-  private boolean flush(Consumer<Frame> owner) {
+  boolean flush(Consumer<Frame> owner) {
+    if (untold.isEmpty()) {
+      return false;
+    }
     List<HeardProfiles.OfServer> news = new ArrayList<>();
     for (String id : untold) {
       SourceState source = sources.find(id);

@@ -368,6 +368,8 @@ public final class Relay implements StateMachine, Link.Listener {
     if (requireNonNull(assignment).timetable().isBeat(digest.instantUs())) {
       ceiling.onSent(digest.reports());
     }
+    // The owner must know a report's new names before it counts the report.
+    profiles.flush(uplink::send);
     provable.send(digest);
     if (digest.first() && assignment.timetable().isBeat(digest.instantUs())) {
       twins.onBeat(clock.monotonicUs(), uplink::send);

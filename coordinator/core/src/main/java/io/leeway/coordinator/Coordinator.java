@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.frame.NewNames;
 import io.leeway.coordinator.evidence.UnrecordedOutliers;
 import io.leeway.coordinator.evidence.OutlierDisk;
 import io.leeway.catalog.state.Catalog;
@@ -212,7 +213,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.decisions = new Decisions(config.id(), replica);
     this.failover = new Failover(announcement, replica, peers, health, decisions);
     this.silenceRetirer = new SilenceRetirer(config.id(), replica, decisions);
-    this.profiles = new ProfileKeeper(config.id(), replica);
+    this.profiles = new ProfileKeeper(config.id(), replica, this::tellEveryone);
     this.relayManager =
         new RelayManager(
             config.id(),
@@ -466,6 +467,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
   }
 
+  private void tellEveryone(NewNames names) {
+    rounds.unwrittenNames().take(names);
+    peers.broadcast(names);
+  }
+
   private List<Frame> greeting(String peer) {
     List<Frame> published = sharing.greeting(peer, rounds.ownPartials(term -> true));
     return Stream.of(
@@ -534,6 +540,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
       profiles.onBeatClosed(
           beatUs, relayManager::isPresent, relayManager::presentIn, now.monotonicUs());
     }
+    profiles.repeatNewNames(beatUs);
     relayManager.amendZones(now);
     silenceRetirer.observe(rounds.silentSources(), now.monotonicUs());
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.frame.NewNames;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.evidence.LastTallies;
@@ -30,6 +31,7 @@ record EvidenceRouter(
           ListOfRuns.class,
           ZoneAmendment.class,
           RecordedZones.class,
+          NewNames.class,
           DarkZones.class,
           Refresh.class);
 
@@ -63,6 +65,8 @@ record EvidenceRouter(
       amendment.applyTo(replica.catalog().rosters().amendments(), sender);
     } else if (frame instanceof ListOfRuns list) {
       rounds.onListOfRuns(list, now);
+    } else if (frame instanceof NewNames names) {
+      rounds.unwrittenNames().take(names);
     } else if (frame instanceof RecordedZones recorded) {
       outliers.onRecorded(recorded.zones());
     }

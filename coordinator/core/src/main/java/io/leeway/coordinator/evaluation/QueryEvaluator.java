@@ -444,7 +444,7 @@ public final class QueryEvaluator {
           .offer(
               Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason)
                   .withUnheardZones(unheard));
-    } else if (query.wouldHideSeries(roster, context.catalog().profiles())) {
+    } else if (query.wouldHideSeries(roster, context.catalog().profiles(), instantUs)) {
       giveUp(query, Reason.AMBIGUOUS_SERIES);
     } else if (isWorthDrafting(query)) {
       UnheardZones unheard = lists.lackingIn(roster);

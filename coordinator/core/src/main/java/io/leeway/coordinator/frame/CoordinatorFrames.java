@@ -31,6 +31,7 @@ public final class CoordinatorFrames {
           .with(132, LastTallies.class, LastTallies::read)
           .with(240, TimelineFrame.class, TimelineFrame::read)
           .with(241, StepFrame.class, StepFrame::read)
+          .with(245, NewNames.class, NewNames::read)
           .with(250, LogPosition.class, LogPosition::read)
           .with(251, LogEntries.class, LogEntries::read)
           .with(252, ZoneAmendment.class, ZoneAmendment::read)

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.profile;
 
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import io.leeway.coordinator.frame.NewNames.Gain;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.HeardProfiles;
@@ -252,21 +255,31 @@ final class KeptZone {
     return unwritten;
   }
 
-  /** Returns whether an unwritten change gives its server one of some names, or may do so. */
-  boolean gainsAnyOf(Set<String> names) {
-    Set<List<Profile>> tried = new HashSet<>();
+  /** Returns the unwritten changes that give their servers one of some names, or may do so. */
+  List<Gain> gainsAmong(Set<String> names) {
+    Map<List<Profile>, List<String>> byChange = new LinkedHashMap<>();
     for (Map.Entry<String, @Nullable ProfileRecord> change : unwritten.entrySet()) {
       ProfileRecord old = stored.of(change.getKey());
       Profile before = old == null ? Profile.EMPTY : old.listed();
       Profile after = change.getValue() == null ? Profile.EMPTY : change.getValue().listed();
-      if (!before.equals(after)
-          && tried.add(List.of(before, after))
-          && (!after.isListed()
-              || names.stream().anyMatch(name -> after.hasName(name) && !before.hasName(name)))) {
-        return true;
+      if (!before.equals(after)) {
+        byChange
+            .computeIfAbsent(List.of(before.withoutValues(), after.withoutValues()), first -> new ArrayList<>())
+            .add(change.getKey());
       }
     }
-    return false;
+    List<Gain> gains = new ArrayList<>(0);
+    byChange.forEach(
+        (change, servers) -> {
+          Profile before = change.get(0);
+          Profile after = change.get(1);
+          List<String> gained =
+              names.stream().filter(name -> after.hasName(name) && !before.hasName(name)).sorted().toList();
+          if (!after.isListed() || !gained.isEmpty()) {
+            gains.add(new Gain(List.copyOf(servers), after.isListed() ? gained : List.of()));
+          }
+        });
+    return gains;
   }
 
   boolean mayWrite(long nowUs) {

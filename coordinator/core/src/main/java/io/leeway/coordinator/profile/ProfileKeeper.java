@@ -1,5 +1,8 @@
 package io.leeway.coordinator.profile;
 
+import java.util.function.Consumer;
+import io.leeway.coordinator.frame.NewNames.Gain;
+import io.leeway.coordinator.frame.NewNames;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.AsOwner;
@@ -33,14 +36,24 @@ public final class ProfileKeeper implements ProfileView {
    */
   private static final long MOST_BYTES = 128_000_000;
 
+  /** News of a name outlasts its write, which other coordinators may read a little later. */
+  private static final int BEATS_OF_NEWS = 3;
+
   private final String self;
   private final CatalogReplica replica;
+  private final Consumer<NewNames> everyone;
   private final Map<Integer, KeptZone> byZone = new HashMap<>();
   private boolean isWriting;
 
-  public ProfileKeeper(String self, CatalogReplica replica) {
+  /**
+   * Creates one that has heard nothing.
+   *
+   * @param everyone tells every coordinator of new recorded names, this one too
+   */
+  public ProfileKeeper(String self, CatalogReplica replica, Consumer<NewNames> everyone) {
     this.self = self;
     this.replica = replica;
+    this.everyone = everyone;
   }
 
   @Override
@@ -61,8 +74,26 @@ public final class ProfileKeeper implements ProfileView {
       long beatUs = catalog.settings().timetable().beatAtOrBefore(now.time().latestUs());
       keep(zone, now.monotonicUs())
           .onHeard(news, zone, beatUs, (double) catalog.profiles().bytes() / MOST_BYTES);
-      write(List.of(zone), this::gainsARecordedName);
+      if (tellNewNames(zone, beatUs)) {
+        write(List.of(zone), any -> true);
+      }
     }
+  }
+
+  /** Repeats the news of recorded names once a beat, for as long as the catalog lacks them. */
+  public void repeatNewNames(long beatUs) {
+    if (!replica.catalog().recordedNames().isEmpty()) {
+      ownedZones().forEach(zone -> tellNewNames(zone, beatUs));
+    }
+  }
+
+  private boolean tellNewNames(Zone zone, long beatUs) {
+    List<Gain> gains = gainsOfRecordedNames(zone);
+    if (!gains.isEmpty()) {
+      long forUs = BEATS_OF_NEWS * replica.catalog().settings().timetable().beatUs();
+      everyone.accept(new NewNames(zone.number(), beatUs + forUs, gains));
+    }
+    return !gains.isEmpty();
   }
 
   /**
@@ -99,15 +130,19 @@ public final class ProfileKeeper implements ProfileView {
     write(ownedZones(), zone -> isDue(zone, keep(zone, nowUs), nowUs) || gainsARecordedName(zone));
   }
 
-  /** A reader leaves a recorded name's series out until the catalog knows of them. */
+  /** The readers of a recorded name have no answer until the catalog knows of its series. */
   private boolean gainsARecordedName(Zone zone) {
+    return !gainsOfRecordedNames(zone).isEmpty();
+  }
+
+  private List<Gain> gainsOfRecordedNames(Zone zone) {
     Catalog catalog = replica.catalog();
     KeptZone kept = byZone.get(zone.number());
     if (kept == null || catalog.recordedNames().isEmpty()) {
-      return false;
+      return List.of();
     }
     kept.follow(catalog.profiles().of(zone));
-    return kept.gainsAnyOf(catalog.recordedNames());
+    return kept.gainsAmong(catalog.recordedNames());
   }
 
   /** A zone is asked whether it is due only if the command has room, since that takes its turn. */

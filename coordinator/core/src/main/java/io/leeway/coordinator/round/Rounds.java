@@ -1,5 +1,6 @@
 package io.leeway.coordinator.round;
 
+import io.leeway.coordinator.profile.UnwrittenNames;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
@@ -274,6 +275,10 @@ public final class Rounds {
         .filter(round -> round.hasStoppedWaitingFor(zone))
         .limit(1)
         .anyMatch(round -> round.hasHeard(zone));
+  }
+
+  public UnwrittenNames unwrittenNames() {
+    return registry.unwrittenNames();
   }
 
   public OutlierRegistry outliers() {

@@ -127,8 +127,9 @@ public final class LiveQuery {
   /**
    * Returns whether a server gives series of a recorded name that it reads, and would leave out.
    */
-  public boolean wouldHideSeries(Roster roster, Profiles profiles) {
-    return hidden.areOf(standing.query(), roster, profiles);
+  public boolean wouldHideSeries(Roster roster, Profiles profiles, long instantUs) {
+    return hidden.areOf(standing.query(), roster, profiles)
+        || registry.unwrittenNames().areHiddenBy(standing.query(), roster, instantUs);
   }
 
   /** One that is in both sums of a ratio counts twice, up to the size of the fleet. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.coordinator.profile.UnwrittenNames;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Settings;
@@ -62,6 +63,7 @@ public final class TermRegistry {
   private long groupChanges;
   private long queryChanges;
   private final ZonePins pins = new ZonePins();
+  private final UnwrittenNames unwrittenNames = new UnwrittenNames();
 
   /**
    * Those that are too slow to answer here, and keep their terms for the peers' sake. Each
@@ -301,6 +303,10 @@ public final class TermRegistry {
 
   ZonePins pins() {
     return pins;
+  }
+
+  public UnwrittenNames unwrittenNames() {
+    return unwrittenNames;
   }
 
   Grouping newGrouping(Expression expression) {

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
@@ -141,6 +142,56 @@ class RecordedNamesTest {
     fleet.show(far, "warmth", "core", Map.of("0", 950.0));
 
     assertThat(fleet.answers("reader", 1).get(0).status()).isEqualTo(Status.UNAVAILABLE);
+  }
+
+  /** Bug 3820. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", " else (sum(temp{site='ams'} or warmth))"})
+  void aNameThatComesDuringAnOutageOfTheCatalogStopsItsReader(String fallback) {
+    fleet.put("reader", "sum(temp{site='ams'}) within 1% recorded (warmth)" + fallback);
+    fleet.put("other", "sum(temp{site='ams'}) within 2% recorded (warmth{site='ams'})");
+    fleet.runBeats(6);
+    Runnable restore = stallTheCatalog();
+    fleet.runBeats(4);
+    assertThat(statusesOf("reader", 2)).containsOnly(Status.BOUNDED);
+
+    fleet.show(far, "warmth", "core", Map.of("0", 950.0));
+    assertThat(statusesOf("reader", 20)).containsOnly(Status.UNAVAILABLE);
+    assertThat(statusesOf("other", 2)).containsOnly(Status.BOUNDED);
+
+    restore.run();
+    fleet.runBeats(8);
+    assertThat(fleet.latest("reader").status() == Status.UNAVAILABLE).isEqualTo(fallback.isEmpty());
+  }
+
+  /** The page loses what the rule reads, so an answer without the name is of no page at all. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300_000, 450_000, 550_000, 590_000})
+  void aMembersNewNameCountsWithItsReportThoughTheCatalogIsSlow(long afterUs) {
+    SourceHost other = fleet.addServer("c", "ams");
+    fleet.show(other, "temp", "core", Map.of("0", 90.0));
+    putReaderOf("warmth");
+    fleet.runBeats(8);
+    fleet.world.log().impair((host, way) -> true, Conditions.delayed(100_000, 0));
+    fleet.runBeats(2);
+    fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + afterUs);
+    fleet.show(other, "warmth", "core", Map.of("0", 90.0));
+
+    assertThat(fleet.answers("reader", 3))
+        .allMatch(answer -> answer.range() == null || answer.range().hi() >= 100);
+  }
+
+  private Runnable stallTheCatalog() {
+    return fleet.world.log().impair((host, way) -> true, Conditions.CUT);
+  }
+
+  private List<Status> statusesOf(String query, int beats) {
+    List<Status> statuses = new ArrayList<>();
+    for (int beat = 0; beat < beats; beat++) {
+      fleet.runBeats(1);
+      fleet.world.coordinators().forEach(host -> statuses.add(fleet.latestAt(host, query).status()));
+    }
+    return statuses;
   }
 
   private void putReaderOf(String name) {
