@@ -28,7 +28,7 @@ A process keeps one copy of each list, and the search for holders goes by the na
 Values get only the first half of a zone's room, and the room was doubled. So they cannot cost any server its names.
 
 For a label that is not listed, an alert is not clear, but its listed groups are judged, so pages still start and end. A value over several groups is not usable if the server went silent after the query was put.
-Otherwise it stays usable, and names the missing server. To refuse it would make a ranking of customers unusable from the moment it is put, in any fleet that always has a dead server. That is what remains of 2030.
+Otherwise it stays usable, and names the missing server. To refuse it would make a ranking of customers unusable from the moment it is put, in any fleet that always has a dead server. That was what remained of 2030, and [it is now refused](bugs/bug-2030-holders-that-were-never-seen.md#the-rest).
 
 This replaces `LostReportFinder`, which subtracted a new relay's tallies from the old one's. That saw labels with many values, but failed whenever the zone or its owner changed.
 At first that left a ranking by such a label usable beside a server that died with its relay ([3580](bugs/bug-3580-ranking-without-a-server-that-died-with-its-relay.md)).

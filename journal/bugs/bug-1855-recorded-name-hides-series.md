@@ -1,10 +1,17 @@
 # Bug 1855: a recording rule hides the real series of its name
 
-**Partly open.** A reader of a recorded name leaves out for one beat the series that a server first gives under it just before that beat. Give recording rules names that no server uses.
+**Partly open.** A reader of a recorded name leaves out for one beat the series that a server first gives under it, if the server's profile reaches its relay after the beat's reports. Give recording rules names that no server uses.
+
+A name that the relay has by then counts at that beat, since [bug 3820](bug-3820-recorded-name-during-an-outage.md) was mended.
 
 [Profiles](../profiles.md) replaced the watches, so dead and slow servers count, and a reader needs no new apply. `RecordedNamesTest.aNameThatIsReadJustBeforeABeatStopsItsReaderAtThatBeat` is expected to fail. The rest of this entry tells of the earlier fix.
 
-**Fixes that were weighed for the rest.** None was built, and no other is known.
+**Built, and not kept.** On the branch `holders-readers-wait`, each reader waits until the beat's evidence is due. The marked test then passes. With the server 600 ms away it passes too, and at 700 ms it fails again.
+No wait can do better than move that line: until a server's datagram comes, one that has gained the name and one that has not have sent the same. To be right in both, a reader would be unusable whenever any server in the fleet is unheard.
+The wait also makes every reader's answer 550 ms old, where a living fleet's median is 48 ms, and leaves half the time in a beat to work out all of a rule file's answers.
+What it would buy is small. For a server that is not the reader's member, the answer is exactly the one that a read just after the beat would have given.
+
+**Other fixes that were weighed for the rest.**
 
 | fix | why not |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Bug 2030: a tolerance cannot see which servers had the series unless it saw them go
 
-**Partly open.** The [one rule for tolerances](../one-rule-for-tolerances.md) counts holders by their profiles, and a server with no last report counts in the groups that [the values of labels](../values-of-labels.md) in its profile allow. A label with over 16 values is not listed. An alert by it is then not clear, but a value is usable if the server died before the query was put. What follows tells of the first fix, which is deleted.
+Mended, as [the last section](#the-rest) tells. The [one rule for tolerances](../one-rule-for-tolerances.md) counts holders by their profiles, and a server with no last report counts in the groups that [the values of labels](../values-of-labels.md) in its profile allow. What follows first tells of the first fix, which is deleted.
 
 Found by the author of the fix of bug 1743.
 
@@ -22,4 +22,30 @@ A ranking whose list is short and whole goes by records alone, so it can be usab
 
 **Cost.** While servers are missing, a query whose tolerance could depend on them is not usable at the first beat after a put or a restart of its coordinator, [longer if many ask](bug-2251-wait-for-a-turn-hides-holders.md), and for 5 s more if no reply comes. Each such server is asked about once for each term, and a relay gives up to a sixteenth of its cells to older records. An agent sends two datagrams for each 250 names, one a beat, to each new relay and whenever it gains a metric. A relay keeps four bytes for each, up to 4,000 a server. Processor time was not measured.
 
-**Test today.** `tolerance-without-a-last-report.test`, `RandomTolerancesTest` and `QueryScriptsTest.anAlertIsNotClearWithoutAServerThatHadTooManyGroupsToList`. `QueryScriptsTest.norIsItIfAnEarlierQueryHadFoundThatServerSilent` is expected to fail.
+**Test today.** `tolerance-without-a-last-report.test`, `RandomTolerancesTest` and `QueryScriptsTest.anAlertIsNotClearWithoutAServerThatHadTooManyGroupsToList`.
+
+## The rest
+
+Three cases were left, and each was an exception to the rule that a server with no last report may have had whatever its profile allows.
+
+| exception | now |
+| --- | --- |
+| A value passed over a server that had died before the query was put. | Values go by the rule that alerts did. The time since which a server has been silent is deleted from last reports. |
+| It passed over a living server whose exporter had failed before its relay started. | The same. |
+| A selector that picks one value of a label that is not listed counted every holder of the metric as having it. | The servers that give the term series are counted instead. A term that tests its samples has no such count, and goes by its holders, as it does beside a last report. |
+
+**Cost.** A ranking by a label with over 16 values is not usable beside a holder that died before it was put, until that is retired. It still gives `reported`.
+In one replay of `leeway bench generate w --series --living --sources 2000 --queries 600 --seconds 150 --warmup 40 --seed 3820`, 99.95% of answers were usable before and after. Rankings went from 99.98% to 99.96%, and quantiles of latency from 100% to 99.97%.
+That workload retires a crashed server after 10 s and puts only 12 new queries. A fleet that leaves its dead on the roster pays in full, for every new ranking and question of that kind.
+
+**Weighed, to keep those usable.**
+
+| option | why not |
+| --- | --- |
+| A hash of each large set of values in the profile, so that a replica with the same set covers the dead server. | It is sound. But servers with their own customers would each have their own profile, and use up the room that small labels need. |
+| A sample of the values, by their least hashes. | It finds a shard, and misses the one large customer among a thousand shared ones. |
+| The relay keeps every server's values, and tells at a death which were its alone. | Such a group still has no value, so a ranking is unusable just when it matters, and in a long tail nearly always. |
+
+**What is assumed.** A profile can be three minutes behind in the values of labels. Any wait, even one beat, leaves a server that gained a value and died before it said so, which has sent the same bytes as one that never had it.
+
+**Tests.** `QueryScriptsTest.norIsItIfAnEarlierQueryHadFoundThatServerSilent`, `anAlertOnOneOfManyCustomersIsNotClearWithoutAServerThatMayHaveHadIt`, and two in `LostReportsTest`.

@@ -4,6 +4,8 @@ It came with [the values of labels](../values-of-labels.md), whose entry named i
 
 **How it showed.** The only server of the largest of 21 customers died together with its relay. `topk(1, sum by (customer) (sent))` was then usable, and named the second largest.
 
+The time that its fix added is gone again, since [every such server now counts](bug-2030-holders-that-were-never-seen.md#the-rest).
+
 **Cause.** Such a server has no last report, and a profile lists no label with over 16 values. A value passed over every such server, so that a new ranking would be usable in a fleet that always has a dead one.
 
 **Options.**
@@ -22,4 +24,4 @@ So are they beside one that died together with its relay, even if other servers 
 
 One replay of `leeway bench generate w --series --living --sources 2000 --queries 600 --seconds 100 --warmup 40 --seed 3580` had 99.85% of answers usable before and after.
 
-**Tests.** `LostReportsTest.aResultOverManyGroupsIsNotUsableWithoutAServerThatDiedWithItsRelay`, and `aRankingThatIsPutAfterADeathStaysUsableThroughATakeover` for the other side.
+**Tests.** `LostReportsTest.aResultOverManyGroupsIsNotUsableWithoutAServerThatDiedWithItsRelay`.

@@ -1,8 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.frame.NewNames;
-import io.leeway.coordinator.evidence.UnrecordedOutliers;
-import io.leeway.coordinator.evidence.OutlierDisk;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -37,15 +34,18 @@ import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evaluation.Retries;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.LastReportStore;
+import io.leeway.coordinator.evidence.OutlierDisk;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RecordedOutliers;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.UnrecordedOutliers;
 import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.frame.NewNames;
 import io.leeway.coordinator.frame.RecordedZones;
 import io.leeway.coordinator.keeper.Steps;
 import io.leeway.coordinator.load.Shedding;
@@ -415,7 +415,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     peers.setHistory(replica.history());
     pollPeerLog(now);
     long nextUs =
-        Math.min(digestsDueUs, unrecordedOutliers.areRestored() ? health.poll(now) : Long.MAX_VALUE);
+        Math.min(
+            digestsDueUs, unrecordedOutliers.areRestored() ? health.poll(now) : Long.MAX_VALUE);
     shedding.poll(now, replica.catalog(), health.isLoaded());
     nextUs =
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.frame.NewNames;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.evidence.LastTallies;
@@ -8,6 +7,7 @@ import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.ReportChanges;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.ListOfRuns;
+import io.leeway.coordinator.frame.NewNames;
 import io.leeway.coordinator.frame.RecordedZones;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.frame.UnservedZones;

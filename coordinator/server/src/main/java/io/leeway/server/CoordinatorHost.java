@@ -1,12 +1,11 @@
 package io.leeway.server;
 
-import org.jspecify.annotations.Nullable;
-import io.leeway.coordinator.evidence.OutlierDisk;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.catalog.zookeeper.ZooKeeperLog;
 import io.leeway.coordinator.Coordinator;
 import io.leeway.coordinator.CoordinatorConfig;
+import io.leeway.coordinator.evidence.OutlierDisk;
 import io.leeway.coordinator.failure.FailureLog;
 import io.leeway.coordinator.frame.CoordinatorFrames;
 import io.leeway.coordinator.keeper.Steps;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A running coordinator: its thread, its links, its view of the catalog, and its HTTP API. */
 public final class CoordinatorHost implements AutoCloseable {

@@ -49,7 +49,6 @@ final class ReportTeller {
     /** Whether it sent no report. The owner is told so even if none of its values is known. */
     boolean isAbsent;
 
-
     @Nullable LastReport told;
 
     Missing(String id) {

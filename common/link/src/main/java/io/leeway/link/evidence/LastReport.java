@@ -32,11 +32,7 @@ public final class LastReport {
   private final int[] offsets;
 
   private LastReport(
-      String server,
-      boolean isPending,
-      Bytes encoded,
-      long[] questions,
-      int[] offsets) {
+      String server, boolean isPending, Bytes encoded, long[] questions, int[] offsets) {
     this.server = server;
     this.isPending = isPending;
     this.encoded = encoded;
@@ -44,8 +40,7 @@ public final class LastReport {
     this.offsets = offsets;
   }
 
-  public static LastReport of(
-      String server, SortedMap<Long, LastValue> values) {
+  public static LastReport of(String server, SortedMap<Long, LastValue> values) {
     return of(server, /* isPending= */ false, values);
   }
 
@@ -67,8 +62,7 @@ public final class LastReport {
       value.write(one);
       out.bytes(one.toBytes());
     }
-    return new LastReport(
-        server, isPending, Bytes.of(out.toBytes()), questions, offsets);
+    return new LastReport(server, isPending, Bytes.of(out.toBytes()), questions, offsets);
   }
 
   public String server() {

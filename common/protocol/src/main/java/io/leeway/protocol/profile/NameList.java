@@ -49,21 +49,17 @@ public final class NameList {
   }
 
   public boolean includes(String name) {
-    return has(hashOf(name))
-        || prefixes.stream().anyMatch(name::startsWith);
+    return has(hashOf(name)) || prefixes.stream().anyMatch(name::startsWith);
   }
 
   public boolean includesAll(NameList other) {
     return this == other
-        || (prefixes.containsAll(other.prefixes)
-            && IntStream.of(other.hashes).allMatch(this::has));
+        || (prefixes.containsAll(other.prefixes) && IntStream.of(other.hashes).allMatch(this::has));
   }
 
   /** Returns those of its whole names that another list lacks. */
   NameList without(NameList other) {
-    return new NameList(
-        IntStream.of(hashes).filter(it -> !other.has(it)),
-        Stream.empty());
+    return new NameList(IntStream.of(hashes).filter(it -> !other.has(it)), Stream.empty());
   }
 
   /** Returns whether all of some lists have one whole name that none of the others has. */

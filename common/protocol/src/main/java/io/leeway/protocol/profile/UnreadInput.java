@@ -1,14 +1,14 @@
 package io.leeway.protocol.profile;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.Locale;
-import java.util.Collections;
-import java.util.Collection;
-import java.util.Arrays;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What is known of an input that cannot be read in full.

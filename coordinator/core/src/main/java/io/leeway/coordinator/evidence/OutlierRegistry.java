@@ -1,10 +1,9 @@
 package io.leeway.coordinator.evidence;
 
-import java.util.stream.Stream;
-import io.leeway.coordinator.evidence.OutlierDisk.Note;
-import io.leeway.catalog.state.OutlierMarks.Mark;
 import static java.util.Objects.requireNonNullElse;
 
+import io.leeway.catalog.state.OutlierMarks.Mark;
+import io.leeway.coordinator.evidence.OutlierDisk.Note;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.model.metric.Metric;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

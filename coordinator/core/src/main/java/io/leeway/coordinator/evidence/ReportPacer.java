@@ -104,10 +104,7 @@ final class ReportPacer {
       if (report.hasValues()) {
         owed.computeIfAbsent(zone, first -> new HashSet<>()).add(report.server());
       }
-      told.add(
-          report.hasValues()
-              ? LastReport.pending(report.server())
-              : report);
+      told.add(report.hasValues() ? LastReport.pending(report.server()) : report);
     }
     return new ReportChanges(
         /* first= */ false, zone, new LastReports.Changes(told, changes.withdrawn()));

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.expression.Binary;
 import io.leeway.coordinator.answer.LastReported.InZone;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.formula.HistogramCells;
@@ -17,6 +15,8 @@ import io.leeway.model.query.Tolerance;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
@@ -63,11 +63,7 @@ final class ShortGroups {
   private boolean mayLackAnyGroup;
 
   ShortGroups(
-      Query query,
-      int index,
-      TermResult result,
-      List<String> passingLabels,
-      int missingHolders) {
+      Query query, int index, TermResult result, List<String> passingLabels, int missingHolders) {
     this.tolerance = query.tolerance();
     this.expression = query.expression();
     this.term = expression.terms().get(index);

@@ -1,10 +1,8 @@
 package io.leeway.coordinator.profile;
 
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import io.leeway.coordinator.frame.NewNames.Gain;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.coordinator.frame.NewNames.Gain;
 import io.leeway.link.HeardProfiles;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.ProfileRecord.Rest;
@@ -15,10 +13,12 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.TokenBucket;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -264,7 +264,8 @@ final class KeptZone {
       Profile after = change.getValue() == null ? Profile.EMPTY : change.getValue().listed();
       if (!before.equals(after)) {
         byChange
-            .computeIfAbsent(List.of(before.withoutValues(), after.withoutValues()), first -> new ArrayList<>())
+            .computeIfAbsent(
+                List.of(before.withoutValues(), after.withoutValues()), first -> new ArrayList<>())
             .add(change.getKey());
       }
     }
@@ -274,7 +275,10 @@ final class KeptZone {
           Profile before = change.get(0);
           Profile after = change.get(1);
           List<String> gained =
-              names.stream().filter(name -> after.hasName(name) && !before.hasName(name)).sorted().toList();
+              names.stream()
+                  .filter(name -> after.hasName(name) && !before.hasName(name))
+                  .sorted()
+                  .toList();
           if (!after.isListed() || !gained.isEmpty()) {
             gains.add(new Gain(List.copyOf(servers), after.isListed() ? gained : List.of()));
           }

@@ -1,8 +1,5 @@
 package io.leeway.coordinator.profile;
 
-import java.util.function.Consumer;
-import io.leeway.coordinator.frame.NewNames.Gain;
-import io.leeway.coordinator.frame.NewNames;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.AsOwner;
@@ -10,6 +7,8 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.RecordProfiles;
+import io.leeway.coordinator.frame.NewNames;
+import io.leeway.coordinator.frame.NewNames.Gain;
 import io.leeway.link.HeardProfiles;
 import io.leeway.model.profile.ProfileView;
 import io.leeway.model.profile.ZoneProfiles;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.round;
 
-import io.leeway.coordinator.profile.UnwrittenNames;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
@@ -18,6 +17,7 @@ import io.leeway.coordinator.frame.ListOfRuns;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.frame.UnservedZones;
 import io.leeway.coordinator.membership.ZoneLists;
+import io.leeway.coordinator.profile.UnwrittenNames;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.membership.UndescribedRuns;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.coordinator.profile.UnwrittenNames;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Settings;
@@ -9,6 +8,7 @@ import io.leeway.coordinator.admission.Budget;
 import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.evidence.TermIndex;
 import io.leeway.coordinator.membership.ZonePins;
+import io.leeway.coordinator.profile.UnwrittenNames;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;

@@ -1,12 +1,12 @@
 package io.leeway.simulation.world;
 
-import io.leeway.coordinator.evidence.OutlierDisk;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.Coordinator;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.evidence.OutlierDisk;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.keeper.Steps;
 import io.leeway.coordinator.thread.Mailbox;

@@ -1,8 +1,9 @@
 package io.leeway.simulation.scenario;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.answer.Answer;
@@ -11,6 +12,7 @@ import io.leeway.model.membership.Pins;
 import io.leeway.model.query.Query;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -165,16 +167,18 @@ class RecordedNamesTest {
   }
 
   /** The page loses what the rule reads, so an answer without the name is of no page at all. */
-  @ParameterizedTest
-  @ValueSource(longs = {0, 300_000, 450_000, 550_000, 590_000})
-  void aMembersNewNameCountsWithItsReportThoughTheCatalogIsSlow(long afterUs) {
+  @Test
+  void aMembersNewNameCountsWithItsReportThoughItsRelayHasJustToldOfAnother() {
     SourceHost other = fleet.addServer("c", "ams");
+    SourceHost bystander = fleet.addServer("d", "ams");
     fleet.show(other, "temp", "core", Map.of("0", 90.0));
     putReaderOf("warmth");
     fleet.runBeats(8);
-    fleet.world.log().impair((host, way) -> true, Conditions.delayed(100_000, 0));
-    fleet.runBeats(2);
-    fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + afterUs);
+    fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 520_000);
+    Scrape unrelated = new Scrape.Builder(name -> true).add("fans", Labels.NONE, 1).build();
+    fleet.show(bystander, unrelated);
+    bystander.publish(unrelated, 0);
+    fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 40_000);
     fleet.show(other, "warmth", "core", Map.of("0", 90.0));
 
     assertThat(fleet.answers("reader", 3))
@@ -189,7 +193,10 @@ class RecordedNamesTest {
     List<Status> statuses = new ArrayList<>();
     for (int beat = 0; beat < beats; beat++) {
       fleet.runBeats(1);
-      fleet.world.coordinators().forEach(host -> statuses.add(fleet.latestAt(host, query).status()));
+      fleet
+          .world
+          .coordinators()
+          .forEach(host -> statuses.add(fleet.latestAt(host, query).status()));
     }
     return statuses;
   }
