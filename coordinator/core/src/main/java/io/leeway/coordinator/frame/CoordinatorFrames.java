@@ -3,6 +3,7 @@ package io.leeway.coordinator.frame;
 import io.leeway.coordinator.evidence.LastTallies;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.ReportChanges;
+import io.leeway.coordinator.profile.NewNames;
 import io.leeway.link.Frame;
 import io.leeway.protocol.wire.MessageCodec;
 

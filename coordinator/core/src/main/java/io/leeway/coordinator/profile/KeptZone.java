@@ -2,7 +2,7 @@ package io.leeway.coordinator.profile;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.coordinator.frame.NewNames.Gain;
+import io.leeway.coordinator.profile.NewNames.Gain;
 import io.leeway.link.HeardProfiles;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.ProfileRecord.Rest;

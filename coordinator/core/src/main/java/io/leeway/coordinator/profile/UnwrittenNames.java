@@ -1,6 +1,5 @@
 package io.leeway.coordinator.profile;
 
-import io.leeway.coordinator.frame.NewNames;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.RecordedName;
 import io.leeway.model.roster.Roster;

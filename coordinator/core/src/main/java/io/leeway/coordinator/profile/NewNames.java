@@ -1,4 +1,4 @@
-package io.leeway.coordinator.frame;
+package io.leeway.coordinator.profile;
 
 import io.leeway.link.Frame;
 import io.leeway.protocol.wire.WireReader;
@@ -24,7 +24,7 @@ public record NewNames(int zone, long untilUs, List<Gain> gains) implements Fram
         .list(gains, (gain, o) -> o.texts(gain.servers()).texts(gain.names()));
   }
 
-  static NewNames read(WireReader in) {
+  public static NewNames read(WireReader in) {
     return new NewNames(in.index(), in.signed(), in.list(i -> new Gain(i.texts(), i.texts())));
   }
 }
