@@ -781,8 +781,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3603](bug-3603-twins-keep-an-old-mark.md) | Twins keep the mark of a range that has been widened. |
 | [3680](bug-3680-twin-is-taken-for-a-relabelling.md) | For one beat after a failover, a twin was taken for a relabelling. |
 | [3681](bug-3681-relabelled-without-the-catalog.md) | A server that is relabelled without the catalog is missing until that is back. |
-| [3682](bug-3682-restarts-forget-a-page-without-a-row.md) | A page without a row is forgotten if every coordinator restarts. |
+| [3682](bug-3682-restarts-forget-a-page-without-a-row.md) | A page without a row was forgotten if every coordinator restarted. |
 | [3700 to 3702](bug-3700-a-silent-zone-kept-a-server-that-had-left.md) | A server that had left was named as missing, by a late relay's list or after an early receipt. |
 | [3720](bug-3720-wait-under-an-open-page.md) | Under an open page, a wait passed over a failure that another coordinator had recorded. |
 | [3721](bug-3721-failure-that-no-row-records.md) | A failure that no row records is lost when its alert moves. *Open.* |
 | [3820](bug-3820-recorded-name-during-an-outage.md) | A reader left out a recorded name's series for a whole outage of the catalog. |
+| [3721](bug-3721-failure-that-no-row-records.md) | A failure that no row recorded was lost when its alert moved. |

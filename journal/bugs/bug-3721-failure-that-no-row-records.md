@@ -1,27 +1,41 @@
-# Bug 3721: a failure that no row records is lost when its alert moves
-
-Open.
+# Bug 3721: a failure that no row recorded was lost when its alert moved
 
 **How it showed.** One overloaded run of `leeway bench --series --living --sources 60000 --queries 5000`, at about f29c1f2bd, had 15 offences of the kind `alert`: "it was not firing".
 The first was a `max ... by (site) > 0.9 for 30s` that was bounded at 0.9089 with nobody missing, and fired on the basis `reported`. Queries were shed and resumed again and again, and coordinators stalled for seconds.
-The record is gone, so **those 15 have not been traced,** and it is not known whether any of them began a page.
+The record is gone, so those 15 were never traced. `RandomDipsTest` gives the same kind of offence: its coordinators stall, restart and write slowly while a condition dips, and its agents keep nothing to replay, as the bench's do.
 
-**The judge is not too strict about gaps.** `AlertTruth` passes over a beat that had no answer or too many missing. So an offence means that an answer was given for a beat of the window at which the condition failed.
-A history that has seen that failure is clear for a whole window, whatever is shed afterwards. That points to a firing from another history, on another thread or coordinator. This is from reading.
+**Cause.** A coordinator that missed a beat learns of a failure at it only from the catalog's row, or from the agents. Neither told reliably.
 
-**What was reproduced.** One history learns of another's failure only from the catalog's row, or from the agents' replays, and the bench's agents keep nothing to replay.
-The simulation shows three ways in which the row does not tell. Each ends in an early firing on the basis `reported`, and each does so at 0c237e072 too, before evaluator threads, pages without rows, and relays that skip shed terms.
-
-| the row | outcome |
+| source | what it got wrong |
 | --- | --- |
-| It is open and records the new wait, but was not heeded. | [Bug 3720](bug-3720-wait-under-an-open-page.md), which is mended. |
-| It is open, since the server at fault is missing. It records a new wait only once the condition holds again, and the witness is gone by then. | `firing` after 10 s. The page was open throughout. |
-| It is waiting, and the write that drops it is lost with the witness, which has already answered. | **A page that is early.** |
+| the row | A failure was written only as a side effect of one answer's review. The write was dropped if the next answer was `overloaded`, if the alert changed threads, or if another coordinator had written a later beat. An open page recorded nothing until its condition held again. |
+| the row's reader | It looked at the row only for its last eight beats. Beats that it had left out before those stayed left out. |
+| the agents | One that had no sample, one that had forgotten the beat and one that had not yet started all gave the same empty reply. So a replay left out a beat at which a witness had started the wait again, and forgotten beats never counted as lost. |
 
-The tests kill a coordinator. By reading, a change of thread or home does the same, since `PageKeeper.forget` drops the writes that are due. Threads would then make this more frequent in an overload. That has not been run.
-One replay of 3,000 living servers and 2,000 queries, with two coordinators, `--evaluators 2` and `--slowdown 8`, had no offence. But it was hardly overloaded, with 99.7% usable, and it had the mend of bug 3720.
+**The rule.** A wait may span a beat that a coordinator did not see only while the row records no failure since before that beat (`Page.unfailedAfterUs`).
+A failure is remembered as a firing is, and its thread follows the alert until the row has it. A reader takes back what it left out whenever the row's date moves on.
+That replaces the two special cases for open pages, one of which was [bug 3720](bug-3720-wait-under-an-open-page.md). An agent now says which of the three it means, so a replay judges a beat as a witness would.
 
-**What a mend needs.** An open row should record the failure itself, and each later one during its new wait. A thread should follow an alert until a failure is written, as it does for [a firing](bug-3621-page-lost-with-a-change-of-thread.md).
-To cover a crash too, a missed beat that nobody can replay would have to start the wait again, which [brings back bug 1414](../gaps-in-a-wait.md).
+| `RandomDipsTest`, 80 seeds of 30 rounds | seeds with a firing across an answered failure |
+| --- | --- |
+| the coordinator of cdcffc1eb | 53 |
+| with the rule | 0 |
 
-**Tests.** Two of `FailureSeenElsewhereTest`, which are expected to fail.
+The two parts were not measured apart.
+
+**Options that were not built.**
+
+| option | why not |
+| --- | --- |
+| Answer `unknown` until the row has the failure, as for a firing. | The value is told all the same, and the page would be just as early. It would also leave alerts unknown through an outage of the catalog. |
+| Start the wait again at every beat that nobody can replay. | A fleet of over 8,000 servers that misses a beat in every `for` would never page ([bug 1414](../gaps-in-a-wait.md)). |
+
+**What no design can see.** A witness can die between its answer and the commit of its write. The survivors then have the very messages and disks that they would have if it had died a moment before it evaluated the beat,
+and those are the same whether the condition held or failed. The agents' replay settles it. Where they cannot replay, the wait starts again once, so an early page needs a second such gap in the same wait.
+That is the [stated assumption](../../docs/guarantees.md#what-no-design-can-see) about beats that nobody saw.
+
+**A wrong guess.** The test first took every usable answer under the threshold for a failure, and one seed failed. That answer had tolerated a silent zone, whose digest then came and replaced it.
+
+**Cost.** A page that stays open through a failure takes one more write. A reply of an agent takes 9 bytes for each beat without a sample.
+
+**Tests.** `FailureSeenElsewhereTest` and `RandomDipsTest`.

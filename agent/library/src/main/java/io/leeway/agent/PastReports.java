@@ -41,6 +41,7 @@ final class PastReports {
     final Rows rows = new Rows(new KeyTable());
     final long wanted;
     @Nullable List<KeyedValue> found;
+    boolean isUnknown;
 
     Finder(long wanted) {
       this.wanted = wanted;
@@ -63,6 +64,7 @@ final class PastReports {
 
     @Override
     public void end(@Nullable Unknown reason, int offset, int size, boolean isPlain) {
+      isUnknown = reason != null;
       if (reason == null) {
         found =
             IntStream.range(rows.nextCell() - size, rows.nextCell())
@@ -85,6 +87,9 @@ final class PastReports {
 
   private int roomBytes = MAX_BYTES;
 
+  /** The first beat that this run reported. */
+  private long firstUs = Long.MAX_VALUE;
+
   PastReports(List<String> gaugeNames) {
     this.gaugeNames = gaugeNames;
   }
@@ -100,6 +105,7 @@ final class PastReports {
 
   /** Must see every report, since any may spell out names that later ones use. */
   void note(Report report, boolean isNewBeat) {
+    firstUs = Math.min(firstUs, report.instantUs());
     if (roomBytes < LEAST_BYTES) {
       return;
     }
@@ -123,10 +129,13 @@ final class PastReports {
 
   ReplayPiece replyTo(ReplayRequest request, long incarnation) {
     BeatValues whole = new BeatValues();
+    if (firstUs <= request.fromUs()
+        && (beats.isEmpty() || request.fromUs() < beats.getLast().atUs())) {
+      whole.addLoss();
+    }
     for (Beat beat : beats) {
       boolean isAsked = request.fromUs() <= beat.atUs() && beat.atUs() <= request.untilUs();
-      List<KeyedValue> values = isAsked ? valuesAt(beat, request) : null;
-      if (values != null && !whole.add(beat.atUs(), values)) {
+      if (isAsked && !addTo(whole, beat, request)) {
         break;
       }
     }
@@ -144,13 +153,21 @@ final class PastReports {
     return atMost > room && Readings.footprintOf(beats.stream().map(Beat::series).toList()) > room;
   }
 
-  private @Nullable List<KeyedValue> valuesAt(Beat beat, ReplayRequest request) {
+  /** Returns false if the reply has no more room. */
+  private boolean addTo(BeatValues reply, Beat beat, ReplayRequest request) {
     if (request.gauge().isEmpty()) {
       Finder finder = new Finder(request.expression());
-      return beat.series().read(finder.rows, finder) ? finder.found : null;
+      if (!beat.series().read(finder.rows, finder)) {
+        return true;
+      }
+      return finder.found != null
+          ? reply.add(beat.atUs(), finder.found)
+          : !finder.isUnknown || reply.addWithoutSample(beat.atUs());
     }
     int index = gaugeNames.indexOf(request.gauge());
     Reading gauge = index < 0 ? Reading.UNKNOWN : beat.gauges().get(index);
-    return gauge.isKnown() ? List.of(KeyedValue.of(Key.NONE, gauge.lo(), gauge.hi())) : null;
+    return gauge.isKnown()
+        ? reply.add(beat.atUs(), List.of(KeyedValue.of(Key.NONE, gauge.lo(), gauge.hi())))
+        : reply.addWithoutSample(beat.atUs());
   }
 }

@@ -273,7 +273,7 @@ public final class Source implements StateMachine {
   }
 
   /** So many sources share its thread, and the memory for their past reports. */
-  void shareMemoryAmong(int sources) {
+  public void shareMemoryAmong(int sources) {
     pastReports.shareRoomAmong(sources);
   }
 

@@ -98,8 +98,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Owns some zones, allocates their filters, and answers queries. It keeps nothing on disk: what
- * must last is in the catalog, and the rest is told again by the relays.
+ * Owns some zones, allocates their filters, and answers queries. What must last is in the catalog,
+ * or with its host until that takes it, and the rest is told again by the relays.
  *
  * <p>Each beat has two halves. Until the deadline it turns evidence into answers ({@link Rounds}).
  * After it come the things that could cost an answer at any other time: moving zones, replacing

@@ -7,6 +7,7 @@ import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.RecordRead;
 import io.leeway.catalog.state.StandingQuery;
@@ -401,6 +402,16 @@ public final class CoordinatorApi {
         members -> refreshBudget.tryTake(members, roster, now.monotonicUs()),
         now,
         done);
+  }
+
+  /** As {@link PageKeeper#pagesToSave}. */
+  public List<PageChange.Row> pagesToSave() {
+    return pages.pagesToSave();
+  }
+
+  /** As {@link PageKeeper#restore}. */
+  public void restorePages(List<PageChange.Row> rows, long expiresUs) {
+    pages.restore(rows, expiresUs);
   }
 
   /** As {@link PageKeeper#rowlessPagesOf}. */

@@ -50,7 +50,7 @@ public final class CoordinatorHost implements AutoCloseable {
   private CoordinatorHost(CoordinatorOptions options, EventLoops loops, TrafficMeter meter)
       throws IOException {
     httpScheme = options.credentials() == null ? "http" : "https";
-    alerting = new Alerting(options.alerting());
+    alerting = new Alerting(options.alerting(), options.stateDir());
     timeline = new TimelineHost(options, meter);
     closers.push(timeline::close);
     try {
@@ -146,6 +146,7 @@ public final class CoordinatorHost implements AutoCloseable {
                       threads.forCoordinator(),
                       Steps.Host.inMemory());
               made.keepOutliersOn(outliers);
+              alerting.restorePages(made.coordinatorApi());
               log.start(made.logListener());
               Witnesses witnesses = new Witnesses(made, runner, log, options.credentials());
               closers.push(witnesses::close);

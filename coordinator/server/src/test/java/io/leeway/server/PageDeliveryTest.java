@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leeway.agent.Agent;
+import io.leeway.catalog.zookeeper.CatalogMember;
 import io.leeway.client.Alert;
 import io.leeway.client.LeewayClient;
 import io.leeway.relay.host.RelayHost;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URL;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -361,6 +363,30 @@ class PageDeliveryTest {
     await(() -> alertmanager.starts("LeewayCoordinatorCannotDecide"), starts -> starts > 1);
 
     assertThat(isRenewed.getAsBoolean()).isTrue();
+  }
+
+  @Test
+  void aPageThatTheCatalogLacksOutlastsItsCoordinator() throws Exception {
+    Incident incident = fire(cluster);
+    await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
+    incident.setLoad(100, Alert.CLEAR);
+    await(() -> alertmanager.active(HOT), List::isEmpty);
+    cluster.catalog.close();
+    incident.hot().gauge(Cluster.LOAD.name()).set(950);
+    await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
+    Path saved = cluster.stateDir("c1").resolve("pages");
+    assertThat(saved).exists();
+    incident.hot().gauge(Cluster.LOAD.name()).set(Double.NaN);
+    incident.host().close();
+
+    cluster.own(CatalogMember.start(cluster.catalogConfig));
+    long starts = alertmanager.starts(HOT);
+    CoordinatorHost next = cluster.coordinator("c1");
+    cluster.agent("cool", cluster.relay("ams", next).address(), 100);
+
+    await(() -> Files.exists(saved), exists -> !exists);
+    await(() -> alertmanager.starts(HOT), later -> later > starts);
+    assertThat(alertmanager.active(HOT)).hasSize(1);
   }
 
   /** Shows the page as about to lapse, and tells whether it has been posted since that was read. */

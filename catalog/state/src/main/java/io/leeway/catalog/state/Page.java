@@ -206,6 +206,26 @@ public record Page(
     };
   }
 
+  /** Returns a row that is waiting or open as it is once its condition has failed. */
+  public Page withoutItsWait(long beatUs) {
+    return phase == Phase.WAITING ? moved(Phase.GONE, atUs) : waitingAnew(atUs, beatUs);
+  }
+
+  /**
+   * Returns an instant after which no failure of the condition has been recorded. That is {@link
+   * Long#MAX_VALUE} unless the row has a wait, and the least of all once that has run in full.
+   */
+  public long unfailedAfterUs() {
+    if (hasFinishedItsWait()) {
+      return Long.MIN_VALUE;
+    }
+    return switch (phase) {
+      case WAITING -> sinceUs;
+      case OPEN -> waited.heldUs > 0 ? atUs : Long.MAX_VALUE;
+      case CLOSING, GONE -> Long.MAX_VALUE;
+    };
+  }
+
   /** Returns whether the row shows that the wait of {@code for} has run in full. */
   public boolean hasFinishedItsWait() {
     return phase == Phase.OPEN && waited.equals(Waited.NOTHING);

@@ -33,7 +33,7 @@ public sealed interface PageChange extends Command {
       out.list(rows, Row::write);
     }
 
-    static Write read(WireReader in) {
+    public static Write read(WireReader in) {
       return new Write(in.list(Row::read));
     }
   }

@@ -18,8 +18,29 @@ public final class BeatValues {
 
   public static final int MAX_BYTES = 128 * 1_024;
 
+  /** This stands in the place of a beat. So does the negated instant of one that had no sample. */
+  private static final long OF_LOST = -1;
+
   private final WireWriter out = new WireWriter();
   private int length;
+
+  /** Returns whether a reply says that its agent ran at a beat, and had no sample. */
+  public static boolean hadNoSample(Map<Long, List<KeyedValue>> read, long beatUs) {
+    return read.containsKey(-beatUs);
+  }
+
+  /** Returns whether a reply says that its agent ran at the first beat, and has forgotten it. */
+  public static boolean hasLost(Map<Long, List<KeyedValue>> read) {
+    return read.containsKey(OF_LOST);
+  }
+
+  public boolean addWithoutSample(long beatUs) {
+    return add(-beatUs, List.of());
+  }
+
+  public void addLoss() {
+    add(OF_LOST, List.of());
+  }
 
   /** Returns false if the beat has found no room, after which no other may be added. */
   public boolean add(long beatUs, List<KeyedValue> values) {

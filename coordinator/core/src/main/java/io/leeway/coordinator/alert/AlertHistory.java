@@ -91,6 +91,9 @@ final class AlertHistory {
   /** The group's row, if that is waiting or open. */
   private @Nullable Page row;
 
+  /** As the row has it. */
+  private long unfailedAfterUs = Long.MAX_VALUE;
+
   /** The latest gap after which the condition has held. */
   private @Nullable Gap gap;
 
@@ -148,7 +151,14 @@ final class AlertHistory {
     return isGapInWindow ? gap : null;
   }
 
+  /** A failure that the row has learned of may lie in beats that were left out long ago. */
   void follow(@Nullable Page current) {
+    long afterUs = current == null ? Long.MAX_VALUE : current.unfailedAfterUs();
+    if (afterUs > unfailedAfterUs) {
+      long failedBy = Math.floorDiv(afterUs, timetable.beatUs());
+      brokenBeat = Math.max(brokenBeat, Math.min(settled.unseenAtBeat, failedBy));
+    }
+    unfailedAfterUs = afterUs;
     row = current != null && current.phase() != Page.Phase.CLOSING ? current : null;
   }
 
@@ -363,12 +373,8 @@ final class AlertHistory {
         new WaitRun(firstRecent - 1, Math.max(0, held), recorded.waited().pausedUs() / beatUs);
   }
 
-  /** A page that was kept open through a failure is dated by the start of its new wait. */
   private boolean mayPause(long beat) {
-    return row != null
-        && (row.hasFinishedItsWait()
-            || (row.phase() == Page.Phase.OPEN ? row.atUs() : row.sinceUs())
-                < beat * timetable.beatUs());
+    return unfailedAfterUs < beat * timetable.beatUs();
   }
 
   private static int slotOf(long beat) {

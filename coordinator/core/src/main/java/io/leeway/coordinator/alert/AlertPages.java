@@ -61,6 +61,12 @@ final class AlertPages {
   /** The firings that no row has yet stood for. Each is written again until one does. */
   private final Map<Labels, Unwritten> unwritten = new TreeMap<>();
 
+  /**
+   * The latest beat at which each group was seen to fail, while its row overlooks that. It too is
+   * written again until the row has it, since others may have missed the beat.
+   */
+  private final Map<Labels, Long> unwrittenFailuresUs = new TreeMap<>();
+
   /** One firing for all of those, which the overflow takes if any of them finds no room. */
   private @Nullable Sighting ofAnyGroup;
 
@@ -124,8 +130,35 @@ final class AlertPages {
     return rowless;
   }
 
+  /**
+   * Takes up the firings of pages that an earlier run sent without rows. One whose group has since
+   * had a page that ended is over.
+   */
+  void restore(String query, List<Page> saved, Pages pages) {
+    for (Page page : saved) {
+      Page row = pages.rowOf(query, page.group());
+      if (row.phase() != Page.Phase.GONE || row.atUs() <= page.sinceUs()) {
+        Sighting firing = Sighting.firing(page.atUs(), page.excused().ids(), page.members());
+        unwritten.put(page.labels(), new Unwritten(page.group(), firing, page.value()));
+        ofAnyGroup = ofAnyGroup == null ? firing : ofAnyGroup.and(firing);
+        rowless.restore(page);
+      }
+    }
+  }
+
   boolean hasUnwritten() {
-    return !unwritten.isEmpty();
+    return !unwritten.isEmpty() || !unwrittenFailuresUs.isEmpty();
+  }
+
+  private void dropWrittenFailures(StandingQuery query, Pages pages) {
+    long forUs = requireNonNull(query.query().alert()).forUs();
+    unwrittenFailuresUs
+        .entrySet()
+        .removeIf(
+            failure -> {
+              Page row = pages.of(query.id()).get(failure.getKey());
+              return row == null || !PageRules.overlooksFailure(row, failure.getValue(), forUs);
+            });
   }
 
   Review review(StandingQuery query, Answer answer, Catalog catalog, long nowUs) {
@@ -133,6 +166,7 @@ final class AlertPages {
     List<Answer.Group> groups = sightings.groups();
     Collection<Page> rows = catalog.pages().of(query.id()).values();
     rows.forEach(row -> onRow(row, nowUs));
+    dropWrittenFailures(query, catalog.pages());
     senders.follow(answer, rows, catalog);
     successors.follow(answer, catalog);
     if (!closingSinceUs.isEmpty()) {
@@ -242,6 +276,7 @@ final class AlertPages {
       }
       awaitSilent(silent);
       writeFirings();
+      writeFailures();
       return new Review(
           Verdicts.checked(query, told),
           answer.reason() == Reason.CATALOG_UNCONFIRMED ? List.of() : List.copyOf(writes.values()),
@@ -283,6 +318,7 @@ final class AlertPages {
           ownServers.outlastsLastReport(row) && group.result().alert() != AlertState.FIRING
               ? sightings.undecided()
               : sightings.of(group.result());
+      rememberFailure(row, seen);
       OptionalLong endUs = endOf(row, seen);
       boolean mayEnd =
           endUs.isPresent() || (seen.finding().holds() == Truth.FALSE && !seen.fires());
@@ -382,6 +418,27 @@ final class AlertPages {
           Labels.of(group),
           new Unwritten(group, firing, null),
           (earlier, later) -> new Unwritten(group, earlier.firing().and(firing), earlier.value()));
+    }
+
+    private void rememberFailure(Page row, Sighting seen) {
+      long forUs = requireNonNull(query.query().alert()).forUs();
+      long failedUs = seen.finding().restartedUs();
+      if (forUs > 0
+          && seen.decision().state() == AlertState.CLEAR
+          && PageRules.overlooksFailure(row, failedUs, forUs)) {
+        unwrittenFailuresUs.merge(row.labels(), failedUs, Math::max);
+      }
+    }
+
+    private void writeFailures() {
+      long forUs = requireNonNull(query.query().alert()).forUs();
+      unwrittenFailuresUs.forEach(
+          (group, failedUs) -> {
+            Page next = writes.getOrDefault(group, pages.of(query.id()).get(group));
+            if (next != null && PageRules.overlooksFailure(next, failedUs, forUs)) {
+              writes.put(group, next.withoutItsWait(catalog.settings().timetable().beatUs()));
+            }
+          });
     }
 
     private void writeFirings() {

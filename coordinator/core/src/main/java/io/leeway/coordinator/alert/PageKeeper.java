@@ -9,6 +9,8 @@ import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.failure.FailureListener;
@@ -86,6 +88,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   private final Map<String, List<Page>> rowlessPages = new HashMap<>();
 
   private final Map<String, List<Page>> rowlessElsewhere = new HashMap<>();
+  private final SavedPages saved = new SavedPages();
   private boolean hasRowlessNews;
 
   private boolean isWriting;
@@ -138,6 +141,9 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       return undecided(answer);
     }
     followed.latest = answer;
+    if (answer.status() != Status.UNAVAILABLE && answer.reason() != Reason.CATALOG_UNCONFIRMED) {
+      followed.pages.restore(query.id(), saved.take(query), replica.catalog().pages());
+    }
     try {
       AlertPages.Review review =
           followed.pages.review(
@@ -195,9 +201,9 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   }
 
   /**
-   * A firing is followed until it is written. A wait of "for" is followed by every coordinator, so
-   * that a client finds its state at whichever it turns to. So is an alert on each series that has
-   * rows, since only a zone's owner reads the series that no answer lists.
+   * A firing or a failure is followed until it is written. A wait of "for" is followed by every
+   * coordinator, so that a client finds its state at whichever it turns to. So is an alert on each
+   * series that has rows, since only a zone's owner reads the series that no answer lists.
    */
   @Override
   public boolean mustFollow(StandingQuery query) {
@@ -210,10 +216,10 @@ public final class PageKeeper implements AnsweredQueries.Pages {
             && (alert.forUs() > 0 || UnlistedSeries.termOf(query.query()) != null));
   }
 
-  /** Returns whether this thread has seen a firing of the query for which no row stands yet. */
+  /** Returns whether this thread has seen a firing or a failure that no row records yet. */
   public boolean hasUnwritten(StandingQuery query) {
     Followed followed = byQuery.get(query.id());
-    return followed != null && followed.pages.hasUnwritten();
+    return (followed != null && followed.pages.hasUnwritten()) || !saved.of(query).isEmpty();
   }
 
   @Override
@@ -242,6 +248,27 @@ public final class PageKeeper implements AnsweredQueries.Pages {
         .flatMap(pages -> pages.getOrDefault(query, List.of()).stream())
         .forEach(page -> byGroup.putIfAbsent(page.labels(), page));
     return List.copyOf(byGroup.values());
+  }
+
+  /** Returns all the pages without rows, which the host saves before it sends them. */
+  public List<PageChange.Row> pagesToSave() {
+    List<PageChange.Row> rows = new ArrayList<>();
+    Stream.concat(rowlessElsewhere.keySet().stream(), rowlessPages.keySet().stream())
+        .distinct()
+        .flatMap(id -> Stream.ofNullable(replica.catalog().queries().get(id)))
+        .forEach(
+            query ->
+                rowlessPagesOf(query.id())
+                    .forEach(page -> rows.add(PageChange.Row.of(query, page))));
+    saved.all(latestTimeUs.getAsLong()).forEach(rows::add);
+    return rows;
+  }
+
+  /** Takes what an earlier run saved, before any alert is answered. */
+  public void restore(List<PageChange.Row> rows, long expiresUs) {
+    if (latestTimeUs.getAsLong() <= expiresUs) {
+      saved.restore(rows, expiresUs);
+    }
   }
 
   /**

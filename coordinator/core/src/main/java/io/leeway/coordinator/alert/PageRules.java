@@ -19,6 +19,8 @@ import io.leeway.protocol.time.CatalogTimes;
  * gone, waiting    fires                                           open, excusing the silent
  * open, closing    fires                                           open, excusing none that reported
  * open, closing    is heard from an excused server                 the same, without that excuse
+ * open             has failed since its wait began                 open, with no wait
+ * open, no wait    holds                                           open, with a new wait
  * open             is clear, and fails at this very instant        closing
  * closing          is clear at an instant after that was written   gone
  * </pre>
@@ -59,11 +61,12 @@ final class PageRules {
     } else if (!isNews || row.atUs() == instantUs) {
       return withoutTheHeard(row, seen);
     } else if (!mayEnd(row, seen, forUs)) {
-      // A page goes on through an edit if the new condition holds, and through a dip that it
-      // missed.
+      // A page goes on through an edit or a dip, if the condition then holds.
       boolean waitsAgain =
           row.excused().equals(Excused.EVERYBODY)
-              || (row.hasFinishedItsWait() && seen.decision().state() == AlertState.CLEAR);
+              || (row.phase() == Page.Phase.OPEN
+                  && row.unfailedAfterUs() == Long.MAX_VALUE
+                  && seen.finding().waited().heldUs() > 0);
       return waitsAgain && holds(seen) ? keptOpen(row, seen) : withoutTheHeard(row, seen);
     } else if (row.phase() == Page.Phase.OPEN) {
       return withoutTheHeard(row, seen).moved(Page.Phase.CLOSING, instantUs);
@@ -103,6 +106,12 @@ final class PageRules {
             || (seen.decision().basis() == Basis.ALL
                 && (forUs == 0 || holdsSinceClosing(row, seen)));
     return seen.decision().state() == AlertState.CLEAR && (isCertain || hasRecovered(row, seen));
+  }
+
+  /** Returns whether a row lets a wait count across a beat at which the condition failed. */
+  static boolean overlooksFailure(Page row, long failedUs, long forUs) {
+    return row.unfailedAfterUs() < failedUs
+        && !(row.hasFinishedItsWait() && failedUs < row.atUs() - forUs);
   }
 
   /** Returns whether a clear group that has no row of its own lets the overflow end. */

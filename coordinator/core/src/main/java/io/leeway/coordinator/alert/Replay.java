@@ -1,5 +1,6 @@
 package io.leeway.coordinator.alert;
 
+import static io.leeway.protocol.datagram.BeatValues.hadNoSample;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,12 +12,15 @@ import io.leeway.coordinator.answer.Witnesses;
 import io.leeway.coordinator.answer.Witnesses.Given;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Schema;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet;
+import io.leeway.protocol.datagram.BeatValues;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +38,10 @@ import org.jspecify.annotations.Nullable;
  * Judges some beats that a wait lacked, by what the missing members' agents read at them.
  *
  * <p>Members that are still missing are waited for only if the query does not tolerate that, and
- * only until the alert would fire or the beats be forgotten. One that has no reading of a beat, as
- * after its restart, counts as it was when the condition held again. So its absence alone breaks no
- * wait.
+ * only until the alert would fire or the beats be forgotten. One that says that it had no sample
+ * counts as missing, as it did for any coordinator that saw the beat. One that has no record of the
+ * beat, as after its restart, counts as it was when the condition held again. So a restart alone
+ * breaks no wait.
  */
 public final class Replay {
   /** No more agents are asked about one gap. */
@@ -242,6 +247,12 @@ public final class Replay {
         : replayer.terms().get(term).read(witness.member(), values);
   }
 
+  private boolean anyReplyOf(
+      @Nullable Witness witness, Predicate<Map<Long, List<KeyedValue>>> says) {
+    return witness != null
+        && witness.questions().stream().map(told::get).filter(Objects::nonNull).anyMatch(says);
+  }
+
   private Predicate<Labels> holdsAgainByThoseThatTold(
       List<Heard> heard, List<Map<String, Given>> tellers) {
     List<Map<String, Given>> later = new ArrayList<>();
@@ -262,6 +273,9 @@ public final class Replay {
     List<Heard> heard = heardAt(beat);
     List<Map<String, Given>> read = new ArrayList<>();
     List<Map<String, Given>> assumed = new ArrayList<>();
+    List<Map<String, Given>> sampled = new ArrayList<>();
+    Set<String> unsampled = new HashSet<>();
+    boolean isLost = false;
     boolean isComplete = true;
     boolean isTolerated = true;
     boolean mayBreak = true;
@@ -279,6 +293,11 @@ public final class Replay {
         if (any != null) {
           thenOrLater.put(id, any);
         }
+        if (own == null && anyReplyOf(witness, reply -> hadNoSample(reply, beat.atUs))) {
+          unsampled.add(id);
+        } else if (own == null) {
+          isLost |= anyReplyOf(witness, BeatValues::hasLost);
+        }
         // An outdated agent tells nothing, and may be the very one at fault.
         mayBreak &= any != null || witness == null || !canTell.test(witness);
       }
@@ -288,6 +307,8 @@ public final class Replay {
       mayBreak &= stillMissing.get(term).reason() != Reason.ZONE_SILENT;
       read.add(then);
       assumed.add(thenOrLater);
+      sampled.add(new TreeMap<>(thenOrLater));
+      sampled.get(term).keySet().removeAll(unsampled);
     }
     Function<Labels, Truth> asAssumed = replayer.conditionAt(beat.atUs, heard, assumed);
     if (isComplete) {
@@ -307,11 +328,19 @@ public final class Replay {
     boolean isEnough = isTolerated || replayer.query().tolerance().isNone();
     Predicate<Labels> needsNoOther =
         mayBreak ? series -> true : holdsAgainByThoseThatTold(heard, assumed);
+    Function<Labels, Truth> asSampled =
+        isTolerated && mayBreak && !unsampled.isEmpty()
+            ? replayer.conditionAt(beat.atUs, heard, sampled)
+            : series -> Truth.UNKNOWN;
+    Outcome untold = isLost ? Outcome.LOST : Outcome.UNTOLD;
+    Outcome heldAsAssumed = isLost ? Outcome.LOST : Outcome.UNSAMPLED;
     return series ->
-        switch (asAssumed.apply(series)) {
-          case TRUE -> asRead.apply(series) == Truth.TRUE ? Outcome.HELD : Outcome.UNSAMPLED;
-          case FALSE -> isEnough && needsNoOther.test(series) ? Outcome.BROKEN : Outcome.UNTOLD;
-          case UNKNOWN -> Outcome.UNTOLD;
-        };
+        asSampled.apply(series) == Truth.FALSE && !unsampled.contains(series.get(Schema.INSTANCE))
+            ? Outcome.BROKEN
+            : switch (asAssumed.apply(series)) {
+              case TRUE -> asRead.apply(series) == Truth.TRUE ? Outcome.HELD : heldAsAssumed;
+              case FALSE -> isEnough && needsNoOther.test(series) ? Outcome.BROKEN : untold;
+              case UNKNOWN -> untold;
+            };
   }
 }

@@ -40,6 +40,10 @@ final class RowlessPages {
             .toList();
   }
 
+  void restore(Page saved) {
+    pages.put(saved.labels(), saved);
+  }
+
   /** Takes an active row of the catalog, which pages from now on. */
   void onWritten(Page row) {
     pages.remove(row.labels());

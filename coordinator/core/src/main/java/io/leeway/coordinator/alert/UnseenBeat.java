@@ -25,7 +25,7 @@ final class UnseenBeat {
     /** Its agents have no readings of it or are gone, and the wait leaves the beat out. */
     UNTOLD,
 
-    /** Its agents cannot be asked for their readings. */
+    /** Its agents cannot be asked for their readings, or have forgotten them. */
     LOST
   }
 

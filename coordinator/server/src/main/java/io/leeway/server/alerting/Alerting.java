@@ -6,6 +6,7 @@ import io.leeway.coordinator.CoordinatorApi;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
@@ -16,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,16 +35,26 @@ public final class Alerting implements MeterBinder, AutoCloseable {
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
   private final SortedMap<String, String> labels;
+  private final @Nullable PagesFile file;
   private boolean areLabelsRecorded;
   private volatile String consoleUrl;
 
-  public Alerting(AlertingOptions options) {
+  /** Takes the folder in which to keep the pages that the catalog lacks, if there is one. */
+  public Alerting(AlertingOptions options, @Nullable Path stateDir) {
+    file = stateDir == null ? null : new PagesFile(stateDir);
     labels = new TreeMap<>(options.labels());
     consoleUrl = options.consoleUrl().replaceFirst("/$", "");
     notifiers =
         options.alertmanagers().stream()
             .map(url -> new Notifier(url, options, () -> consoleUrl))
             .toList();
+  }
+
+  /** Gives a coordinator that has yet to start the pages that its last run saved. */
+  public void restorePages(CoordinatorApi api) {
+    if (file != null) {
+      file.restore(api::restorePages);
+    }
   }
 
   /**
@@ -111,6 +123,10 @@ public final class Alerting implements MeterBinder, AutoCloseable {
       if (!notifiers.isEmpty()) {
         // A sender that stopped answering an alert would end what it had posted about it.
         coordinator.keepAnswering(snapshot.troubled());
+      }
+      if (file != null) {
+        long nowUs = TimeUnit.MILLISECONDS.toMicros(snapshot.now().toEpochMilli());
+        file.save(coordinator.pagesToSave(), nowUs);
       }
       notifiers.forEach(notifier -> notifier.offer(snapshot));
       List<String> problems =

@@ -10,6 +10,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Reason;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,10 @@ record CoordinatorAccess(CoordinatorApi api, Executor thread) {
     thread.execute(() -> api.whenAnswered(paging, () -> answered.complete(true)));
     answered.get();
     return snapshot();
+  }
+
+  List<PageChange.Row> pagesToSave() throws ExecutionException, InterruptedException {
+    return CompletableFuture.supplyAsync(api::pagesToSave, thread).get();
   }
 
   StrayPages.Cluster cluster() throws ExecutionException, InterruptedException {

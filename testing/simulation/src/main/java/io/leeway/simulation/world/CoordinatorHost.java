@@ -2,6 +2,7 @@ package io.leeway.simulation.world;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.PageChange;
 import io.leeway.coordinator.Coordinator;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.CoordinatorConfig;
@@ -21,7 +22,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a coordinator. It keeps only steps and unrecorded outliers on its disk. */
+/** Runs a coordinator. Its disk keeps only steps, and outliers and pages that the catalog lacks. */
 public final class CoordinatorHost extends Host {
   /** What a host runs in place of a coordinator. */
   public interface StandIn extends StateMachine, Link.Listener {}
@@ -97,6 +98,7 @@ public final class CoordinatorHost extends Host {
     if (standIn != null) {
       return standIn;
     }
+    List<PageChange.Row> saved = coordinator == null ? List.of() : coordinatorApi().pagesToSave();
     coordinator =
         new Coordinator(
             config,
@@ -121,6 +123,7 @@ public final class CoordinatorHost extends Host {
             outliers = notes;
           }
         });
+    coordinatorApi().restorePages(saved, Long.MAX_VALUE);
     return coordinator;
   }
 

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A failure that one coordinator has seen starts the wait again for another that missed it, though
@@ -59,7 +58,6 @@ class FailureSeenElsewhereTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3721: an open page records a failure only once its condition holds again")
   void aFailureUnderAnOpenPageOutlastsItsWitness() {
     fleet.runBeats(WINDOW_BEATS + 2);
     other.kill();
@@ -74,7 +72,6 @@ class FailureSeenElsewhereTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3721: a failure is told before the catalog has dropped the wait")
   void aFailureThatTheCatalogHasNotTakenOutlastsItsWitness() {
     fleet.runBeats(WINDOW_BEATS - 8);
     other.kill();

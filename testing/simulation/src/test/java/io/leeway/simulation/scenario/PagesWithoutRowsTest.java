@@ -3,7 +3,9 @@ package io.leeway.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.PageEnds;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
@@ -13,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Alerts page while the catalog takes no writes, and get their rows when it is back. */
 class PagesWithoutRowsTest {
@@ -52,7 +53,6 @@ class PagesWithoutRowsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3682: only the coordinators' memory has a page without a row")
   void soDoesItIfEveryCoordinatorHasRestarted() {
     Runnable restore = pageAndDieDuringAnOutage();
     fleet.world.coordinators().forEach(Host::kill);
@@ -61,6 +61,45 @@ class PagesWithoutRowsTest {
     fleet.runBeats(10);
 
     assertThat(fleet.activePages("hot")).hasSize(1);
+  }
+
+  @Test
+  void aSavedPageOutlastsASecondRestartAndEndsWithItsTrouble() {
+    Runnable restore = pageAndDieDuringAnOutage();
+    for (int restart = 0; restart < 2; restart++) {
+      fleet.world.coordinators().forEach(Host::kill);
+      fleet.world.coordinators().forEach(Host::start);
+      fleet.runBeats(3);
+    }
+    restore.run();
+    fleet.runBeats(10);
+    assertThat(fleet.activePages("hot")).hasSize(1);
+
+    server.start();
+    show(50);
+    fleet.runBeats(10);
+    assertThat(fleet.activePages("hot")).isEmpty();
+    assertThat(fleet.world.coordinators())
+        .allMatch(host -> host.coordinatorApi().pagesToSave().isEmpty());
+  }
+
+  @Test
+  void aSavedPageThatOthersHaveRecordedAndEndedDoesNotReturn() {
+    Runnable restore = pageAndDieDuringAnOutage();
+    CoordinatorHost late = fleet.world.coordinators().get(2);
+    late.kill();
+    restore.run();
+    server.start();
+    show(50);
+    fleet.runBeats(20);
+    List<PageEnds.End> ends =
+        fleet.world.coordinators().get(0).coordinatorApi().catalog().pages().ends().all();
+    assertThat(ends).hasSize(1);
+
+    late.start();
+    fleet.runBeats(10);
+    assertThat(late.coordinatorApi().catalog().pages().ends().all()).isEqualTo(ends);
+    assertThat(late.coordinatorApi().pagesToSave()).isEmpty();
   }
 
   @ParameterizedTest

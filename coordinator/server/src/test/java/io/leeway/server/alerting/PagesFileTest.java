@@ -1,0 +1,70 @@
+package io.leeway.server.alerting;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.PageChange;
+import io.leeway.protocol.time.CatalogTimes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PagesFileTest {
+  private static final long DAY_US = CatalogTimes.PAGE_VALIDITY_US;
+  private static final List<PageChange.Row> ROWS =
+      List.of(
+          new PageChange.Row(
+              "hot",
+              5,
+              Page.none(new TreeMap<>(Map.of("site", "ams")))
+                  .opened(7, Excused.of(List.of("dead")), 3)));
+
+  private final Path dir;
+
+  PagesFileTest(@TempDir Path dir) {
+    this.dir = dir;
+  }
+
+  @Test
+  void pagesExpireADayAfterTheyWereLastHeld() {
+    PagesFile file = new PagesFile(dir);
+    file.save(ROWS, 10);
+    assertThat(restored()).isEqualTo(Map.of(10 + DAY_US, ROWS));
+
+    file.save(ROWS, DAY_US);
+    assertThat(restored()).isEqualTo(Map.of(2 * DAY_US, ROWS));
+  }
+
+  @Test
+  void theNextRunDeletesTheFileOnceItsPagesHaveRows() {
+    new PagesFile(dir).save(ROWS, 10);
+    PagesFile next = new PagesFile(dir);
+    next.restore((rows, expiresUs) -> {});
+
+    next.save(List.of(), 20);
+
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
+  void aDamagedFileGivesNoPage() throws IOException {
+    new PagesFile(dir).save(ROWS, 10);
+    Path file = dir.resolve("pages");
+    Files.writeString(file, "AAAA" + Files.readString(file).substring(4));
+
+    assertThat(restored()).isEmpty();
+  }
+
+  private Map<Long, List<PageChange.Row>> restored() {
+    Map<Long, List<PageChange.Row>> byExpiry = new HashMap<>();
+    new PagesFile(dir).restore((rows, expiresUs) -> byExpiry.put(expiresUs, rows));
+    return byExpiry;
+  }
+}
