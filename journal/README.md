@@ -123,6 +123,7 @@ These explain today's design.
 | [far-recovery](far-recovery.md) | Six fixes for recovery at 80 ms. *Mostly superseded by the previous two and answer-deadline.* |
 | [busy-not-dead](busy-not-dead.md) | Long work sends the heartbeats itself, so a busy coordinator is not evicted. |
 | [shedding](shedding.md) | In an overload the cluster sheds whole queries, the least important first, by a level that heartbeats carry. |
+| [pacing-by-time](pacing-by-time.md) | A put costs twenty answers, so puts are admitted only in the time that a beat has left. |
 | [sixty-thousand-with-shedding](sixty-thousand-with-shedding.md) | With shedding, 60,000 living servers no longer collapse the cluster, but only 23 to 72% of answers are usable. |
 | [sixty-thousand-with-threads](sixty-thousand-with-threads.md) | With threads, 94 to 99% of the answers about 60,000 living servers are usable on a quiet host, and 27 to 64% on crowded ones. |
 | [where-the-time-goes](where-the-time-goes.md) | When each phase of a beat ends at full size, what the threads do meanwhile, and how far that is from the limit. |

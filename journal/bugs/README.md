@@ -787,3 +787,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3721](bug-3721-failure-that-no-row-records.md) | A failure that no row records is lost when its alert moves. *Open.* |
 | [3820](bug-3820-recorded-name-during-an-outage.md) | A reader left out a recorded name's series for a whole outage of the catalog. |
 | [3721](bug-3721-failure-that-no-row-records.md) | A failure that no row recorded was lost when its alert moved. |
+| [3940](bug-3940-puts-overload-the-cluster.md) | The puts that waited for an overload to end began the next. |

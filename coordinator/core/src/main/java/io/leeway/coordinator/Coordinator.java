@@ -327,7 +327,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             config.id(),
             wallClock,
             replica,
-            new Admission(replica, budget, pacer, clock),
+            new Admission(replica, budget, pacer),
             shedding,
             peers,
             health,
@@ -532,6 +532,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     maintainedBeatUs = beatUs;
 
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
+    shedding.onBeatClosed();
     planner.onBeatClosed(beatUs);
     lastReports.onBeatClosed(beatUs, replica.catalog().placement());
     lastReports.catchUp(peers::send);

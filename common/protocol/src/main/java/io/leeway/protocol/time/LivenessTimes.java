@@ -66,6 +66,9 @@ public record LivenessTimes(long roundTripUs) {
   /** A put that is refused because queries are shed is to be sent again after this long. */
   public static final long OVERLOADED_RETRY_US = 3_600_000;
 
+  /** A put on its way is expected to take at most this, even if few queries share all the work. */
+  public static final long LONGEST_PUT_US = 5_000;
+
   /** All may be busy for this long after a new cluster's first query, while code is compiled. */
   public static final long FIRST_QUERIES_US = 4_000_000;
 

@@ -16,7 +16,6 @@ import io.leeway.model.query.Specialiser;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.Names;
-import io.leeway.protocol.time.Clock;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
@@ -42,16 +41,14 @@ public final class Admission {
   private final CatalogReplica replica;
   private final QueryBudget budget;
   private final PutPacer pacer;
-  private final Clock clock;
 
   /** The puts that have been admitted here, and have no outcome yet. */
   private final Ledger pending = new Ledger();
 
   private int waitingCharacters;
 
-  public Admission(CatalogReplica replica, QueryBudget budget, PutPacer pacer, Clock clock) {
+  public Admission(CatalogReplica replica, QueryBudget budget, PutPacer pacer) {
     this.pacer = pacer;
-    this.clock = clock;
     this.replica = replica;
     this.budget = budget;
   }
@@ -104,11 +101,12 @@ public final class Admission {
    * the roster, so that clients which retry do not use up the time that they are waiting for.
    */
   public @Nullable Outcome refusalForTime(PutQuery put) {
-    if (replica.catalog().queries().containsKey(put.id())) {
-      return null;
-    }
+    return replica.catalog().queries().containsKey(put.id()) ? null : refusalByPacer(put);
+  }
+
+  private @Nullable Outcome refusalByPacer(PutQuery put) {
     boolean isCritical = replica.catalog().settings().isCritical(put.query(), put.owner());
-    return pacer.refusalAtAnyCost(put.owner(), isCritical, clock.monotonicUs());
+    return pacer.refusalOf(put.owner(), isCritical);
   }
 
   /** As {@link CatalogReplica#submit}. */
@@ -194,13 +192,20 @@ public final class Admission {
 
   private void submitIfThereIsTime(WriteKey key, PutQuery put, Consumer<Outcome> done) {
     StandingQuery old = replica.catalog().queries().get(put.id());
-    boolean isCritical = replica.catalog().settings().isCritical(put.query(), put.owner());
-    Outcome busy =
-        old != null && costsNoMore(put, old)
-            ? null
-            : pacer.refusalOf(put.owner(), isCritical, pending.total(), clock.monotonicUs());
-    if (busy == null) {
+    if (old != null && costsNoMore(put, old)) {
       replica.submit(key, put, done);
+      return;
+    }
+    Outcome busy = refusalByPacer(put);
+    if (busy == null) {
+      Runnable ended = pacer.onAdmitted(put.owner());
+      replica.submit(
+          key,
+          put,
+          outcome -> {
+            ended.run();
+            done.accept(outcome);
+          });
     } else {
       done.accept(busy);
     }

@@ -4,103 +4,85 @@ import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.protocol.time.LivenessTimes;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits new queries no faster than their cost can be measured. At each beat they may take half of
- * the headroom that is spare, at the price that the registered queries have shown. Costs are
- * counted in predicted bytes, which grow with a query's members and groups as its work does.
+ * Admits new queries only in the time that the answers leave. Putting a query takes every
+ * coordinator about twenty times as long as answering it at a beat, so a burst that would fit once
+ * it stands can overload the cluster while it arrives. See journal/pacing-by-time.md.
  */
 public final class PutPacer {
-  /**
-   * Each token may put so many queries in a beat whatever the headroom, unless its own are shed.
-   */
-  private static final int PUTS_OF_EACH_TOKEN = 32;
+  /** Each token may put so many queries whatever the time, unless its own are shed. */
+  private static final int PUTS_IN_A_BURST = 32;
 
-  /** A cluster with fewer queries is not paced, since its load says little of what queries cost. */
+  /** A token regains so many of those at each beat. */
+  private static final int PUTS_AT_EACH_BEAT = 4;
+
+  /** A cluster with fewer queries is not paced, since a new one is slow until it is compiled. */
   private static final int FEW_QUERIES = 1_000;
 
-  /**
-   * The work that no query causes is priced as so many bytes of queries, or a cluster that has none
-   * could admit none.
-   */
-  private static final long BYTES_OF_OTHER_WORK = 10_000_000;
-
-  /**
-   * The cluster's load at one beat.
-   *
-   * @param share the share of its time that the busiest coordinator needed
-   * @param spare the share that is left, beyond what is kept in reserve
-   * @param shedOwners the tokens that have a query shed
-   * @param criticalShedOwners those of them that have a critical query shed
-   */
-  public record Load(
-      double share, double spare, Set<String> shedOwners, Set<String> criticalShedOwners) {
-    static final Load NONE = new Load(0, 1, Set.of(), Set.of());
+  /** Tells whether the coordinators have time for more work. */
+  public interface Time {
+    /** Returns zero if there is time now for so many puts, and otherwise how long to wait. */
+    long waitUsFor(int puts);
   }
 
   private final QueryBudget budget;
-  private final Map<String, Integer> putsByOwner = new HashMap<>();
 
-  /** The tokens that have used up this beat's allowance. */
-  private final Set<String> waitingOwners = new HashSet<>();
+  /** How much of its burst each token has used. */
+  private final Map<String, Integer> usedByOwner = new HashMap<>();
 
-  private Load load = Load.NONE;
-  private long ceilingBytes = Long.MAX_VALUE;
-  private long nextBeatAtUs;
+  private Time time = puts -> 0;
+  private Set<String> shedOwners = Set.of();
+  private Set<String> criticalShedOwners = Set.of();
+  private int putsInFlight;
 
   public PutPacer(QueryBudget budget) {
     this.budget = budget;
   }
 
-  /** Renews the allowance, until the next beat comes at a time on the monotonic clock. */
-  public void onBeat(Load measured, long untilUs) {
-    load = measured;
-    nextBeatAtUs = untilUs;
-    putsByOwner.clear();
-    waitingOwners.clear();
-    long registered = budget.registeredInAll().bytes();
-    double growth = load.shedOwners().isEmpty() ? load.spare() / 2 / load.share() : 0;
-    ceilingBytes = (long) (registered + growth * (registered + BYTES_OF_OTHER_WORK));
+  public void setTime(Time time) {
+    this.time = time;
   }
 
-  /**
-   * Counts a put of a new or costlier query, and returns null, or else returns its refusal.
-   *
-   * @param pending the puts that have been admitted here and have no outcome yet, this one included
-   */
-  @Nullable Outcome refusalOf(String owner, boolean isCritical, Account pending, long nowUs) {
-    boolean fits =
-        putsByOwner.merge(owner, 1, Integer::sum) <= PUTS_OF_EACH_TOKEN
-            || budget.registeredQueries() < FEW_QUERIES
-            || budget.registeredInAll().fitsWith(pending, ceilingBytes);
-    if (!fits) {
-      waitingOwners.add(owner);
-    }
-    return refusalAtAnyCost(owner, isCritical, nowUs);
+  /** Takes the tokens that have a query shed at a beat, and those that have a critical one shed. */
+  public void onBeat(Set<String> shedOwners, Set<String> criticalShedOwners) {
+    this.shedOwners = shedOwners;
+    this.criticalShedOwners = criticalShedOwners;
+    usedByOwner.replaceAll((owner, used) -> used - PUTS_AT_EACH_BEAT);
+    usedByOwner.values().removeIf(used -> used <= 0);
   }
 
-  /** Returns the refusal that a token's new query would meet however little it cost, or null. */
-  @Nullable Outcome refusalAtAnyCost(String owner, boolean isCritical, long nowUs) {
+  /** Returns the refusal that a token's new or costlier query meets now, or null. */
+  @Nullable Outcome refusalOf(String owner, boolean isCritical) {
     if (wouldBeShed(owner, isCritical)) {
       return Outcome.busy(
           "the coordinators are overloaded, and are shedding queries like this one; delete some, or add coordinators",
           LivenessTimes.OVERLOADED_RETRY_US);
-    } else if (waitingOwners.contains(owner)) {
-      return Outcome.busy(
-          "the coordinators have little headroom, and take new queries a few at a beat",
-          Math.max(0, nextBeatAtUs - nowUs));
+    } else if (budget.registeredQueries() < FEW_QUERIES
+        || usedByOwner.getOrDefault(owner, 0) < PUTS_IN_A_BURST) {
+      return null;
     }
-    return null;
+    long waitUs = time.waitUsFor(putsInFlight + 1);
+    return waitUs == 0
+        ? null
+        : Outcome.busy(
+            "the coordinators have little headroom, and take new queries a few at a beat", waitUs);
+  }
+
+  /** Counts a put that was not refused, and returns what must be run once it has an outcome. */
+  Runnable onAdmitted(String owner) {
+    usedByOwner.merge(owner, 1, (used, one) -> Math.min(PUTS_IN_A_BURST, used + one));
+    putsInFlight++;
+    return () -> putsInFlight--;
   }
 
   private boolean wouldBeShed(String owner, boolean isCritical) {
     if (owner.equals(StandingQuery.QUESTION_OWNER)) {
-      return !load.shedOwners().isEmpty();
+      return !shedOwners.isEmpty();
     }
-    return (isCritical ? load.criticalShedOwners() : load.shedOwners()).contains(owner);
+    return (isCritical ? criticalShedOwners : shedOwners).contains(owner);
   }
 }

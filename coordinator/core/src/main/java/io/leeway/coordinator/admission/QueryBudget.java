@@ -208,10 +208,6 @@ public final class QueryBudget implements Budget {
     return entries.size();
   }
 
-  Account registeredInAll() {
-    return registered.total();
-  }
-
   /** Returns the use of each limit, by all queries and by the token that uses most. */
   List<BudgetUse> budgets() {
     List<BudgetUse> all = new ArrayList<>();

@@ -14,6 +14,7 @@ final class LoadMeter {
   private long measuredAtUs;
   private long busyWhenMeasuredUs;
   private long busyAtBeatUs;
+  private long lastBusyUs;
 
   LoadMeter(long nowUs) {
     this.measuredAtUs = nowUs;
@@ -25,6 +26,15 @@ final class LoadMeter {
 
   BusyTime busy() {
     return busy;
+  }
+
+  /** Returns for how long there was work during the last measurement. */
+  long lastBusyUs() {
+    return lastBusyUs;
+  }
+
+  long busySinceBeatUs(long nowUs) {
+    return busy.onWork(nowUs) - busyAtBeatUs;
   }
 
   /** Notes the first poll of a beat, which was due when the beat came. */
@@ -50,6 +60,7 @@ final class LoadMeter {
             (double) Math.max(0, answeringUs) / Timetable.PREVIOUS_EXPIRY_US,
             areMostLacking ? 0 : 1 - (double) late / Math.max(1, given));
     batches.clear();
+    lastBusyUs = busyUs - busyWhenMeasuredUs;
     measuredAtUs = nowUs;
     busyWhenMeasuredUs = busyUs;
     busyAtBeatUs = busyUs;

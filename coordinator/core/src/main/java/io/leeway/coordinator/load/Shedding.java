@@ -21,7 +21,9 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -45,6 +47,7 @@ public final class Shedding {
   private final PutPacer pacer;
   private final Ranks ranks;
   private final LoadMeter meter;
+  private final SpareTime spare;
   private final ShedLevel level = new ShedLevel();
   private List<ShedOrder.Entry> shed = List.of();
   private LongSupplier busiestEvaluatorUs = () -> 0;
@@ -69,6 +72,8 @@ public final class Shedding {
     this.answered = answered;
     this.ranks = new Ranks(registry, peers, answered::isWantedByClients);
     this.meter = new LoadMeter(clock.monotonicUs());
+    this.spare = new SpareTime(clock, meter);
+    pacer.setTime(spare);
   }
 
   /** Sets what tells for how long the busiest evaluator has worked since it was last asked. */
@@ -114,6 +119,11 @@ public final class Shedding {
     meter.busy().onPolled(clock.monotonicUs(), dueUs);
   }
 
+  /** Notes that the present beat's answers wait for nothing more. */
+  public void onBeatClosed() {
+    spare.onBeatClosed();
+  }
+
   /** Notes that these answers are being given. */
   public void onAnswers(List<Answer> answers) {
     long nowUs = clock.monotonicUs();
@@ -154,7 +164,13 @@ public final class Shedding {
       strainedBeats = worst.isStrained() ? strainedBeats + 1 : 0;
       expectedAnswers = countServedHere();
       meter.onBeat(beatAtUs, nowUs);
-      pacer.onBeat(loadForPuts(), beatAtUs + timetable.beatUs());
+      spare.onBeat(
+          worst.headroomPercent(),
+          registry.queries().size(),
+          catalog.placement().coordinators().size(),
+          beatAtUs,
+          timetable.beatUs());
+      pacer.onBeat(ownersOfShed(rank -> true), ownersOfShed(rank -> rank == Rank.CRITICAL));
     }
   }
 
@@ -192,16 +208,11 @@ public final class Shedding {
     registry.setShed(numbers);
   }
 
-  private PutPacer.Load loadForPuts() {
-    int headroom = warmBeats < WARM_UP_BEATS ? 100 : worst.headroomPercent();
-    return new PutPacer.Load(
-        Math.max(1, 100 - headroom) / 100.0,
-        Math.max(0, headroom - LoadReport.STRAINED_PERCENT) / 100.0,
-        shed.stream().map(ShedOrder.Entry::owner).collect(toSet()),
-        shed.stream()
-            .filter(entry -> entry.rank() == Rank.CRITICAL)
-            .map(ShedOrder.Entry::owner)
-            .collect(toSet()));
+  private Set<String> ownersOfShed(Predicate<Rank> isCounted) {
+    return shed.stream()
+        .filter(entry -> isCounted.test(entry.rank()))
+        .map(ShedOrder.Entry::owner)
+        .collect(toSet());
   }
 
   private int countServedHere() {

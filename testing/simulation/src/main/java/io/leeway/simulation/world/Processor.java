@@ -11,6 +11,7 @@ import io.leeway.model.roster.Progress;
  */
 public final class Processor implements Progress {
   private static final int BYTES_PER_STEP = 100;
+  private static final int ENTRY_BYTES_PER_STEP = 2;
 
   /** Reading a thread's time takes about as long as a step. */
   private static final int STEPS_PER_READING = 32;
@@ -19,6 +20,7 @@ public final class Processor implements Progress {
   private final Processor first;
   private long stepUs;
   private long workedUs;
+  private boolean chargesEntries;
   private double slowdown;
   private long timedUntilNanos;
   private int stepsUntimed;
@@ -41,6 +43,11 @@ public final class Processor implements Progress {
   /** Sets how long each step takes from now on. Three times as long is a third of a core. */
   public void setStepUs(long us) {
     stepUs = us;
+  }
+
+  /** Charges for the catalog's entries too, so that a put costs about twenty answers. */
+  public void chargeForEntries() {
+    chargesEntries = true;
   }
 
   /**
@@ -85,6 +92,10 @@ public final class Processor implements Progress {
 
   void onBytes(int bytes) {
     charge(first.stepUs * bytes / BYTES_PER_STEP);
+  }
+
+  void onEntry(int bytes) {
+    charge(chargesEntries ? first.stepUs * bytes / ENTRY_BYTES_PER_STEP : 0);
   }
 
   private void charge(long us) {

@@ -161,6 +161,7 @@ public final class SimulatedLog {
       }
       while (delivered < index) {
         delivered++;
+        program.host().processor().onEntry(entries.get(delivered - 1).length);
         listener.get().onEntry(delivered, entries.get(delivered - 1));
       }
       if (delivered > 0) {

@@ -243,6 +243,24 @@ class OverloadTest {
     assertThat(cluster.catalog().queries().size()).isBetween(SUMS * 3 / 4, SUMS * 5 / 4);
   }
 
+  /** Bug 3940. */
+  @Test
+  void putsThatCostTwentyAnswersEachMakeNoAnswerLate() {
+    loaded.putSums("sum", "team", 1_100);
+    loaded.run(6);
+    loaded.setStepUs(STEP_US * 3 / 4);
+    cluster.world.coordinators().forEach(host -> host.processor().chargeForEntries());
+    loaded.run(2);
+
+    loaded.keepPutting("flood", "other", 100);
+    // The token's first burst is admitted whatever it costs.
+    loaded.run(1);
+
+    List<Beat> beats = loaded.run(10);
+    assertThat(beats).allMatch(beat -> beat.usable("sum") == 1_100);
+    assertThat(beats.get(9).usable("flood")).as("%s", beats).isGreaterThan(300);
+  }
+
   @Test
   void oneLongPauseShedsNothing() {
     putQueriesThatFit();
