@@ -444,7 +444,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs = Math.min(nextUs, plans.poll(now.monotonicUs()));
     long planAtUs = planner.poll(now, replica.catalog().settings(), roster);
     if (planAtUs == Long.MAX_VALUE) {
-      delegation.onPlanned(maintainedBeatUs);
+      delegation.onPlanned(maintainedBeatUs, planner.planned());
     }
     nextUs = Math.min(nextUs, planAtUs);
     nextUs = Math.min(nextUs, estimator.poll(now));

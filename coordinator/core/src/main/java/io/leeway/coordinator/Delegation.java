@@ -171,13 +171,13 @@ final class Delegation implements EvaluatedQueries {
   }
 
   /** Tells the evaluators what the plans that were made after a beat list of their terms. */
-  void onPlanned(long beatUs) {
+  void onPlanned(long beatUs, List<LiveTerm> planned) {
     if (working == 0 || beatUs == plannedBeatUs) {
       return;
     }
     plannedBeatUs = beatUs;
     Map<Long, Listing> listings = new HashMap<>();
-    for (LiveTerm term : registry.terms()) {
+    for (LiveTerm term : planned) {
       Listing listing = term.statistics().listing();
       if (listing != null && term.statistics().plannedUs() == beatUs) {
         listings.put(term.key(), listing);

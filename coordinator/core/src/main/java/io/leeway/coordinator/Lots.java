@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <i>lot</i>. Queries that select the same servers are in the same lot, so that a term which they
  * share is merged once, and is measured against all their bounds.
  *
+ * <p>Hundreds of queries often pick their keys from one shared term, and would double the lot that
+ * they fell in. So if there are enough lots, the last is kept for such queries.
+ *
  * <p>A query of gauges is in no lot. It is cheap to answer, and its estimates and notices need its
  * results beside the plans.
  */
@@ -30,6 +33,8 @@ final class Lots {
 
   /** In a set of lots, this bit stands for the queries that are in none. */
   private static final int OF_NONE = Integer.MIN_VALUE;
+
+  private static final int FEWEST_FOR_A_LOT_OF_PICKS = 4;
 
   private final TermRegistry registry;
   private final BitSet[] numbers;
@@ -58,13 +63,23 @@ final class Lots {
     if (terms.isEmpty() || terms.stream().anyMatch(Term::isOfGauge)) {
       return NONE;
     }
+    boolean hasLotOfPicks = count >= FEWEST_FOR_A_LOT_OF_PICKS;
+    if (hasLotOfPicks && !query.query().expression().picks().isEmpty()) {
+      return count - 1;
+    }
     return Math.floorMod(
-        HashCommon.murmurHash3(terms.get(0).selector().toString().hashCode()), count);
+        HashCommon.murmurHash3(terms.get(0).selector().toString().hashCode()),
+        hasLotOfPicks ? count - 1 : count);
   }
 
   /** Returns how many lots there are. */
   int count() {
     return numbers.length;
+  }
+
+  /** Returns false for the lot of picks while it is empty, as it is in most clusters. */
+  boolean isNeeded(int lot) {
+    return count() < FEWEST_FOR_A_LOT_OF_PICKS || lot < count() - 1 || !numbersOf(lot).isEmpty();
   }
 
   /** Returns how many queries they have in all. */

@@ -86,7 +86,7 @@ final class Staffing {
     for (int lot = stuck.nextClearBit(0); lot < lots.count(); lot = stuck.nextClearBit(lot + 1)) {
       bytes += ofCatalog + bytesOfTerms[lot];
       EvaluatorHandle evaluator = evaluators.of(lot);
-      if (evaluator == null && bytes <= OF_HEAP_AT_START * heapBytes) {
+      if (evaluator == null && lots.isNeeded(lot) && bytes <= OF_HEAP_AT_START * heapBytes) {
         LOG.info("Starting evaluator {} of {}", lot + 1, lots.count());
         start.accept(lot);
       } else if (evaluator != null && bytes > MOST_OF_HEAP * heapBytes) {

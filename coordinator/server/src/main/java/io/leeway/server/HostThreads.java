@@ -29,7 +29,7 @@ final class HostThreads implements AutoCloseable {
 
   HostThreads(MachineRunner coordinator, EventLoops loops) {
     int cores = Runtime.getRuntime().availableProcessors();
-    int evaluators = Math.min(MOST_EVALUATORS, cores / CORES_PER_EVALUATOR);
+    int evaluators = evaluatorsFor(cores);
     this.workers = new WorkerPool(Math.min(MOST_WORKERS, cores - 1));
     this.evaluatorLoops = loops.more("evaluator", Math.max(1, evaluators));
     this.threads =
@@ -37,6 +37,12 @@ final class HostThreads implements AutoCloseable {
             workers, evaluators, AnsweredQueries.FEW_QUERIES, this::start, coordinator::execute);
     LOG.info(
         "Can use {} workers and {} evaluators, on {} cores", workers.count(), evaluators, cores);
+  }
+
+  /** From three on there is one more, which starts only for the queries that share terms. */
+  private static int evaluatorsFor(int cores) {
+    int usual = Math.min(MOST_EVALUATORS, cores / CORES_PER_EVALUATOR);
+    return usual < 3 ? usual : usual + 1;
   }
 
   Threads forCoordinator() {

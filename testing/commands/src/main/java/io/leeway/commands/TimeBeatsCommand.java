@@ -38,10 +38,19 @@ public final class TimeBeatsCommand implements Callable<Integer> {
       description = "For how long most zones are silent after that. Default: ${DEFAULT-VALUE}.")
   int silentBeats;
 
+  // There are none by default, as in `replay`, so that one figure is all of the coordinator's work.
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description =
+          "Also say how long the coordinator's own thread would take beside so many others.")
+  int workers;
+
   @Override
   public Integer call() throws IOException {
     SimulatedLogs.turnOff();
     new LoneCoordinator(workloadOption.read(), coordinators)
+        .withWorkers(workers)
         .run(calmBeats, silentBeats, System.out::println);
     return Exit.OK.code();
   }

@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +25,17 @@ final class ReadingFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReadingFile.class);
   private static final int LAST_SAVE_S = 5;
 
+  /** A busy log has many entries in this time, and each save takes about a millisecond's work. */
+  private static final long REST_MS = 100;
+
   private final @Nullable Path folder;
 
   /** What each file held before this process first wrote it, by its catalog's founding. */
   private final Map<Long, Optional<Position>> atStart = new ConcurrentHashMap<>();
 
-  private final ExecutorService writer = Threads.loop("catalog-reading");
+  private final ScheduledExecutorService writer = Threads.loop("catalog-reading");
   private final AtomicReference<@Nullable Position> unsaved = new AtomicReference<>();
+  private volatile long restUntilNs = System.nanoTime();
   private boolean isFailing;
 
   /** With no folder, nothing is kept. */
@@ -50,7 +54,7 @@ final class ReadingFile implements AutoCloseable {
   /** At most one reading waits, and a later one takes its place. */
   void saveLater(Reading reading, Set<String> ensemble) {
     if (folder != null && unsaved.getAndSet(new Position(ensemble, reading)) == null) {
-      writer.execute(this::save);
+      writer.schedule(this::save, restUntilNs - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
   }
 
@@ -80,6 +84,7 @@ final class ReadingFile implements AutoCloseable {
   }
 
   private void save() {
+    restUntilNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(REST_MS);
     Position position = Objects.requireNonNull(unsaved.getAndSet(null));
     Path file = fileOf(position.reading().history().foundedAtMs());
     try {

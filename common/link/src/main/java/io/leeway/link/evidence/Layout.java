@@ -564,10 +564,14 @@ public final class Layout {
     }
     List<UnknownSources> unknown = updates.unknown(update);
     // While a window fills, all its subjects lack all their members, beat after beat.
-    entry.unknown =
+    List<UnknownSources> kept =
         areAll(unknown, entry.members)
             ? List.of(new UnknownSources(unknown.get(0).reason(), entry.members))
             : unknown;
+    // Storing a reference costs the collector more than comparing it.
+    if (!kept.equals(entry.unknown)) {
+      entry.unknown = kept;
+    }
     entry.extraSeries = updates.extraSeries(update);
   }
 

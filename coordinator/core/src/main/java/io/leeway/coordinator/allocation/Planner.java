@@ -38,6 +38,8 @@ public final class Planner {
   private final Market market = new Market();
 
   private final RowIndex index = new RowIndex();
+  private final List<LiveTerm> planned = new ArrayList<>();
+
   private long closedBeatUs = Long.MIN_VALUE;
   private long plannedBeatUs = Long.MIN_VALUE;
   private long zonesGained;
@@ -63,6 +65,11 @@ public final class Planner {
     closedBeatUs = beatUs;
   }
 
+  /** Returns the terms of the latest plan that have members here. It is not to be changed. */
+  public List<LiveTerm> planned() {
+    return planned;
+  }
+
   /** Plans if it is time to, and returns when to be called again. */
   public long poll(TimeFix now, Settings settings, Roster roster) {
     if (closedBeatUs < settings.timetable().beatAtOrBefore(now.time().earliestUs())) {
@@ -78,6 +85,7 @@ public final class Planner {
   }
 
   private void plan(Roster roster, Settings settings) {
+    planned.clear();
     plans.noteEndedSessions();
     plansSinceGain = plans.zonesGained() == zonesGained ? plansSinceGain + 1 : 0;
     zonesGained = plans.zonesGained();
@@ -140,6 +148,7 @@ public final class Planner {
       return;
     }
     term.beginPlan(plannedBeatUs);
+    planned.add(term);
     if (term.isPickedFrom()) {
       // With so many keys, one would nearly always leave its filter, and the group be reported.
       plans.ofTerms().requireOfAll(term, Rule.exact(term.firstListing()));

@@ -5,18 +5,20 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.frame.ProbeTarget;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.Subject;
-import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
@@ -37,20 +39,25 @@ final class Prober {
   /** A ranking's first pass sheds this share of the width of its watched keys. */
   private static final double SHED_OF_WATCHED = 0.85;
 
-  /**
-   * A subject's tally, and where it has the key that is too wide, unless no source has that.
-   *
-   * @param hasRest whether it leaves some keys unlisted
-   * @param watchedWidth for a ranking, the sum of the shares that it takes of its watched keys'
-   *     allowances
-   */
-  record Part(
-      RelaySession session,
-      Subject subject,
-      boolean isSharp,
-      @Nullable Range value,
-      boolean hasRest,
-      double watchedWidth) {
+  /** A subject's tally, and where it has the key that is too wide, unless no source has that. */
+  record Part(ZoneEvidence zone, int number, @Nullable Range value) {
+    RelaySession session() {
+      return zone.relaySession();
+    }
+
+    Subject subject() {
+      return requireNonNull(zone.tallies().subject(number));
+    }
+
+    boolean isSharp() {
+      return zone.tallies().isSharp(number);
+    }
+
+    /** Returns whether it leaves some keys unlisted. */
+    boolean hasRest() {
+      return zone.tallies().values().rest(number) != Rows.ABSENT;
+    }
+
     double width() {
       return value == null ? 0 : value.hi() - value.lo();
     }
@@ -63,32 +70,19 @@ final class Prober {
   private final LiveTerm term;
   private final Range merged;
   private final boolean isRanked;
-  private final Map<Key, Double> allowedWidths = new HashMap<>();
+
   private final List<Part> parts = new ArrayList<>();
 
   Prober(LiveTerm term, LocalAggregator own, ProbeTarget target) {
     this.term = term;
     this.merged = target.interval();
     this.isRanked = term.isCoarse() && term.question().combination() == Combination.SUM;
-    TermResult latest = isRanked ? term.statistics().latest() : null;
-    for (int cell = 0; latest != null && cell < latest.overReported().size(); cell++) {
-      KeyedSummary result = latest.overReported();
-      allowedWidths.put(result.key(cell), term.allowance().widthOf(result, cell));
-    }
     own.forEachTally(
         term,
         (zone, number) -> {
-          Tallies tallies = zone.tallies();
-          Rows values = tallies.values();
+          Rows values = zone.tallies().values();
           int cell = values.find(number, values.keys().find(target.key()));
-          parts.add(
-              new Part(
-                  zone.relaySession(),
-                  requireNonNull(tallies.subject(number)),
-                  tallies.isSharp(number),
-                  cell == Rows.ABSENT ? null : values.range(cell),
-                  values.rest(number) != Rows.ABSENT,
-                  isRanked ? watchedWidthOf(values, number) : 0));
+          parts.add(new Part(zone, number, cell == Rows.ABSENT ? null : values.range(cell)));
         });
   }
 
@@ -112,8 +106,24 @@ final class Prober {
    * been reported gives them little.
    */
   List<Part> chooseForWatchedKeys() {
-    double toShed = SHED_OF_WATCHED * parts.stream().mapToDouble(Part::watchedWidth).sum();
-    return toShed > 0 ? shed(parts, Part::watchedWidth, toShed) : parts;
+    TermResult latest = isRanked ? term.statistics().latest() : null;
+    if (latest == null) {
+      return parts;
+    }
+    Map<Part, Double> widths = new IdentityHashMap<>();
+    Int2DoubleMap allowed = new Int2DoubleOpenHashMap();
+    KeyTable keys = null;
+    for (Part part : parts) {
+      Rows values = part.zone().tallies().values();
+      if (values.keys() != keys) {
+        keys = values.keys();
+        allowed = allowedWidths(latest.overReported(), keys);
+      }
+      widths.put(part, watchedWidthOf(values, part.number(), allowed));
+    }
+    ToDoubleFunction<Part> widthOf = part -> requireNonNull(widths.get(part));
+    double toShed = SHED_OF_WATCHED * parts.stream().mapToDouble(widthOf).sum();
+    return toShed > 0 ? shed(parts, widthOf, toShed) : parts;
   }
 
   /**
@@ -136,10 +146,23 @@ final class Prober {
     return shed(blunt, Part::width, toShed);
   }
 
-  private double watchedWidthOf(Rows values, int row) {
+  /** Returns the widths that a result's keys are allowed, by their numbers in a table. */
+  private Int2DoubleMap allowedWidths(KeyedSummary result, KeyTable keys) {
+    Int2DoubleMap allowed = new Int2DoubleOpenHashMap();
+    for (int cell = 0; cell < result.size(); cell++) {
+      double width = term.allowance().widthOf(result, cell);
+      if (width > 0) {
+        allowed.put(keys.find(result.key(cell)), width);
+      }
+    }
+    return allowed;
+  }
+
+  /** Returns the sum of the shares that a tally takes of its watched keys' allowances. */
+  private static double watchedWidthOf(Rows values, int row, Int2DoubleMap allowedByKey) {
     double shares = 0;
     for (int cell = values.start(row); cell < values.end(row); cell++) {
-      double allowed = allowedWidths.getOrDefault(values.keyOf(cell), 0.0);
+      double allowed = allowedByKey.get(values.key(cell));
       shares += allowed > 0 ? (values.hi(cell) - values.lo(cell)) / allowed : 0;
     }
     return shares;

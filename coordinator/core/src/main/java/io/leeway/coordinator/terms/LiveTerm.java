@@ -66,6 +66,9 @@ public final class LiveTerm extends ResolvedTerm {
   /** What {@link #leadersNeeded} returns, or -1 if its queries have changed. */
   private int leadersNeeded = -1;
 
+  /** The number of its query if it has just one group, or else -1. That saves fetching them. */
+  private int onlyQuery = -1;
+
   private boolean isShed;
 
   LiveTerm(Term term, MemberSetCache membership) {
@@ -84,6 +87,9 @@ public final class LiveTerm extends ResolvedTerm {
 
   /** Takes the numbers of some queries. */
   public boolean isReadByAnyOf(BitSet queries) {
+    if (onlyQuery >= 0) {
+      return queries.get(onlyQuery);
+    }
     for (LiveGroup group : groups) {
       if (queries.get(group.query().number())) {
         return true;
@@ -439,6 +445,7 @@ public final class LiveTerm extends ResolvedTerm {
   }
 
   private void onQueriesChanged() {
+    onlyQuery = groups.size() == 1 ? groups.get(0).query().number() : -1;
     picked = null;
     leadersNeeded = -1;
     statistics.onQueriesChanged();

@@ -53,9 +53,10 @@ final class BeatCosts implements Wiretap {
     lines.accept(
         String.format(
             Locale.ROOT,
-            "beat %3d: mean %4.0f ms, most %4.0f ms, longest turn %4.0f ms, mean %4.0f MB; kB in %s",
+            "beat %3d: mean %4.0f ms%s, most %4.0f ms, longest turn %4.0f ms, mean %4.0f MB; kB in %s",
             beats++,
             of(Effort::nanos).getAverage() / 1e6,
+            withWorkers(),
             of(Effort::nanos).getMax() / 1e6,
             of(Effort::longestNanos).getMax() / 1e6,
             of(Effort::allocatedBytes).getAverage() / 1e6,
@@ -65,13 +66,18 @@ final class BeatCosts implements Wiretap {
           "          evaluators, ms: "
               + evaluators.stream().map(one -> one.nanos() / 1_000_000).toList());
     }
-    if (world.workers() instanceof TimedWorkers timed && timed.count() > 0) {
-      LongSummaryStatistics all = of(Effort::nanos);
-      long leftNanos = (all.getSum() - timed.takeSavedNanos()) / Math.max(1, all.getCount());
-      lines.accept("          with workers, ms: " + leftNanos / 1_000_000);
-    }
+
     bytesByKind.clear();
     efforts = measureAnew();
+  }
+
+  private String withWorkers() {
+    if (!(world.workers() instanceof TimedWorkers timed) || timed.count() == 0) {
+      return "";
+    }
+    LongSummaryStatistics all = of(Effort::nanos);
+    long leftNanos = (all.getSum() - timed.takeSavedNanos()) / Math.max(1, all.getCount());
+    return " (" + leftNanos / 1_000_000 + " with workers)";
   }
 
   private LongSummaryStatistics of(ToLongFunction<Effort> figure) {

@@ -16,6 +16,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.TimedWorkers;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
 import io.leeway.simulation.world.Writes;
@@ -84,6 +85,12 @@ public final class LoneCoordinator {
     fillRoster();
     putQueries(workload, coordinators);
     world.log().compact(rest.catalog().toSnapshot());
+  }
+
+  /** Gives the coordinator so many threads that share its tasks. */
+  public LoneCoordinator withWorkers(int count) {
+    world.setWorkers(new TimedWorkers(count));
+    return this;
   }
 
   /** Tells of each beat. After the calm ones, four fifths of the zones are silent. */

@@ -53,6 +53,28 @@ class EvaluatorsTest {
   }
 
   @Test
+  void theQueriesThatPickFromASharedTermGetAnEvaluatorOfTheirOwn() {
+    ScenarioCluster wide = new SeriesCluster(4, Workers.NONE).cluster;
+    CoordinatorHost host = wide.world.coordinators().get(0);
+    assertThat(host.evaluators()).hasSize(3);
+
+    for (int customer = 20; customer > 0; customer--) {
+      wide.put("c" + customer, "sum(sessions{customer='c%d'}) within 5%%".formatted(customer));
+      wide.run(SECOND_US / 10);
+    }
+    wide.run(6 * BEAT_US);
+    assertThat(host.evaluators()).hasSize(4);
+
+    host.evaluators().get(3).pause();
+    wide.runPastBeat(-SECOND_US / 10);
+    assertThat(wide.run(BEAT_US))
+        .filteredOn(told -> told.by() == host)
+        .extracting(told -> told.answer().query())
+        .contains("by", "top", "sum-a")
+        .doesNotContain("c1");
+  }
+
+  @Test
   void anEvaluatorThatStaysStuckIsDismissedForGood() {
     Set<String> all = boundedAtNextBeat();
     SimulatedThread stuck = first.evaluators().get(0);
