@@ -259,6 +259,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
         new Steps(
             keeperHost,
             threads.own(),
+            config.heapBytes(),
             replica,
             peers,
             sharing.answered()::isAtHome,
@@ -354,6 +355,10 @@ public final class Coordinator implements StateMachine, Link.Listener {
   /** Its own copy, which may lack the latest entries. */
   public Catalog catalog() {
     return replica.catalog();
+  }
+
+  public Steps.Report stepReport() {
+    return steps.report();
   }
 
   public CatalogLog.Listener logListener() {

@@ -8,7 +8,6 @@ import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.evidence.OutlierDisk;
 import io.leeway.coordinator.failure.FailureLog;
 import io.leeway.coordinator.frame.CoordinatorFrames;
-import io.leeway.coordinator.keeper.Steps;
 import io.leeway.model.roster.Progress;
 import io.leeway.network.Addresses;
 import io.leeway.network.EventLoops;
@@ -144,14 +143,14 @@ public final class CoordinatorHost implements AutoCloseable {
                       new FailureLog(),
                       Progress.IGNORED,
                       threads.forCoordinator(),
-                      Steps.Host.inMemory());
+                      timeline.forKeeper());
               made.keepOutliersOn(outliers);
               alerting.restorePages(made.coordinatorApi());
               log.start(made.logListener());
               Witnesses witnesses = new Witnesses(made, runner, log, options.credentials());
               closers.push(witnesses::close);
               witnesses.start();
-              links.start(timeline.start(made.coordinatorApi(), runner, log::history, witnesses));
+              links.start(timeline.start(made, runner, log::history, witnesses));
               runner.start(made);
               return made;
             });

@@ -4,28 +4,35 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.HistoryId;
+import io.leeway.coordinator.Coordinator;
 import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.keeper.Steps;
 import io.leeway.link.Link;
 import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.time.Clock;
 import io.leeway.server.timeline.PeerLinks;
+import io.leeway.server.timeline.StepHost;
 import io.leeway.server.timeline.Timeline;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Joins the timeline to a coordinator, which tells it of the peers and shows its troubles. */
+/** Joins the timeline and the steps to a coordinator, which shows their troubles. */
 final class TimelineHost implements MeterBinder, AutoCloseable {
   private static final long POLL_MS = 500;
 
   private final PeerLinks links;
   private final Timeline timeline;
+  private final StepHost steps;
+  private volatile Steps.Report report = Steps.Report.NONE;
   private volatile Supplier<HistoryId> history = () -> HistoryId.UNKNOWN;
   private volatile boolean isClosed;
 
@@ -40,6 +47,11 @@ final class TimelineHost implements MeterBinder, AutoCloseable {
             links,
             () -> history.get(),
             Clock.SYSTEM);
+    steps = timeline.newStepHost(stateDir == null ? null : stateDir.resolve("steps"));
+  }
+
+  Steps.Host forKeeper() {
+    return steps.forKeeper();
   }
 
   Timeline timeline() {
@@ -48,9 +60,9 @@ final class TimelineHost implements MeterBinder, AutoCloseable {
 
   /** Returns the listener for the coordinator's port, which passes on all that is not its own. */
   Link.Listener start(
-      CoordinatorApi api, Executor thread, Supplier<HistoryId> ofCatalog, Link.Listener rest) {
+      Coordinator coordinator, Executor thread, Supplier<HistoryId> ofCatalog, Link.Listener rest) {
     history = ofCatalog;
-    thread.execute(() -> poll(api, thread));
+    thread.execute(() -> poll(coordinator, thread));
     return PeerLinks.serving(timeline::serve, thread, rest);
   }
 
@@ -59,30 +71,46 @@ final class TimelineHost implements MeterBinder, AutoCloseable {
     Gauge.builder("leeway.history.bytes", timeline, Timeline::bytes)
         .description("What this coordinator's history takes on its disk.")
         .register(registry);
-    Gauge.builder("leeway.history.troubles", timeline, own -> own.troubles().size())
+    Gauge.builder("leeway.history.troubles", this, own -> own.troubles().size())
         .description(
             "How many kinds of trouble have lately cost it history. The status names them.")
+        .register(registry);
+    Gauge.builder("leeway.steps.bytes", steps, StepHost::bytes)
+        .description("What the steps of windows take on this coordinator's disk.")
+        .register(registry);
+    Gauge.builder("leeway.windows.loading", this, own -> own.report.loading())
+        .description("How many windows wait for steps from its disk or from a peer.")
+        .register(registry);
+    Gauge.builder("leeway.windows.lost", this, own -> own.report.lost())
+        .description("How many windows lack steps that no coordinator has any longer.")
         .register(registry);
   }
 
   @Override
   public void close() {
     isClosed = true;
+    steps.close();
     timeline.close();
     links.close();
   }
 
-  private void poll(CoordinatorApi api, Executor thread) {
+  private List<String> troubles() {
+    return Stream.concat(timeline.troubles().stream(), report.troubles().stream()).toList();
+  }
+
+  private void poll(Coordinator coordinator, Executor thread) {
+    CoordinatorApi api = coordinator.coordinatorApi();
     SortedMap<String, String> addresses = new TreeMap<>();
     for (CoordinatorEntry entry : api.catalog().placement().coordinators()) {
       addresses.put(entry.id(), entry.address());
     }
     addresses.remove(api.id());
     links.setAddresses(addresses);
-    api.setHistoryTroubles(timeline.troubles());
+    report = coordinator.stepReport();
+    api.setHistoryTroubles(troubles());
     if (!isClosed) {
       CompletableFuture.delayedExecutor(POLL_MS, MILLISECONDS, thread)
-          .execute(() -> poll(api, thread));
+          .execute(() -> poll(coordinator, thread));
     }
   }
 }

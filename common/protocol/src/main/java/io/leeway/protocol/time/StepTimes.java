@@ -17,6 +17,9 @@ public final class StepTimes {
   /** Steps that some keeper could not tell of are looked for again this often. */
   public static final long RETRY_US = 5_000_000;
 
+  /** The keys that there is room for are chosen again this often. */
+  public static final long REVIEW_US = 10_000_000;
+
   public static final long DAY_US = 86_400_000_000L;
 
   private StepTimes() {}

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.keeper;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.keeper.Letter.Reply;
 import io.leeway.coordinator.keeper.Letter.Request;
 import io.leeway.coordinator.step.Folded;
@@ -8,6 +10,7 @@ import io.leeway.coordinator.step.Step;
 import io.leeway.coordinator.step.StepKey;
 import io.leeway.coordinator.step.Window;
 import io.leeway.coordinator.step.Window.Span;
+import io.leeway.protocol.time.StepTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import java.nio.ByteBuffer;
@@ -15,11 +18,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps every step of every window, on a thread of its own. It stores what its coordinator and the
@@ -30,7 +34,7 @@ final class Keeper {
   interface Front {
     void send(String peer, byte[] letter);
 
-    void onFolded(FoldedWindows windows);
+    void onReport(Steps.Report report);
 
     void onFailure(RuntimeException failure);
   }
@@ -45,6 +49,7 @@ final class Keeper {
   /**
    * What only the coordinator can know.
    *
+   * @param limit what all steps may take
    * @param peers the other coordinators that are in touch or are still counted on
    */
   record Outlook(
@@ -52,6 +57,7 @@ final class Keeper {
       long monotonicUs,
       Timetable timetable,
       long cluster,
+      StepCost limit,
       List<String> peers,
       Set<String> inTouch) {}
 
@@ -62,12 +68,24 @@ final class Keeper {
    */
   record Made(StepKey key, long timeUs, Step step, boolean isShared) {}
 
+  /** Admitted keys may grow until they take so much of the limit. */
+  private static final double OVERDRAFT = 1.25;
+
+  /**
+   * Of a key that has no room, one step in so many is sent, so that all know when it has shrunk.
+   */
+  private static final int SAMPLED = 16;
+
   private final StepDisk disk;
   private final Front front;
   private final Filler filler;
   private final long startedUs;
-  private final Map<StepKey, Sequence> byKey = new LinkedHashMap<>();
+  private final Map<StepKey, Sequence> byKey = new HashMap<>();
   private final Map<String, Sequence> byId = new HashMap<>();
+
+  /** The sequences that there is room for, oldest first. Only these are kept. */
+  private final Set<Sequence> kept = new LinkedHashSet<>();
+
   private final Map<String, Letter> letters = new TreeMap<>();
   private final Map<Window<?>, Map<Span, Folded<?>>> folded = new HashMap<>();
   private List<StepRecord> unwrittenBrief = new ArrayList<>();
@@ -84,6 +102,10 @@ final class Keeper {
   private boolean knowsMark;
   private long markUs = StepDisk.NO_MARK;
   private boolean isInEvent;
+  private Map<StepKey, Integer> groups = Map.of();
+  private @Nullable String excess;
+  private long reviewAtUs = Long.MIN_VALUE;
+  private boolean isReportDue;
 
   Keeper(StepDisk disk, Front front, Outlook first) {
     this.disk = disk;
@@ -92,6 +114,7 @@ final class Keeper {
     this.startedUs = first.nowUs();
     this.wholeFromUs = startedUs;
     this.filler = new Filler(new Wiring(), startedUs);
+    filler.onTick(first.monotonicUs, first.peers, first.inTouch);
   }
 
   /** Runs an event, and then all the work that it has made possible. */
@@ -113,35 +136,34 @@ final class Keeper {
     }
   }
 
+  /** Takes the keys oldest first, which is the order in which they are given room. */
   void want(List<Wanted> present) {
     wanted = present;
-    Map<StepKey, Sequence> before = new LinkedHashMap<>(byKey);
-    Set<Window<?>> windows = new HashSet<>();
+    Map<StepKey, Sequence> before = new HashMap<>(byKey);
     byKey.clear();
     byId.clear();
     for (Wanted one : present) {
-      Sequence kept = before.remove(one.key);
-      Sequence sequence = kept == null ? new Sequence(one.key, outlook.cluster) : kept;
+      Sequence old = before.get(one.key);
+      Sequence sequence = old == null ? new Sequence(one.key, outlook.cluster) : old;
       sequence.set(one.windows, one.firstDueUs);
-      sequence.advance(outlook.nowUs, outlook.timetable, filler::add);
       byKey.put(one.key, sequence);
       byId.put(sequence.id, sequence);
-      windows.addAll(one.windows);
     }
-    before.values().forEach(Sequence::end);
-    folded.keySet().retainAll(windows);
+    review();
+    kept.forEach(sequence -> sequence.advance(outlook.nowUs, outlook.timetable, filler::add));
   }
 
   void onTick(Outlook present) {
     boolean isOtherCluster = present.cluster != outlook.cluster;
     outlook = present;
     if (isOtherCluster) {
-      List<Wanted> same = wanted;
-      want(List.of());
-      want(same);
+      byKey.clear();
+      want(wanted);
+    } else if (present.monotonicUs >= reviewAtUs) {
+      review();
     }
     boolean havePeersChanged = filler.onTick(present.monotonicUs, present.peers, present.inTouch);
-    for (Sequence sequence : byKey.values()) {
+    for (Sequence sequence : kept) {
       sequence.advance(present.nowUs, present.timetable, filler::add);
       if (havePeersChanged) {
         sequence.blocks().stream().filter(Block::lacksSteps).forEach(filler::add);
@@ -149,14 +171,18 @@ final class Keeper {
     }
     work();
 
-    boolean isChanged = false;
-    markUs = knowsMark ? present.nowUs : StepDisk.NO_MARK;
-    for (Sequence sequence : byKey.values()) {
-      isChanged |= sequence.foldInto(folded);
-      markUs = knowsMark ? Math.min(markUs, sequence.unsettledFrom(wholeFromUs)) : markUs;
+    // A step is made up to a beat before its time.
+    long settledUs = present.nowUs + present.timetable.beatUs();
+    for (Sequence sequence : kept) {
+      isReportDue |= sequence.foldInto(folded);
+      if (knowsMark) {
+        settledUs = Math.min(settledUs, sequence.unsettledFrom(wholeFromUs));
+      }
     }
-    if (isChanged) {
-      front.onFolded(new FoldedWindows(Map.copyOf(folded)));
+    markUs = knowsMark ? settledUs : StepDisk.NO_MARK;
+    if (isReportDue) {
+      isReportDue = false;
+      front.onReport(new Steps.Report(new FoldedWindows(Map.copyOf(folded)), groups, excess));
     }
     write();
   }
@@ -167,7 +193,8 @@ final class Keeper {
       if (sequence != null) {
         StepRecord record = new StepRecord(sequence.id, made.timeUs, StepCodec.encode(made.step));
         keep(record);
-        if (made.isShared) {
+        if (made.isShared
+            && (kept.contains(sequence) || made.key.firstFrom(made.timeUs) % SAMPLED == 0)) {
           outlook.peers.forEach(peer -> letterTo(peer).records().add(record));
         }
       }
@@ -188,12 +215,43 @@ final class Keeper {
     }
   }
 
+  /** Decides which keys there is room for, by the groups that they have now. */
+  private void review() {
+    reviewAtUs = outlook.monotonicUs + StepTimes.REVIEW_US;
+    List<Sequence> before = List.copyOf(kept);
+    Map<StepKey, Integer> measured = new HashMap<>();
+    Set<Window<?>> windows = new HashSet<>();
+    StepCost total = StepCost.NONE;
+    kept.clear();
+    excess = null;
+    for (Wanted one : wanted) {
+      Sequence sequence = requireNonNull(byKey.get(one.key));
+      StepCost more = total.plus(StepCost.of(one.windows, sequence.groups()));
+      String over = more.excessOver(outlook.limit.times(OVERDRAFT));
+      if (over == null) {
+        total = more;
+        kept.add(sequence);
+        windows.addAll(one.windows);
+      } else {
+        excess = over;
+      }
+      measured.put(one.key, sequence.groups());
+    }
+    before.stream().filter(sequence -> !kept.contains(sequence)).forEach(Sequence::end);
+    isReportDue |= folded.keySet().retainAll(windows) || !measured.equals(groups) || excess != null;
+    groups = Map.copyOf(measured);
+  }
+
   private void keep(StepRecord record) {
     Sequence sequence = byId.get(record.sequence());
-    Block changed = sequence == null ? null : sequence.put(record);
+    if (sequence == null) {
+      return;
+    }
+    sequence.measure(record);
+    Block changed = kept.contains(sequence) ? sequence.put(record) : null;
     if (changed != null) {
-      (changed.sequence.isBrief() ? unwrittenBrief : unwrittenLasting).add(record);
-      if (!changed.sequence.isNewest(changed) && !filler.isChecking(changed)) {
+      (sequence.isBrief() ? unwrittenBrief : unwrittenLasting).add(record);
+      if (!sequence.isNewest(changed) && !filler.isChecking(changed)) {
         filler.add(changed);
       }
     }
@@ -201,7 +259,7 @@ final class Keeper {
 
   private void serve(String peer, Request request) {
     Sequence sequence = byId.get(request.sequence());
-    if (sequence == null) {
+    if (sequence == null || !kept.contains(sequence)) {
       letterTo(peer).replies().add(Reply.none(request.id()));
       return;
     }
@@ -231,18 +289,26 @@ final class Keeper {
                 () -> {
                   hasDiskAnswered = true;
                   if (reading != null) {
-                    knowsMark = true;
-                    wholeFromUs = Math.min(startedUs, reading.markUs());
+                    onMark(reading.markUs());
                     block.sequence.onRead(block, reading.records());
                   }
                   then.run();
                 }));
   }
 
+  private void onMark(long firstMarkUs) {
+    if (!knowsMark) {
+      knowsMark = true;
+      wholeFromUs = Math.min(startedUs, firstMarkUs);
+      markUs = wholeFromUs;
+      // Otherwise a new disk could vouch for nothing if the process ended before its first step.
+      disk.write(List.of(), List.of(), markUs, outlook.nowUs);
+    }
+  }
+
   private void write() {
     if (hasDiskAnswered && !(unwrittenBrief.isEmpty() && unwrittenLasting.isEmpty())) {
-      long safeMarkUs = knowsMark ? Math.min(markUs, outlook.nowUs) : StepDisk.NO_MARK;
-      disk.write(unwrittenBrief, unwrittenLasting, safeMarkUs, outlook.nowUs);
+      disk.write(unwrittenBrief, unwrittenLasting, markUs, outlook.nowUs);
       unwrittenBrief = new ArrayList<>();
       unwrittenLasting = new ArrayList<>();
     }

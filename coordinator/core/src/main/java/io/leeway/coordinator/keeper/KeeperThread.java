@@ -1,6 +1,5 @@
 package io.leeway.coordinator.keeper;
 
-import io.leeway.coordinator.step.FoldedWindows;
 import io.leeway.coordinator.thread.Mailbox;
 import java.util.function.Consumer;
 
@@ -39,8 +38,8 @@ final class KeeperThread {
     }
 
     @Override
-    public void onFolded(FoldedWindows windows) {
-      own.post(() -> listener.onFolded(windows));
+    public void onReport(Steps.Report report) {
+      own.post(() -> listener.onReport(report));
     }
 
     @Override

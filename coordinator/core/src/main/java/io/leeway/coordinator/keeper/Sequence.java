@@ -65,6 +65,8 @@ final class Sequence {
   private long answeredUntilUs;
   private boolean isReviewDue;
   private int stepBytes = 1_000;
+  private long measuredUs = Long.MIN_VALUE;
+  private int groups;
 
   Sequence(StepKey key, long cluster) {
     this.key = key;
@@ -78,7 +80,7 @@ final class Sequence {
       Set<Folder<?>> all = new HashSet<>();
       present.forEach(window -> all.add(window.folder()));
       folders = all;
-      reachUs = present.stream().mapToLong(one -> one.lengthUs() + one.offsetUs()).max().orElse(0);
+      reachUs = StepCost.reachOf(present);
       firstDue = key.firstFrom(firstDueUs);
       firstSought = Math.min(firstSought, startOf(firstDue) - Block.SIZE);
       folded.keySet().retainAll(present);
@@ -95,10 +97,23 @@ final class Sequence {
   }
 
   boolean isBrief() {
-    return reachUs <= StepDisk.BRIEF_DAYS * StepTimes.DAY_US;
+    return StepCost.isBrief(reachUs);
   }
 
-  /** Returns the size of the last step that it took in, by which work is paced. */
+  /** Notes the size of a step, if it is the latest. */
+  void measure(StepRecord record) {
+    if (record.body().length > 0 && record.timeUs() >= measuredUs) {
+      measuredUs = record.timeUs();
+      stepBytes = record.body().length;
+      groups = StepCodec.groupsIn(record.body());
+    }
+  }
+
+  int groups() {
+    return groups;
+  }
+
+  /** Returns the size of the latest step, by which work is paced. */
   int stepBytes() {
     return stepBytes;
   }
@@ -114,6 +129,8 @@ final class Sequence {
   /** Drops all its blocks, so that none is checked. */
   void end() {
     blocks.clear();
+    folded.clear();
+    isReviewDue = true;
   }
 
   boolean has(Block block) {
@@ -124,7 +141,6 @@ final class Sequence {
   @Nullable Block put(StepRecord record) {
     long number = key.firstFrom(record.timeUs());
     Block block = blockOf(number);
-    stepBytes = record.body().length == 0 ? stepBytes : record.body().length;
     if (!block.put(block.placeOf(number), codec.decode(record.body()))) {
       return null;
     }
@@ -134,7 +150,7 @@ final class Sequence {
 
   void onRead(Block block, List<StepRecord> records) {
     for (StepRecord record : records) {
-      stepBytes = record.body().length == 0 ? stepBytes : record.body().length;
+      measure(record);
       block.put(block.placeOf(key.firstFrom(record.timeUs())), codec.decode(record.body()));
     }
     block.onRead();

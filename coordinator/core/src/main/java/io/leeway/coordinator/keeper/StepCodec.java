@@ -55,6 +55,12 @@ final class StepCodec {
     return out.toBytes();
   }
 
+  static int groupsIn(byte[] step) {
+    WireReader in = WireReader.ofTrusted(step);
+    readValue(in);
+    return in.length();
+  }
+
   Step decode(byte[] bytes) {
     if (bytes.length == 0) {
       return GAP;

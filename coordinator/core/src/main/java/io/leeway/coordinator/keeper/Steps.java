@@ -1,6 +1,7 @@
 package io.leeway.coordinator.keeper;
 
 import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.failure.FailureListener;
@@ -8,6 +9,7 @@ import io.leeway.coordinator.frame.StepFrame;
 import io.leeway.coordinator.keeper.Keeper.Made;
 import io.leeway.coordinator.keeper.Keeper.Outlook;
 import io.leeway.coordinator.keeper.Keeper.Wanted;
+import io.leeway.coordinator.step.Folded;
 import io.leeway.coordinator.step.FoldedWindows;
 import io.leeway.coordinator.step.Step;
 import io.leeway.coordinator.step.StepKey;
@@ -17,6 +19,7 @@ import io.leeway.protocol.time.StepTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,8 +47,47 @@ public final class Steps {
     }
   }
 
+  /**
+   * What the keeper has last said.
+   *
+   * @param groups how many each key had at its latest step
+   * @param excess the limit for which some keys are not kept, or null if all are
+   */
+  public record Report(
+      FoldedWindows windows, Map<StepKey, Integer> groups, @Nullable String excess) {
+    public static final Report NONE = new Report(FoldedWindows.NONE, Map.of(), null);
+
+    /** Returns how many windows wait for more than the step that is about to be made. */
+    public long loading() {
+      return count(folded -> folded.unloaded() > 0);
+    }
+
+    public long lost() {
+      return count(folded -> folded.lost() > 0);
+    }
+
+    /** Returns the rest of a sentence about this coordinator, for each. */
+    public List<String> troubles() {
+      List<String> all = new ArrayList<>();
+      if (lost() > 0) {
+        all.add("has windows that lack steps which no coordinator has any longer");
+      }
+      if (excess != null) {
+        all.add("keeps no steps for the newest windows, since steps would take " + excess);
+      }
+      return all;
+    }
+
+    private long count(Predicate<Folded<?>> test) {
+      return windows.byWindow().values().stream()
+          .filter(spans -> spans.values().stream().allMatch(test))
+          .count();
+    }
+  }
+
   private final Host host;
   private final Mailbox own;
+  private final long heapBytes;
   private final CatalogReplica replica;
   private final Peers peers;
   private final Predicate<String> isAtHome;
@@ -53,7 +95,7 @@ public final class Steps {
   private final FailureListener failures;
   private Map<String, List<StepKey>> keysByQuery = Map.of();
   private List<Wanted> wanted = List.of();
-  private FoldedWindows windows = FoldedWindows.NONE;
+  private Report report = Report.NONE;
 
   /** The way to the keeper, which is started when there is first a window. */
   private @Nullable KeeperThread keeper;
@@ -72,6 +114,7 @@ public final class Steps {
   public Steps(
       Host host,
       Mailbox own,
+      long heapBytes,
       CatalogReplica replica,
       Peers peers,
       Predicate<String> isAtHome,
@@ -79,6 +122,7 @@ public final class Steps {
       FailureListener failures) {
     this.host = host;
     this.own = own;
+    this.heapBytes = heapBytes;
     this.replica = replica;
     this.peers = peers;
     this.isAtHome = isAtHome;
@@ -87,7 +131,11 @@ public final class Steps {
   }
 
   public FoldedWindows windows() {
-    return windows;
+    return report.windows;
+  }
+
+  public Report report() {
+    return report;
   }
 
   /** Replaces the sources and the windows. A source that has no window is not kept. */
@@ -105,6 +153,7 @@ public final class Steps {
         keysByQuery.computeIfAbsent(source.query(), id -> new ArrayList<>()).add(source.key());
       }
     }
+    present.sort(Comparator.comparingLong(Wanted::firstDueUs));
     if (!present.equals(wanted)) {
       wanted = List.copyOf(present);
       isWantedTold = false;
@@ -168,6 +217,7 @@ public final class Steps {
         now.monotonicUs(),
         timetable(),
         host.disk.clusterOf(replica.history()),
+        limit(),
         counted,
         counted.stream().filter(isInTouch).collect(Collectors.toUnmodifiableSet()));
   }
@@ -188,6 +238,14 @@ public final class Steps {
     }
   }
 
+  private StepCost limit() {
+    Placement placement = replica.catalog().placement();
+    return StepCost.limit(
+        placement.heapBytes().values().stream().reduce(heapBytes, Math::min),
+        replica.catalog().rosters().latest().sources(),
+        placement.coordinators().size());
+  }
+
   private Timetable timetable() {
     return replica.catalog().settings().timetable();
   }
@@ -199,9 +257,9 @@ public final class Steps {
     }
 
     @Override
-    public void onFolded(FoldedWindows latest) {
-      windows = latest;
-      listener.accept(latest);
+    public void onReport(Report latest) {
+      report = latest;
+      listener.accept(latest.windows);
     }
 
     @Override

@@ -89,9 +89,7 @@ final class Archive {
       Consumer<List<Entry>> onHours)
       throws IOException {
     FileStore disk = Files.getFileStore(Files.createDirectories(folder));
-    // Reading history takes a token, so the host's other users are kept out too.
-    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
-    FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+    FileChannel lock = claim(folder);
     SmallFile ledgerFile = new SmallFile(folder.resolve("ledger"));
     Archive archive =
         new Archive(
@@ -103,9 +101,6 @@ final class Archive {
             ledgerFile,
             onHours);
     try {
-      if (!tryLock(lock)) {
-        throw new IOException(folder + " is in use by another coordinator");
-      }
       ByteBuffer stored = ledgerFile.read();
       if (stored != null) {
         WireReader.decode(stored, ledger::load);
@@ -128,6 +123,19 @@ final class Archive {
     return archive;
   }
 
+  /** Makes a folder if need be, and keeps other coordinators out until the result is closed. */
+  static FileChannel claim(Path folder) throws IOException {
+    Files.createDirectories(folder);
+    // Reading history takes a token, so the host's other users are kept out too.
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+    if (!tryLock(lock)) {
+      lock.close();
+      throw new IOException(folder + " is in use by another coordinator");
+    }
+    return lock;
+  }
+
   /**
    * A log frees no room until it is sealed, and its table needs room of its own. So it must fit in
    * what is still free when appends stop, which is half of the reserve.
@@ -141,7 +149,7 @@ final class Archive {
     return diskBytes > 0 ? Math.min(maxBytes, diskBytes - 2 * reserveOf(diskBytes)) : maxBytes;
   }
 
-  private static long reserveOf(long diskBytes) {
+  static long reserveOf(long diskBytes) {
     return Math.min(RESERVE_BYTES, diskBytes / 10);
   }
 
@@ -184,6 +192,12 @@ final class Archive {
 
   /** Returns a visitor that passes on the entries which start in a span. */
   Entry.Visitor startingIn(long spanFromUs, long spanUntilUs, Consumer<Entry> action) {
+    return startingIn(
+        spanFromUs, spanUntilUs, action, file -> troubles.note(Troubles.Kind.DAMAGED, file));
+  }
+
+  static Entry.Visitor startingIn(
+      long spanFromUs, long spanUntilUs, Consumer<Entry> action, Consumer<String> onDamage) {
     return new Entry.Visitor() {
       @Override
       public boolean wants(long fromUs, long untilUs) {
@@ -199,7 +213,7 @@ final class Archive {
 
       @Override
       public void onDamage(String file) {
-        troubles.note(Troubles.Kind.DAMAGED, file);
+        onDamage.accept(file);
       }
     };
   }

@@ -159,6 +159,11 @@ public final class Timeline implements AutoCloseable {
     return ledger.clusterOf(history.get());
   }
 
+  /** Starts the threads that keep steps in a folder. They report their troubles with its own. */
+  public StepHost newStepHost(@Nullable Path folder) {
+    return new StepHost(folder, ledger::clusterOf, troubles, clock);
+  }
+
   /** Makes a cluster's history that of the present catalog, into which its backup is restored. */
   public void onRestored(long cluster) {
     ledger.onRestored(history.get(), cluster);
@@ -236,7 +241,7 @@ public final class Timeline implements AutoCloseable {
     disk.close();
   }
 
-  private static ScheduledThreadPoolExecutor pool(int threads, String job) {
+  static ScheduledThreadPoolExecutor pool(int threads, String job) {
     return new ScheduledThreadPoolExecutor(
         threads, Disk.threads(job), new ThreadPoolExecutor.DiscardPolicy());
   }

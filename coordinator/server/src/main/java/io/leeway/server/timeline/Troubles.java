@@ -20,7 +20,9 @@ final class Troubles {
     BUG(60, "has lost history to a bug, which you should please report: %s"),
     FULL(60, "drops history early, since %s"),
     DAMAGED(60, "has lost history, since %s is damaged or of another version"),
-    NOT_COPIED(5, "has history that no other coordinator has taken a copy of%s");
+    NOT_COPIED(5, "has history that no other coordinator has taken a copy of%s"),
+    STEPS_WAIT(5, "has lately been unable to store or read the steps of windows on its disk: %s"),
+    STEPS_DROPPED(60, "has dropped steps of windows, since its disk did not take them%s");
 
     private final long shownUs;
     private final String text;

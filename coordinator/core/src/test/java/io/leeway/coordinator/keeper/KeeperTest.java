@@ -1,0 +1,321 @@
+package io.leeway.coordinator.keeper;
+
+import static io.leeway.coordinator.keeper.Keepers.KEY;
+import static io.leeway.coordinator.keeper.Keepers.STEP_US;
+import static io.leeway.coordinator.keeper.Keepers.windowOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.keeper.Keepers.Node;
+import io.leeway.coordinator.step.Folded;
+import io.leeway.coordinator.step.Window;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class KeeperTest {
+  private static final Window<List<Long>> LONG = windowOf(700);
+  private static final Window<List<Long>> SHORT = windowOf(5);
+
+  @Test
+  void everyKeeperHasEveryStepOfEachWindowAtEveryMoment() {
+    Window<List<Long>> odd = new Window<>(KEY, 301_000_000, 77_700_000, new Keepers.Lister(1));
+    Keepers all = new Keepers(3, LONG, SHORT, odd);
+    for (int step = 0; step < 1_000; step++) {
+      all.run(1);
+      for (Window<List<Long>> window : List.of(LONG, SHORT, odd)) {
+        assertWhole(all, window, 0);
+      }
+    }
+    assertThat(all.node(1).read(LONG).steps()).isEqualTo(700);
+    assertThat(all.reads).as("each end reads a block once").isLessThan(3 * 4 * 1_000 / 128);
+  }
+
+  @Test
+  void theTimeBeforeTheStepsBeganIsEarly() {
+    Keepers all = new Keepers(2, LONG);
+    all.run(10);
+
+    assertThat(all.node(0).read(LONG)).isEqualTo(new Folded<>(all.truth(LONG), 10, 0, 0, 0, 690));
+  }
+
+  @Test
+  void aKeeperThatWasAwayFillsIn() {
+    Keepers all = new Keepers(2, LONG);
+    all.run(100);
+    all.node(1).stop();
+    all.run(300);
+    all.node(1).start();
+    all.run(2);
+
+    assertWhole(all, LONG, 0);
+  }
+
+  @Test
+  void stepsAndGapsOutlastEachDiskInTurn() {
+    Keepers all = new Keepers(2, LONG);
+    all.groups = 50;
+    all.run(200);
+    all.makesSteps = false;
+    all.run(7);
+    all.makesSteps = true;
+    for (Node node : all.nodes) {
+      all.run(150);
+      node.erase();
+      node.start();
+    }
+    all.run(3);
+
+    assertWhole(all, LONG, 7);
+  }
+
+  @Test
+  void fillingInIsPaced() {
+    Keepers all = new Keepers(2, LONG);
+    all.limit = all.limit.times(100);
+    all.groups = 1_000;
+    all.run(700);
+    all.node(1).erase();
+    all.node(1).start();
+    all.sentBytes = 0;
+    all.run(1);
+
+    assertThat(all.sentBytes).isBetween(1L << 20, 12L << 20);
+    assertThat(all.node(1).read(LONG).unloaded()).isPositive();
+    all.run(5);
+    assertWhole(all, LONG, 0);
+  }
+
+  @Test
+  void theTimeInWhichAllWereDownIsAGap() {
+    for (int count = 1; count <= 3; count++) {
+      Keepers all = new Keepers(count, LONG);
+      all.run(200);
+      all.nodes.forEach(Node::stop);
+      all.run(150);
+      all.nodes.forEach(Node::start);
+      all.run(2);
+
+      assertWhole(all, LONG, 150);
+    }
+  }
+
+  @Test
+  void twoOfThreeConfirmAGapForOneThatLostItsDisk() {
+    Keepers all = new Keepers(3, LONG);
+    all.run(200);
+    all.nodes.forEach(Node::stop);
+    all.node(0).erase();
+    all.run(20);
+    all.nodes.forEach(Node::start);
+    all.run(2);
+
+    assertWhole(all, LONG, 20);
+  }
+
+  @Test
+  void stepsOnTheOnlyDiskAreLostWithIt() {
+    Keepers all = new Keepers(2, LONG);
+    all.run(100);
+    all.node(1).stop();
+    all.run(30);
+    all.node(0).erase();
+    all.nodes.forEach(Node::start);
+    all.run(2);
+
+    for (Node node : all.nodes) {
+      assertThat(node.read(LONG)).extracting(Folded::gaps, Folded::lost).containsExactly(0, 30);
+      assertThat(node.report.troubles()).singleElement().asString().contains("lack steps");
+    }
+  }
+
+  @Test
+  void stepsThatVanishFromADiskAreLostAndNotAGap() {
+    Keepers all = new Keepers(1, LONG);
+    all.run(300);
+    all.node(0).stop();
+    all.node(0).stored.subList(290, 300).clear();
+    all.node(0).stored.subList(10, 20).clear();
+    all.run(5);
+    all.node(0).start();
+    all.run(2);
+
+    assertThat(all.node(0).read(LONG))
+        .extracting(Folded::gaps, Folded::lost)
+        .containsExactly(5, 20);
+  }
+
+  @Test
+  void stepsThatAFullDiskDidNotTakeAreLostAtARestart() {
+    Keepers all = new Keepers(1, LONG, SHORT);
+    all.run(10);
+    all.node(0).isFull = true;
+    all.run(10);
+    assertWhole(all, SHORT, 0);
+    all.node(0).start();
+    all.run(2);
+
+    assertThat(all.node(0).read(LONG))
+        .extracting(Folded::gaps, Folded::lost)
+        .containsExactly(0, 10);
+  }
+
+  @Test
+  void aKeeperWithoutADiskGoesByItsPeers() {
+    Keepers all = new Keepers(2, LONG);
+    all.node(1).isFull = true;
+    all.node(1).isUnreadable = true;
+    for (int step = 0; step < 900; step++) {
+      all.run(1);
+      assertWhole(all, LONG, 0);
+    }
+  }
+
+  @Test
+  void stepsOnADiskThatCannotBeReadAreNotLoadedUntilItCan() {
+    Keepers all = new Keepers(1, LONG, SHORT);
+    all.run(300);
+    all.node(0).isUnreadable = true;
+    all.node(0).start();
+    all.run(10);
+
+    assertWhole(all, SHORT, 0);
+    assertThat(all.node(0).read(LONG))
+        .extracting(Folded::steps, Folded::gaps, Folded::lost)
+        .containsExactly(10, 0, 0);
+    assertThat(all.node(0).read(LONG).unloaded()).isGreaterThanOrEqualTo(300);
+    all.node(0).isUnreadable = false;
+    all.run(4);
+    assertWhole(all, LONG, 0);
+  }
+
+  @Test
+  void noGapIsConfirmedWhileAKeeperThatIsCountedOnIsOutOfTouch() {
+    Keepers all = new Keepers(3, LONG);
+    all.run(10);
+    all.node(0).isCountedOn = true;
+    all.node(0).isCutOff = true;
+    all.run(20);
+
+    assertThat(all.node(1).read(LONG))
+        .extracting(Folded::gaps, Folded::unloaded)
+        .containsExactly(0, 20);
+  }
+
+  @Test
+  void aGapGivesWayToTheStepsOfAKeeperThatComesBack() {
+    Keepers all = new Keepers(3, LONG);
+    all.run(10);
+    all.node(0).isCutOff = true;
+    all.run(300);
+    assertThat(all.node(1).read(LONG).gaps()).isGreaterThan(298);
+    all.node(0).isCutOff = false;
+    all.run(2);
+
+    assertWhole(all, LONG, 0);
+  }
+
+  @Test
+  void stepsFromBeforeANewBeginningAreStillUsed() {
+    Keepers all = new Keepers(2, LONG);
+    all.run(600);
+    all.sinceUs = all.nowUs;
+    all.want(LONG);
+    all.node(0).erase();
+    all.nodes.forEach(Node::start);
+    all.run(3);
+
+    assertWhole(all, LONG, 0);
+  }
+
+  @Test
+  void aNewWindowReadsTheStepsThatAreKept() {
+    Keepers all = new Keepers(2, SHORT);
+    all.run(600);
+    Window<List<Long>> other = new Window<>(KEY, 500 * STEP_US, 0, new Keepers.Lister(1));
+    all.want(SHORT, other);
+    all.run(1);
+
+    assertWhole(all, other, 0);
+  }
+
+  @Test
+  void anotherClustersStepsAreNotUsed() {
+    Keepers all = new Keepers(1, LONG);
+    all.run(20);
+    all.cluster = 1;
+    all.run(3);
+
+    assertThat(all.node(0).read(LONG).steps()).isEqualTo(3);
+  }
+
+  @Test
+  void aKeyThatOutgrowsTheLimitIsNotKeptUntilItShrinks() {
+    Keepers all = new Keepers(2, SHORT);
+    all.run(10);
+    all.groups = 1_000;
+    all.run(20);
+    for (Node node : all.nodes) {
+      assertThat(node.read(SHORT).unloaded()).isEqualTo(5);
+      assertThat(node.report.troubles()).singleElement().asString().contains("values a second");
+    }
+    all.groups = 1;
+    all.run(40);
+
+    assertWhole(all, SHORT, 0);
+    assertThat(all.node(1).report.troubles()).isEmpty();
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 10));
+  }
+
+  /** One disk at a time fails in some way, while keepers stop and are cut off. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noStepIsLostWhileOneDiskFailsAtATime(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Keepers all = new Keepers(3, LONG, SHORT);
+    all.run(1);
+    for (int round = 0; round < 12; round++) {
+      Node node = all.node(random.nextInt(3));
+      switch (random.nextInt(6)) {
+        case 0 -> node.erase();
+        case 1 -> node.stop();
+        case 2 -> node.isCutOff = true;
+        case 3 -> all.nodes.forEach(Node::stop);
+        case 4 -> all.makesSteps = false;
+        default -> {
+          node.isFull = true;
+          node.isUnreadable = random.nextBoolean();
+        }
+      }
+      all.run(random.nextInt(1, 200));
+      boolean mustRestart = node.isFull;
+      all.makesSteps = true;
+      node.isCutOff = false;
+      node.isFull = false;
+      node.isUnreadable = false;
+      all.nodes.stream()
+          .filter(one -> one.keeper == null || (mustRestart && one.equals(node)))
+          .forEach(Node::start);
+      all.run(random.nextInt(4, 50));
+
+      long due = Math.min(700, (all.nowUs - all.sinceUs) / STEP_US);
+      assertWhole(all, LONG, (int) due - all.truth(LONG).size());
+    }
+  }
+
+  private static void assertWhole(Keepers all, Window<List<Long>> window, int gaps) {
+    for (Node node : all.nodes) {
+      Folded<List<Long>> folded = node.read(window);
+      assertThat(folded)
+          .as("gaps, lost and unloaded at keeper " + node.id)
+          .extracting(Folded::gaps, Folded::lost, Folded::unloaded)
+          .containsExactly(gaps, 0, 0);
+      assertThat(folded.value()).isEqualTo(all.truth(window));
+    }
+  }
+}

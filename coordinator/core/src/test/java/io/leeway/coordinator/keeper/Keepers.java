@@ -1,0 +1,247 @@
+package io.leeway.coordinator.keeper;
+
+import io.leeway.catalog.state.HistoryId;
+import io.leeway.coordinator.step.Folded;
+import io.leeway.coordinator.step.Folder;
+import io.leeway.coordinator.step.Step;
+import io.leeway.coordinator.step.StepKey;
+import io.leeway.coordinator.step.Window;
+import io.leeway.model.formula.Truth;
+import io.leeway.protocol.number.Range;
+import io.leeway.protocol.time.StepTimes;
+import io.leeway.protocol.time.Timetable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some keepers of one key, with disks and links that can fail. Its steps are 2 s apart, and each
+ * has its own number for a value. The first keeper that is running makes them.
+ */
+final class Keepers {
+  static final long STEP_US = 2_000_000;
+  static final StepKey KEY = new StepKey("x", STEP_US);
+
+  /** Lists the values of the first group. */
+  record Lister(int which) implements Folder<List<Long>> {
+    @Override
+    public List<Long> fold(List<Step> steps) {
+      return steps.stream()
+          .map(step -> (long) step.groups().get(0).value().certain().lo())
+          .toList();
+    }
+
+    @Override
+    public List<Long> combine(List<List<Long>> runs) {
+      return runs.stream().flatMap(List::stream).toList();
+    }
+  }
+
+  /** One coordinator, with its disk. */
+  final class Node implements Keeper.Front {
+    final String id;
+    final List<StepRecord> stored = new ArrayList<>();
+    long markUs = StepDisk.NO_MARK;
+    boolean isFull;
+    boolean isUnreadable;
+    boolean isCutOff;
+
+    /** Whether the others wait for it even while it is out of touch. */
+    boolean isCountedOn;
+
+    @Nullable Keeper keeper;
+    Steps.Report report = Steps.Report.NONE;
+
+    Node(String id) {
+      this.id = id;
+    }
+
+    void start() {
+      keeper = new Keeper(new Disk(this), this, outlookOf(this));
+      report = Steps.Report.NONE;
+      tell(own -> own.want(wanted));
+    }
+
+    void stop() {
+      keeper = null;
+    }
+
+    void erase() {
+      stop();
+      stored.clear();
+      markUs = StepDisk.NO_MARK;
+    }
+
+    Folded<List<Long>> read(Window<List<Long>> window) {
+      return report.windows().at(window, nowUs);
+    }
+
+    void tell(Consumer<Keeper> event) {
+      Keeper present = keeper;
+      if (present != null) {
+        post(() -> present.handle(() -> event.accept(present)));
+      }
+    }
+
+    void post(Runnable event) {
+      Keeper present = keeper;
+      events.add(
+          () -> {
+            if (present != null && present.equals(keeper)) {
+              event.run();
+            }
+          });
+    }
+
+    boolean reaches(Node other) {
+      return other.keeper != null && !isCutOff && !other.isCutOff;
+    }
+
+    @Override
+    public void send(String peer, byte[] letter) {
+      Node other = nodes.get(Integer.parseInt(peer));
+      if (reaches(other)) {
+        sentBytes += letter.length;
+        other.tell(own -> own.onLetter(id, letter));
+      }
+    }
+
+    @Override
+    public void onReport(Steps.Report latest) {
+      report = latest;
+    }
+
+    @Override
+    public void onFailure(RuntimeException failure) {
+      throw failure;
+    }
+  }
+
+  private final class Disk implements StepDisk {
+    final Node node;
+    final long firstMarkUs;
+
+    Disk(Node node) {
+      this.node = node;
+      this.firstMarkUs = node.markUs;
+    }
+
+    @Override
+    public long clusterOf(HistoryId history) {
+      return cluster;
+    }
+
+    @Override
+    public void write(List<StepRecord> brief, List<StepRecord> lasting, long markUs, long atUs) {
+      node.markUs = node.isFull ? NO_MARK : markUs;
+      if (!node.isFull) {
+        node.stored.addAll(brief);
+        node.stored.addAll(lasting);
+      }
+    }
+
+    @Override
+    public void read(String id, long fromUs, long untilUs, Consumer<@Nullable Reading> done) {
+      reads++;
+      List<StepRecord> found =
+          node.stored.stream()
+              .filter(one -> one.timeUs() >= fromUs && one.timeUs() < untilUs)
+              .filter(one -> one.sequence().equals(id))
+              .toList();
+      node.post(() -> done.accept(node.isUnreadable ? null : new Reading(found, firstMarkUs)));
+    }
+  }
+
+  final List<Node> nodes;
+
+  /** The numbers of the steps that have been made. */
+  final NavigableSet<Long> made = new TreeSet<>();
+
+  long nowUs = 1_000_000 * STEP_US + STEP_US / 2;
+  long sinceUs = nowUs;
+  long cluster;
+  int groups = 1;
+  boolean makesSteps = true;
+  StepCost limit = StepCost.limit(1L << 30, 1, 1);
+  long sentBytes;
+  int reads;
+
+  private final Deque<Runnable> events = new ArrayDeque<>();
+  private List<Keeper.Wanted> wanted = List.of();
+
+  Keepers(int count, Window<?>... windows) {
+    nodes = IntStream.range(0, count).mapToObj(index -> new Node("" + index)).toList();
+    want(windows);
+    nodes.forEach(Node::start);
+  }
+
+  static Window<List<Long>> windowOf(int steps) {
+    return new Window<>(KEY, steps * STEP_US, 0, new Lister(0));
+  }
+
+  Node node(int index) {
+    return nodes.get(index);
+  }
+
+  void want(Window<?>... windows) {
+    wanted = List.of(new Keeper.Wanted(KEY, sinceUs, List.of(windows)));
+    nodes.forEach(node -> node.tell(keeper -> keeper.want(wanted)));
+  }
+
+  /** Returns the steps that have been made of those that a window has now. */
+  List<Long> truth(Window<?> window) {
+    Window.Span span = window.spanAt(nowUs);
+    return List.copyOf(made.subSet(span.from(), span.until()));
+  }
+
+  /** Runs until a second after the last of so many steps. */
+  void run(int steps) {
+    for (long untilUs = nowUs + steps * STEP_US; nowUs < untilUs; ) {
+      nowUs += StepTimes.TICK_US;
+      if (makesSteps && Math.floorMod(nowUs + 2 * StepTimes.TICK_US, STEP_US) == 0) {
+        nodes.stream().filter(node -> node.keeper != null).findFirst().ifPresent(this::make);
+      }
+      nodes.forEach(node -> node.tell(keeper -> keeper.onTick(outlookOf(node))));
+      while (!events.isEmpty()) {
+        events.remove().run();
+      }
+    }
+  }
+
+  private void make(Node home) {
+    long number = KEY.firstFrom(nowUs);
+    Range range = Range.exactly((double) number);
+    Step.Value value = new Step.Value(Truth.TRUE, range, Truth.TRUE, range, 1, 0, true, false);
+    List<Step.Group> all =
+        IntStream.range(0, groups)
+            .mapToObj(group -> new Step.Group(new TreeMap<>(Map.of("g", "" + group)), value))
+            .toList();
+    Step step = new Step(all, Step.Value.ABSENT);
+    made.add(number);
+    home.tell(keeper -> keeper.onMade(List.of(new Keeper.Made(KEY, number * STEP_US, step, true))));
+  }
+
+  private Keeper.Outlook outlookOf(Node self) {
+    List<Node> others = nodes.stream().filter(node -> !node.equals(self)).toList();
+    return new Keeper.Outlook(
+        nowUs,
+        nowUs,
+        Timetable.DEFAULT,
+        cluster,
+        limit,
+        others.stream()
+            .filter(one -> one.isCountedOn || self.reaches(one))
+            .map(one -> one.id)
+            .toList(),
+        Set.copyOf(others.stream().filter(self::reaches).map(one -> one.id).toList()));
+  }
+}

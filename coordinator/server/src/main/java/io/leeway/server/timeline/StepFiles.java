@@ -1,0 +1,219 @@
+package io.leeway.server.timeline;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.leeway.catalog.state.HistoryId;
+import io.leeway.coordinator.keeper.StepDisk;
+import io.leeway.coordinator.keeper.StepRecord;
+import io.leeway.protocol.time.Clock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only threads that touch the {@link StepArchive}, so that the keeper never waits for the disk.
+ * Steps that cannot be written wait in memory, up to a limit, and are read from there meanwhile.
+ */
+final class StepFiles implements StepDisk {
+  /** With a large heap, this is two hours of 5,000 groups. */
+  private static final long MAX_WAITING_BYTES =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
+
+  private static final int BYTES_PER_RECORD = 100;
+  private static final long PATIENCE_MS = 5_000;
+  private static final long TIDY_MS = 10_000;
+
+  private record Batch(List<StepRecord> brief, List<StepRecord> lasting, long nowUs, long bytes) {}
+
+  private final Path folder;
+  private final Executor keeper;
+  private final ToLongFunction<HistoryId> clusters;
+  private final Troubles troubles;
+  private final Clock clock;
+  private final ScheduledExecutorService worker = Timeline.pool(1, "steps");
+  private final ScheduledExecutorService tidier = Timeline.pool(1, "steps-tidy");
+  private final AtomicLong waitingBytes = new AtomicLong();
+  private volatile @Nullable StepArchive archive;
+  private volatile long workingSinceUs = Long.MAX_VALUE;
+
+  /** Steps from before this time have been dropped, so no mark may be earlier. */
+  private volatile long droppedUntilUs = Long.MIN_VALUE;
+
+  // These belong to the worker.
+  private final Deque<Batch> unwritten = new ArrayDeque<>();
+  private long markUs = NO_MARK;
+
+  /** Starts its threads. The folder is made when it is first needed. */
+  StepFiles(
+      Path folder,
+      Executor keeper,
+      ToLongFunction<HistoryId> clusters,
+      Troubles troubles,
+      Clock clock) {
+    this.folder = folder;
+    this.keeper = keeper;
+    this.clusters = clusters;
+    this.troubles = troubles;
+    this.clock = clock;
+    tidier.scheduleWithFixedDelay(this::tidy, TIDY_MS, TIDY_MS, MILLISECONDS);
+  }
+
+  @Override
+  public long clusterOf(HistoryId history) {
+    return clusters.applyAsLong(history);
+  }
+
+  @Override
+  public void write(List<StepRecord> brief, List<StepRecord> lasting, long mark, long nowUs) {
+    Batch batch = new Batch(brief, lasting, nowUs, bytesOf(brief) + bytesOf(lasting));
+    if (isStuck() || waitingBytes.get() > MAX_WAITING_BYTES) {
+      troubles.note(Troubles.Kind.STEPS_WAIT, "it is too slow");
+    }
+    if (waitingBytes.get() > MAX_WAITING_BYTES) {
+      troubles.note(Troubles.Kind.STEPS_DROPPED, "");
+      droppedUntilUs = Math.max(nowUs, Math.max(endOf(brief), endOf(lasting)));
+      return;
+    }
+    waitingBytes.addAndGet(batch.bytes);
+    run(
+        () -> {
+          unwritten.add(batch);
+          markUs = mark;
+          flush();
+        });
+  }
+
+  @Override
+  public void read(String sequence, long fromUs, long untilUs, Consumer<@Nullable Reading> done) {
+    CompletableFuture<@Nullable Reading> result = new CompletableFuture<>();
+    if (isStuck()) {
+      troubles.note(Troubles.Kind.STEPS_WAIT, "it is too slow");
+      result.complete(null);
+    } else {
+      run(() -> result.complete(result.isDone() ? null : find(sequence, fromUs, untilUs)));
+    }
+    result.completeOnTimeout(null, PATIENCE_MS, MILLISECONDS).thenAcceptAsync(done, keeper);
+  }
+
+  long bytes() {
+    StepArchive open = archive;
+    return open == null ? 0 : open.bytes();
+  }
+
+  /** Does now what it would do in the next seconds. */
+  CompletableFuture<?> whenTidied() {
+    return CompletableFuture.runAsync(this::flush, worker).thenRunAsync(this::tidy, tidier);
+  }
+
+  /** Writes what is waiting, unless that takes long. */
+  void close() {
+    CompletableFuture.runAsync(this::flush, worker)
+        .thenRunAsync(this::closeArchive, tidier)
+        .completeOnTimeout(null, PATIENCE_MS / 2, MILLISECONDS)
+        .join();
+    worker.shutdown();
+    tidier.shutdown();
+  }
+
+  private boolean isStuck() {
+    return workingSinceUs < Clock.SYSTEM.monotonicUs() - MILLISECONDS.toMicros(PATIENCE_MS);
+  }
+
+  private void run(Runnable work) {
+    worker.execute(
+        () -> {
+          workingSinceUs = Clock.SYSTEM.monotonicUs();
+          try {
+            work.run();
+          } finally {
+            workingSinceUs = Long.MAX_VALUE;
+          }
+        });
+  }
+
+  private StepArchive open() throws IOException {
+    if (archive == null) {
+      archive = new StepArchive(folder, file -> troubles.note(Troubles.Kind.DAMAGED, file));
+    }
+    return archive;
+  }
+
+  private @Nullable Reading find(String sequence, long fromUs, long untilUs) {
+    try {
+      List<StepRecord> found = new ArrayList<>(open().read(sequence, fromUs, untilUs));
+      for (Batch batch : unwritten) {
+        for (List<StepRecord> records : List.of(batch.brief, batch.lasting)) {
+          records.stream()
+              .filter(one -> one.timeUs() >= fromUs && one.timeUs() < untilUs)
+              .filter(one -> one.sequence().equals(sequence))
+              .forEach(found::add);
+        }
+      }
+      return new Reading(found, open().firstMarkUs());
+    } catch (IOException | RuntimeException e) {
+      troubles.note(Troubles.Kind.STEPS_WAIT, e.toString());
+      return null;
+    }
+  }
+
+  private void flush() {
+    if (unwritten.isEmpty()) {
+      return;
+    }
+    try {
+      while (!unwritten.isEmpty()) {
+        Batch next = unwritten.element();
+        open().append(next.brief, next.lasting, next.nowUs);
+        waitingBytes.addAndGet(-unwritten.remove().bytes);
+      }
+      open().setMark(Math.max(markUs, droppedUntilUs));
+    } catch (IOException | RuntimeException e) {
+      troubles.note(Troubles.Kind.STEPS_WAIT, e.toString());
+    }
+  }
+
+  private void tidy() {
+    run(this::flush);
+    try {
+      StepArchive open = archive;
+      if (open != null) {
+        open.tidy(clock.wallUs());
+      } else if (Files.exists(folder)) {
+        // Its files must expire although there is no window any more.
+        run(() -> find("", 0, 0));
+      }
+    } catch (IOException | RuntimeException e) {
+      troubles.note(Troubles.Kind.STEPS_WAIT, e.toString());
+    }
+  }
+
+  private void closeArchive() {
+    StepArchive open = archive;
+    try {
+      if (open != null) {
+        open.close();
+      }
+    } catch (IOException e) {
+      troubles.note(Troubles.Kind.STEPS_WAIT, e.toString());
+    }
+  }
+
+  private static long bytesOf(List<StepRecord> records) {
+    return records.stream().mapToLong(record -> BYTES_PER_RECORD + record.body().length).sum();
+  }
+
+  private static long endOf(List<StepRecord> records) {
+    return records.stream().mapToLong(record -> record.timeUs() + 1).max().orElse(0);
+  }
+}
