@@ -9,6 +9,8 @@ import io.leeway.link.Probe;
 import io.leeway.link.Reassignment;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RelayHeartbeat.Status;
+import io.leeway.link.Requirement;
+import io.leeway.link.RequirementAsked;
 import io.leeway.link.Route;
 import io.leeway.link.RunRecords;
 import io.leeway.link.ShortAssignment;
@@ -61,6 +63,7 @@ final class Uplink {
   private final long heapBytes;
   private final Supplier<List<Expiry>> keys;
   private final Listener listener;
+  private final RequiredRevision required = new RequiredRevision();
   private @Nullable CoordinatorLink assignedBy;
   private @Nullable Assignment assignment;
   private String rosterHash = "";
@@ -153,6 +156,13 @@ final class Uplink {
       onShortAssignment(link, brief);
     } else if (frame instanceof Reassignment change) {
       onReassignment(link, change);
+    } else if (frame instanceof Requirement told) {
+      required.raise(told);
+      if (!told.isCurrent()) {
+        from.send(told);
+      }
+    } else if (frame instanceof RequirementAsked asked) {
+      from.send(required.replyTo(asked));
     } else if (link == assignedBy || (mayPrecedeAssignment(frame) && links.isToOwner(link))) {
       listener.onOwnerFrame(frame);
     }

@@ -57,6 +57,9 @@ public interface Frame extends MessageCodec.Message {
         .with(150, SeriesAsked.class, SeriesAsked::read)
         .with(151, SeriesTold.class, SeriesTold::read)
         .with(171, CatalogPosition.class, CatalogPosition::read)
+        .with(230, Requirement.class, Requirement::read)
+        .with(231, RequirementAsked.class, RequirementAsked::read)
+        .with(232, RequirementTold.class, RequirementTold::read)
         .with(117, Stamp.class, Stamp::read)
         .with(115, NewCertificate.class, NewCertificate::read)
         .with(20, PeerHello.class, PeerHello::read);

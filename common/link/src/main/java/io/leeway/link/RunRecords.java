@@ -12,21 +12,23 @@ import java.util.List;
  * @param whole whether the records are all that the zone has
  * @param records the run that each id's record names, which is unknown if there is no record
  * @param restored the ids that a restore has shown to be older than this catalog
+ * @param withheld the ids whose records are pending. The relay keeps what it knew of them
  */
 public record RunRecords(
     boolean whole,
     List<RunId> records,
     List<Ending> endings,
     List<Refusal> refusals,
-    List<String> restored)
+    List<String> restored,
+    List<String> withheld)
     implements Frame {
   public RunRecords(
       boolean whole, List<RunId> records, List<Ending> endings, List<Refusal> refusals) {
-    this(whole, records, endings, refusals, List.of());
+    this(whole, records, endings, refusals, List.of(), List.of());
   }
 
   public static RunRecords ofRestored(List<String> sources) {
-    return new RunRecords(false, List.of(), List.of(), List.of(), sources);
+    return new RunRecords(false, List.of(), List.of(), List.of(), sources, List.of());
   }
 
   /**
@@ -59,11 +61,16 @@ public record RunRecords(
   @Override
   public void write(WireWriter out) {
     out.flag(whole).list(records, RunId::write);
-    out.list(endings, Ending::write).list(refusals, Refusal::write).texts(restored);
+    out.list(endings, Ending::write).list(refusals, Refusal::write).texts(restored).texts(withheld);
   }
 
   static RunRecords read(WireReader in) {
     return new RunRecords(
-        in.flag(), in.list(RunId::read), in.list(Ending::read), in.list(Refusal::read), in.texts());
+        in.flag(),
+        in.list(RunId::read),
+        in.list(Ending::read),
+        in.list(Refusal::read),
+        in.texts(),
+        in.texts());
   }
 }

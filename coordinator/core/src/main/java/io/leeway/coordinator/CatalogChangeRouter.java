@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.catalog.state.Acknowledge;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Announce;
@@ -37,6 +38,7 @@ record CatalogChangeRouter(
         || command instanceof DeleteQuery
         || command instanceof TimeChange.RescheduleQueries
         || command instanceof Refuse
+        || command instanceof Acknowledge
         || command instanceof PageChange
         || command instanceof RecordRead
         || command instanceof RecordProfiles

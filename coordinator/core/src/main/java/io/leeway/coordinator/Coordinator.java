@@ -23,6 +23,7 @@ import io.leeway.coordinator.allocation.ZonePlan;
 import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.cluster.Acknowledgements;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Failover;
 import io.leeway.coordinator.cluster.Health;
@@ -115,6 +116,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final Peers peers;
   private final PeerLog peerLog;
   private final Health health;
+  private final Acknowledgements acknowledgements;
   private final Decisions decisions;
   private final Failover failover;
   private final SilenceRetirer silenceRetirer;
@@ -210,6 +212,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     peers.setListenerOfBroadcasts(evaluators::onBroadcast);
     this.lastReports = new LastReportStore(config.id(), peers::broadcast);
     this.health = new Health(config.id(), clock, replica, peers, peerLog, wallClock);
+    this.acknowledgements = new Acknowledgements(config.id(), replica, peers, peerLog, health);
     this.decisions = new Decisions(config.id(), replica);
     this.failover = new Failover(announcement, replica, peers, health, decisions);
     this.silenceRetirer = new SilenceRetirer(config.id(), replica, decisions);
@@ -222,7 +225,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
             peers,
             health,
             decisions,
-            new RosterUpdater(replica, clock.monotonicUs()),
+            acknowledgements,
+            new RosterUpdater(replica, acknowledgements::isPending, clock.monotonicUs()),
             wiring);
     this.digests = new DigestBatch(relayManager, workers, wallClock, wiring::onProgress);
     this.busyHeartbeats =
@@ -292,6 +296,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             replica,
             peers,
             peerLog,
+            acknowledgements,
             health,
             rounds,
             sharing,
@@ -329,6 +334,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             wallClock,
             replica,
             new Admission(replica, budget, pacer),
+            acknowledgements,
             shedding,
             peers,
             health,
@@ -444,6 +450,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     coordinatorApi.noteTrouble(now);
     decisions.noteQuorum(health);
     decisions.noteProblem(coordinatorApi.problem());
+    nextUs = Math.min(nextUs, acknowledgements.poll(now.monotonicUs()));
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, relayManager.poll(now, roster));
     nextUs = Math.min(nextUs, plans.poll(now.monotonicUs()));

@@ -5,6 +5,7 @@ import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.catalog.state.Edit;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageChange;
@@ -19,6 +20,7 @@ import io.leeway.coordinator.admission.Quote;
 import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.cluster.Acknowledgements;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -73,6 +75,7 @@ public final class CoordinatorApi {
   private final WallClock wallClock;
   private final CatalogReplica replica;
   private final Admission admission;
+  private final Acknowledgements acknowledgements;
   private final Shedding shedding;
   private final Peers peers;
   private final Health health;
@@ -96,6 +99,7 @@ public final class CoordinatorApi {
       WallClock wallClock,
       CatalogReplica replica,
       Admission admission,
+      Acknowledgements acknowledgements,
       Shedding shedding,
       Peers peers,
       Health health,
@@ -112,6 +116,7 @@ public final class CoordinatorApi {
     this.wallClock = wallClock;
     this.replica = replica;
     this.admission = admission;
+    this.acknowledgements = acknowledgements;
     this.shedding = shedding;
     this.peers = peers;
     this.health = health;
@@ -200,14 +205,41 @@ public final class CoordinatorApi {
 
   private void write(WriteKey key, Command command, Consumer<Outcome> done) {
     if (command instanceof PutQuery put) {
-      admission.submit(key, put, done);
+      admission.submit(key, put, outcome -> acknowledge(command, outcome, done));
     } else {
       replica.submit(
           key,
           command,
-          outcome ->
-              replica.whenSettled(outcome, settled -> done.accept(settledChanges.dated(settled))));
+          outcome -> replica.whenSettled(outcome, settled -> acknowledge(command, settled, done)));
     }
+  }
+
+  /** Passes on an outcome once no coordinator can answer without the write. */
+  private void acknowledge(Command command, Outcome outcome, Consumer<Outcome> done) {
+    if (outcome.kind() != Outcome.Kind.DONE || !catalog().pending().hasWitnesses()) {
+      done.accept(settledChanges.dated(outcome));
+      return;
+    }
+    acknowledgements.await(
+        catalog().thingsOf(command),
+        wallClock.read().monotonicUs(),
+        isOver -> {
+          Outcome dated = settledChanges.datedAfterNow(outcome, catalog().settings().timetable());
+          done.accept(isOver ? dated : dated.pending(whyPending()));
+        });
+  }
+
+  private String whyPending() {
+    return ("the write is saved, but it is pending: %s may be cut off with the relays of a zone"
+            + " that it concerns, and still answer without it. It will count there once the cut"
+            + " heals. If that coordinator has stopped for good, run leeway drain ID --forget"
+            + " --force")
+        .formatted(String.join(" or ", acknowledgements.laggards()));
+  }
+
+  /** Returns whether any write of a thing is pending. {@link Edit} names the things. */
+  public boolean isPending(String thing) {
+    return acknowledgements.isPending(thing);
   }
 
   /** Returns false while it cannot reach a quorum of the catalog, though it may still answer. */

@@ -2,6 +2,7 @@ package io.leeway.coordinator;
 
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.alert.PageKeeper;
+import io.leeway.coordinator.cluster.Acknowledgements;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.PeerLog;
 import io.leeway.coordinator.cluster.Peers;
@@ -42,6 +43,7 @@ record PeerFrameRouter(
     CatalogReplica replica,
     Peers peers,
     PeerLog peerLog,
+    Acknowledgements acknowledgements,
     Health health,
     Rounds rounds,
     Sharing sharing,
@@ -74,6 +76,7 @@ record PeerFrameRouter(
       evaluators.onEvidence(peer, frame, comparable);
     } else if (frame instanceof LogPosition position) {
       peerLog.onPosition(peer, position, now);
+      acknowledgements.onPosition(peer, position);
     } else if (frame instanceof LogEntries entries) {
       peerLog.onEntries(peer, entries);
     } else if (frame instanceof Confirmation confirmation) {

@@ -4,6 +4,7 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.WallClock;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -78,6 +79,14 @@ final class SettledChanges {
             outcome.revision(),
             Math.max(outcome.effectiveUs(), beatOf(outcome.revision())),
             outcome.problem());
+  }
+
+  /** Returns the same for a change that witnesses may have let answers go without until now. */
+  Outcome datedAfterNow(Outcome outcome, Timetable timetable) {
+    long nextBeatUs = timetable.beatAfter(clock.read().time().latestUs());
+    return outcome.effectiveUs() == 0 || outcome.effectiveUs() >= nextBeatUs
+        ? dated(outcome)
+        : dated(new Outcome(outcome.kind(), outcome.revision(), nextBeatUs, outcome.problem()));
   }
 
   private long beatOf(long revision) {

@@ -220,6 +220,7 @@ public final class HeardRuns {
     Map<String, Long> numbers = new LinkedHashMap<>();
     if (news.whole()) {
       byId.keySet().forEach(id -> numbers.put(id, RunId.UNKNOWN));
+      news.withheld().forEach(numbers::remove);
     }
     news.records().forEach(record -> numbers.put(record.source(), record.number()));
     for (String id : news.restored()) {

@@ -28,6 +28,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
@@ -76,6 +77,8 @@ public final class Catalog {
   private final Profiles profiles = new Profiles();
   private final Pages pages = new Pages();
   private final ReadInstants readInstants = new ReadInstants();
+  private final PendingWrites pending = new PendingWrites();
+  private final HoldRules holdRules = new HoldRules(this, pending);
   private List<String> lastCompiled = List.of();
   private @Nullable List<String> idsByAge;
   private Settings settings;
@@ -204,6 +207,26 @@ public final class Catalog {
     return knownRelays;
   }
 
+  /** Returns the relays that must all vouch for this copy in a zone, or none if no relay can. */
+  public List<String> witnessesOf(String zone) {
+    Zone known = rosters.zoneNamed(zone);
+    return known == null ? List.of() : pending.witnessesOf(known.number());
+  }
+
+  public PendingWrites pending() {
+    return pending;
+  }
+
+  /** Returns the things that a client's command writes, whose pending writes it must wait for. */
+  public List<String> thingsOf(Command command) {
+    if (command instanceof PutQuery put) {
+      return List.of(Edit.ofQuery(put.id()));
+    }
+    return command instanceof BeginWrite
+        ? List.of()
+        : Edit.of(command, this).stream().map(Edit::thing).toList();
+  }
+
   public ReadInstants readInstants() {
     return readInstants;
   }
@@ -296,7 +319,11 @@ public final class Catalog {
     revision++;
     idsByAge = null;
     pages.ends().limitAsIn(request.version());
+    HoldRules.Before before = holdRules.before(request.command());
     Outcome outcome = applyOrRefuse(request, stampUs);
+    if (request.version() >= Versions.OLDEST_WITH_WITNESSES) {
+      holdRules.after(AsOwner.carriedOut(request.command(), outcome), outcome, before);
+    }
     placement.placeNew(rosters.latest().zones(), stampUs);
     if (isOfClient && outcome.kind() == Kind.DONE) {
       writeOrder.record(request.key(), edits, stampUs);
@@ -424,6 +451,12 @@ public final class Catalog {
       return fleet.retire(retire.sources(), effect.beatUs(), effect);
     } else if (command instanceof Enrol enrol) {
       return fleet.enrol(enrol, effect);
+    } else if (command instanceof Acknowledge news) {
+      pending.apply(news, revision);
+      return Outcome.done(revision);
+    } else if (command instanceof Command.Forget forget
+        && pending.isBeingForgotten(forget.coordinator())) {
+      return Outcome.done(revision);
     } else if (command instanceof RecordRelays seen) {
       return knownRelays.record(seen, revision);
     } else if (command instanceof ForgetRelay gone) {
@@ -564,6 +597,7 @@ public final class Catalog {
     settings.writeLists(draft.now());
     profiles.write(draft);
     placement.newcomers().write(draft.now());
+    pending.write(draft);
     return draft;
   }
 
@@ -609,6 +643,7 @@ public final class Catalog {
     }
     if (in.hasRemaining()) {
       catalog.placement.newcomers().read(in);
+      catalog.pending.read(in);
     }
     return catalog;
   }

@@ -50,7 +50,9 @@ public interface Command extends MessageCodec.Message {
           .with(9, Evict.class, in -> new Evict(in.text(), in.text(), in.unsigned(), in.flag()))
           .with(10, Drain.class, in -> new Drain(in.text(), in.flag()))
           .with(250, Admit.class, in -> new Admit(in.unsigned()))
+          .with(249, Acknowledge.class, Acknowledge::read)
           .with(11, Forget.class, in -> new Forget(in.text()))
+          .with(248, Forget.class, in -> new Forget(in.text(), in.flag()))
           .with(
               12,
               RestoreQueries.class,
@@ -349,11 +351,19 @@ public interface Command extends MessageCodec.Message {
     }
   }
 
-  /** An operator removes a coordinator that is gone for good. */
-  record Forget(String coordinator) implements Command {
+  /**
+   * An operator removes a coordinator that is gone for good.
+   *
+   * @param force the operator promises that it has stopped, so no write need wait for it
+   */
+  record Forget(String coordinator, boolean force) implements Command {
+    public Forget(String coordinator) {
+      this(coordinator, false);
+    }
+
     @Override
     public void write(WireWriter out) {
-      out.text(coordinator);
+      out.text(coordinator).flag(force);
     }
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param before the thing's text now, or null if there is no such thing
  * @param after its text once the command is done, or null if the command deletes it
  */
-record Edit(String thing, @Nullable String before, @Nullable String after) {
+public record Edit(String thing, @Nullable String before, @Nullable String after) {
   /** The thing that a restore writes. Every other thing is a part of it. */
   static final String EVERYTHING = "everything";
 
@@ -25,8 +25,24 @@ record Edit(String thing, @Nullable String before, @Nullable String after) {
 
   static final String PLAN = "plan";
 
+  static final String SETTINGS = "settings";
+
   /** Stands for the text of a thing that a client can only remove. */
   private static final String PRESENT = "present";
+
+  /** Returns the name of the thing that a query is. */
+  public static String ofQuery(String id) {
+    return "query " + id;
+  }
+
+  /** Returns the name of the thing that a server's record is. */
+  public static String ofSource(String id) {
+    return "source " + id;
+  }
+
+  static String ofCoordinator(String id) {
+    return "coordinator " + id;
+  }
 
   boolean changesNothing() {
     return Objects.equals(before, after);
@@ -43,17 +59,17 @@ record Edit(String thing, @Nullable String before, @Nullable String after) {
           .map(saved -> ofQuery(saved.id(), textOf(saved.query(), saved.metadata()), catalog))
           .toList();
     } else if (command instanceof PageChange.Restore saved) {
-      return touching(Stream.of("query " + saved.query().id()));
+      return touching(Stream.of(ofQuery(saved.query().id())));
     } else if (command instanceof Command.DeclareMetric declare) {
       return List.of(ofMetric(declare.metric().name(), declare.metric().toString(), catalog));
     } else if (command instanceof Command.DeleteMetric delete) {
       return List.of(ofMetric(delete.name(), null, catalog));
     } else if (command instanceof Command.Configure next) {
-      return List.of(new Edit("settings", textOf(catalog.settings()), textOf(next.settings())));
+      return List.of(new Edit(SETTINGS, textOf(catalog.settings()), textOf(next.settings())));
     } else if (command instanceof Command.Drain drain) {
       return List.of(ofDrain(drain, catalog));
     } else if (command instanceof Command.Forget forget) {
-      return removing(Stream.of("coordinator " + forget.coordinator()));
+      return removing(Stream.of(ofCoordinator(forget.coordinator())));
     } else if (command instanceof Command.ForgetRelay forget) {
       return removing(Stream.of("relay " + forget.zone() + " " + forget.relay()));
     } else if (command instanceof BeginWrite begin) {
@@ -64,13 +80,13 @@ record Edit(String thing, @Nullable String before, @Nullable String after) {
 
   private static List<Edit> ofFleet(Command command, Catalog catalog) {
     if (command instanceof Command.Retire retire) {
-      return removing(retire.sources().stream().map(id -> "source " + id));
+      return removing(retire.sources().stream().map(Edit::ofSource));
     } else if (command instanceof Command.Enrol enrol) {
-      return touching(enrol.members().stream().map(member -> "source " + member.id()));
+      return touching(enrol.members().stream().map(member -> ofSource(member.id())));
     } else if (command instanceof FleetChange.RestoreZone restore) {
-      return touching(restore.sources().stream().map(member -> "source " + member.id()));
+      return touching(restore.sources().stream().map(member -> ofSource(member.id())));
     } else if (command instanceof FleetChange.RestoreSources restore) {
-      return touching(restore.sources().stream().map(member -> "source " + member.id()));
+      return touching(restore.sources().stream().map(member -> ofSource(member.id())));
     } else if (command instanceof FleetChange.StartMaintenance start) {
       return List.of(ofWindow(start.name(), start.toString(), catalog));
     } else if (command instanceof FleetChange.ExtendMaintenance extend) {
@@ -92,7 +108,7 @@ record Edit(String thing, @Nullable String before, @Nullable String after) {
 
   private static Edit ofQuery(String id, @Nullable String after, Catalog catalog) {
     StandingQuery old = catalog.queries().get(id);
-    return new Edit("query " + id, old == null ? null : textOf(old.query(), old.metadata()), after);
+    return new Edit(ofQuery(id), old == null ? null : textOf(old.query(), old.metadata()), after);
   }
 
   private static Edit ofMetric(String name, @Nullable String after, Catalog catalog) {
@@ -114,7 +130,7 @@ record Edit(String thing, @Nullable String before, @Nullable String after) {
   private static Edit ofDrain(Command.Drain drain, Catalog catalog) {
     CoordinatorEntry entry = catalog.placement().coordinator(drain.coordinator());
     return new Edit(
-        "coordinator " + drain.coordinator(),
+        ofCoordinator(drain.coordinator()),
         entry != null && entry.draining() ? "draining" : null,
         drain.draining() ? "draining" : null);
   }

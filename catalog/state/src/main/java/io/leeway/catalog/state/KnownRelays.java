@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * relay from one that never had two. They also say who must vouch for a relay's last values.
  */
 public final class KnownRelays {
-  private static final int PAIR = 2;
+  static final int PAIR = 2;
 
   private final SortedMap<String, List<String>> byZone = new TreeMap<>();
 

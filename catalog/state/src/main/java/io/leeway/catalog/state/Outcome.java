@@ -24,7 +24,9 @@ public record Outcome(Kind kind, long revision, long effectiveUs, String problem
     /** Like {@code STALE}, for a try that named no sequence. */
     NEEDS_SEQUENCE,
     /** A coordinator had no time for this try, and did not send it to the catalog. */
-    BUSY
+    BUSY,
+    /** The write is made and durable, but a coordinator that is cut off may answer without it. */
+    PENDING
   }
 
   static Outcome done(long revision) {
@@ -38,6 +40,11 @@ public record Outcome(Kind kind, long revision, long effectiveUs, String problem
   /** Returns the refusal of a write that may succeed if it is sent again after a wait. */
   public static Outcome busy(String problem, long retryAfterUs) {
     return new Outcome(Kind.BUSY, 0, retryAfterUs, problem);
+  }
+
+  /** Returns the same write as one that may not be acknowledged yet. */
+  public Outcome pending(String why) {
+    return new Outcome(Kind.PENDING, revision, effectiveUs, why);
   }
 
   /** Returns how long a {@code BUSY} write should wait before it is sent again. */

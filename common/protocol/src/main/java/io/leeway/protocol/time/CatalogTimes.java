@@ -122,7 +122,18 @@ public final class CatalogTimes {
   /** A token whose writes keep making another's stale pauses for this long at first. */
   public static final long FIRST_WRITE_PAUSE_US = 2_000_000;
 
+  /** The catalog is told this often which writes every coordinator has applied. */
+  public static final long ACKNOWLEDGEMENT_RECORD_US = 10_000_000;
+
+  /** While a write is pending, a coordinator looks this often for witnesses to tell. */
+  public static final long WITNESS_REVIEW_US = 100_000;
+
   private CatalogTimes() {}
+
+  /** Returns how long a peer may take to apply a write, before witnesses are told of it. */
+  public static long peerLateUs(long roundTripUs) {
+    return 200_000 + 2 * roundTripUs;
+  }
 
   /**
    * When a request to one member is sent to another as well.

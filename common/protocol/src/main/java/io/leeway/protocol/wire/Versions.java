@@ -23,6 +23,9 @@ public final class Versions {
   /** An earlier version let a new coordinator acknowledge writes before any other knew of it. */
   public static final int OLDEST_WITH_NEWCOMERS = 13;
 
+  /** An earlier version had no witnesses, and acknowledged each write when it was committed. */
+  public static final int OLDEST_WITH_WITNESSES = 13;
+
   /** A relay refuses an agent of an earlier version, which sends everything in the clear. */
   public static final int OLDEST_AGENT = 11;
 

@@ -81,6 +81,11 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
     return agreedBeatUs;
   }
 
+  /** Returns the frame that tells a peer between beats how far this copy has got. */
+  LogPosition position(long revision) {
+    return new LogPosition(history, isLoaded ? copy.index() : 0, isAbandoned ? 0 : revision, 0, 0, 0);
+  }
+
   /**
    * Does what is due.
    *
@@ -102,7 +107,13 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
       }
       toldBeatUs = beatUs;
       peers.broadcast(
-          new LogPosition(history, copy.index(), beatUs, asks ? tokenOffset + lastToken : 0, 0));
+          new LogPosition(
+              history,
+              copy.index(),
+              catalog.revision(),
+              beatUs,
+              asks ? tokenOffset + lastToken : 0,
+              0));
       hasNews = true;
     }
     if (hasNews) {
@@ -179,7 +190,7 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
       afterTokens.add(peer, token, position.index());
     }
     if (position.asks() != 0) {
-      peers.send(peer, new LogPosition(history, copy.index(), 0, 0, position.asks()));
+      peers.send(peer, new LogPosition(history, copy.index(), 0, 0, 0, position.asks()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.catalog.state.HistoryId;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
@@ -34,6 +35,7 @@ final class RelayConnection {
   private OptionalLong relayClockUs = OptionalLong.empty();
   private @Nullable RelayHeartbeat heartbeat;
   private @Nullable Route route;
+  private RelayRequirements.Told told = new RelayRequirements.Told(HistoryId.UNKNOWN);
   private List<Expiry> keys = List.of();
   private List<FailingInputs> failingInputs = List.of();
 
@@ -115,6 +117,14 @@ final class RelayConnection {
     heartbeat = next;
     heartbeatAtUs = nowUs;
     onStamp(next.sentAtUs(), nowUs);
+  }
+
+  RelayRequirements.Told told() {
+    return told;
+  }
+
+  void setTold(RelayRequirements.Told next) {
+    told = next;
   }
 
   List<Expiry> keys() {

@@ -5,9 +5,11 @@ import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Edit;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.Profiles;
+import io.leeway.coordinator.cluster.Acknowledgements;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
@@ -31,6 +33,7 @@ import io.leeway.link.Poll;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
 import io.leeway.link.RelayKeys;
+import io.leeway.link.Requirement;
 import io.leeway.link.Route;
 import io.leeway.link.RunClaims;
 import io.leeway.link.RunRecords;
@@ -108,6 +111,8 @@ public final class RelayManager {
   private final Peers peers;
   private final Health health;
   private final Decisions decisions;
+  private final Acknowledgements acknowledgements;
+  private final RelayRequirements requirements;
   private final RosterUpdater rosterUpdater;
   private final Listener listener;
   private final RelayConnections connections = new RelayConnections();
@@ -144,6 +149,7 @@ public final class RelayManager {
       Peers peers,
       Health health,
       Decisions decisions,
+      Acknowledgements acknowledgements,
       RosterUpdater rosterUpdater,
       Listener listener) {
     this.self = self;
@@ -153,6 +159,8 @@ public final class RelayManager {
     this.peers = peers;
     this.health = health;
     this.decisions = decisions;
+    this.acknowledgements = acknowledgements;
+    this.requirements = new RelayRequirements(self, replica, health, acknowledgements, connections);
     this.rosterUpdater = rosterUpdater;
     this.listener = listener;
     this.mover = new ZoneMover(self, replica, peers, decisions, connections, listener::wasHeard);
@@ -241,6 +249,8 @@ public final class RelayManager {
       }
       connection.onHeartbeat(heartbeat, nowUs);
       connection.sendHeartbeat(now, health.trustsClock());
+    } else if (frame instanceof Requirement taken) {
+      requirements.onTaken(connection, taken);
     } else if (frame instanceof RelayKeys keys) {
       connection.onKeys(keys.expiries());
     } else if (frame instanceof InputFailures failures) {
@@ -315,9 +325,19 @@ public final class RelayManager {
               .toList());
       unsettledNews.put(
           replica.catalog().revision(),
-          now ->
-              ownedZone.sendToAll(rosterUpdater.answer(latest(ownedZone), command.claims(), now)));
+          now -> answerOnceAcknowledged(ownedZone, command.claims(), now));
     }
+  }
+
+  /** If that takes long, the relay's repeated claims get the answer. */
+  private void answerOnceAcknowledged(OwnedZone ownedZone, List<RunClaim> claims, TimeFix now) {
+    acknowledgements.await(
+        claims.stream().map(claim -> Edit.ofSource(claim.member().id())).toList(),
+        now.monotonicUs(),
+        isOver ->
+            untold.add(
+                later ->
+                    ownedZone.sendToAll(rosterUpdater.answer(latest(ownedZone), claims, later))));
   }
 
   /**
@@ -382,7 +402,7 @@ public final class RelayManager {
   public long poll(TimeFix now, Roster roster) {
     while (!unsettledNews.isEmpty()
         && replica.catalog().rosters().isSettledUpTo(unsettledNews.firstKey())) {
-      untold.add(unsettledNews.pollFirstEntry().getValue());
+      unsettledNews.pollFirstEntry().getValue().accept(now);
     }
     untold.forEach(news -> news.accept(now));
     untold.clear();
@@ -412,7 +432,8 @@ public final class RelayManager {
       unsettledZones.clear();
     }
     return Math.min(
-        Math.min(heartbeatAtUs, reviewAtUs), now.monotonicAfter(timetable.beatAfter(beatUs)));
+        Math.min(Math.min(heartbeatAtUs, reviewAtUs), requirements.poll(nowUs)),
+        now.monotonicAfter(timetable.beatAfter(beatUs)));
   }
 
   /** Whether long work is keeping the next poll from sending heartbeats. */
@@ -588,6 +609,7 @@ public final class RelayManager {
     unsettled |= hasToldOfDoubt || health.mayBeEvicted(nowUs);
     hasToldOfDoubt = false;
     for (RelayConnection relay : connections.all()) {
+      requirements.greet(relay);
       if (isDead(relay, nowUs)) {
         hangUp(relay);
       } else if (relay.lacksACoordinator()) {

@@ -6,6 +6,7 @@ import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Enrol;
+import io.leeway.catalog.state.Edit;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.RecordedRuns;
 import io.leeway.link.RunRecords;
@@ -13,6 +14,7 @@ import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.RunId;
 import io.leeway.model.membership.RunState;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,6 +83,7 @@ public final class RosterUpdater {
   }
 
   private final CatalogReplica replica;
+  private final Predicate<String> isPending;
 
   private final Set<String> opening = new HashSet<>();
 
@@ -97,7 +101,9 @@ public final class RosterUpdater {
   private final RosterLimits limits;
   private final TokenBucket warnings;
 
-  public RosterUpdater(CatalogReplica replica, long nowUs) {
+  /** Takes the test of whether a thing has a write that may not be acknowledged yet. */
+  public RosterUpdater(CatalogReplica replica, Predicate<String> isPending, long nowUs) {
+    this.isPending = isPending;
     this.replica = replica;
     this.limits = new RosterLimits(replica::catalog);
     this.warnings = new TokenBucket(10, 0.1, nowUs);
@@ -182,11 +188,11 @@ public final class RosterUpdater {
         new RunRecords(false, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (RunClaim claim : claims) {
       RunId run = claim.run();
-      if (claim.leaving() && isRemovalUnsettled(run.source(), zone)) {
+      if (claim.leaving() && (isRemovalUnsettled(run.source(), zone) || isHeld(run.source()))) {
         continue;
       }
       RunState state = judge(zone, claim, now);
-      if (isSettled(run.source(), zone)) {
+      if (isSettled(run.source(), zone) && !isHeld(run.source())) {
         answer.records().add(recordOf(run.source(), zone));
       }
       if (claim.leaving() ? runs().hasHonoured(zone.name(), claim) : state == RunState.ENDED) {
@@ -211,7 +217,10 @@ public final class RosterUpdater {
         sources.stream().map(id -> new RunRecords.Ending(RunId.anyOf(id), soundUs)).toList();
     return new RunRecords(
         false,
-        sources.stream().filter(id -> isSettled(id, zone)).map(id -> recordOf(id, zone)).toList(),
+        sources.stream()
+            .filter(id -> isSettled(id, zone) && !isHeld(id))
+            .map(id -> recordOf(id, zone))
+            .toList(),
         endings,
         List.of());
   }
@@ -228,14 +237,22 @@ public final class RosterUpdater {
 
   /** Returns all of a zone's records. */
   RunRecords describeAll(Zone zone) {
+    List<String> settled =
+        zone.members().stream().map(Member::id).filter(id -> isSettled(id, zone)).toList();
     List<RunId> records =
-        zone.members().stream()
-            .filter(member -> isSettled(member.id(), zone))
-            .map(member -> runs().of(member.id()))
+        settled.stream()
+            .filter(id -> !isHeld(id))
+            .map(runs()::of)
             .filter(run -> run.number() != RunId.UNKNOWN)
             .toList();
     List<String> restored = records.stream().map(RunId::source).filter(runs()::isRestored).toList();
-    return new RunRecords(true, records, List.of(), List.of(), restored);
+    List<String> withheld = settled.stream().filter(this::isHeld).toList();
+    return new RunRecords(true, records, List.of(), List.of(), restored, withheld);
+  }
+
+  /** An agent is not told that it is ready or retired while its record is a pending write. */
+  private boolean isHeld(String source) {
+    return replica.catalog().pending().hasWitnesses() && isPending.test(Edit.ofSource(source));
   }
 
   /**

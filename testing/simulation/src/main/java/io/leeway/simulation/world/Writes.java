@@ -56,7 +56,9 @@ public final class Writes {
 
     private void onOutcome(Outcome outcome) {
       boolean isFinal =
-          outcome.kind() != Outcome.Kind.UNCERTAIN && outcome.kind() != Outcome.Kind.BUSY;
+          outcome.kind() != Outcome.Kind.UNCERTAIN
+              && outcome.kind() != Outcome.Kind.PENDING
+              && outcome.kind() != Outcome.Kind.BUSY;
       if (!settled && isFinal) {
         settled = true;
         world.timeline().after(0, () -> done.accept(outcome));

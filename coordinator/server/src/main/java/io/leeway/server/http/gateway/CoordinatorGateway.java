@@ -502,7 +502,7 @@ public final class CoordinatorGateway {
       case INVALID -> throw new ApiException(Code.BAD_REQUEST, outcome.problem());
       case NOT_FOUND -> throw new ApiException(Code.NOT_FOUND, outcome.problem());
       case CONFLICT -> throw new ApiException(Code.CONFLICT, outcome.problem());
-      case UNCERTAIN -> throw new ApiException(Code.UNCERTAIN, outcome.problem());
+      case UNCERTAIN, PENDING -> throw new ApiException(Code.UNCERTAIN, outcome.problem());
       case BUSY -> throw ApiException.busy(outcome.problem(), outcome.retryAfterUs());
       case NEEDS_SEQUENCE -> throw new ApiException(Code.SEQUENCE_REQUIRED, outcome.problem());
       case STALE -> throw new ApiException(Code.STALE_WRITE, outcome.problem());

@@ -1,0 +1,192 @@
+package io.leeway.catalog.state;
+
+import io.leeway.catalog.state.Hold.Scope;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Says which zones' witnesses each write must reach, by what it has changed in the catalog. */
+final class HoldRules {
+  /** What a command may be about to change. */
+  record Before(Roster roster, Settings settings, @Nullable StandingQuery query) {}
+
+  private final Catalog catalog;
+  private final PendingWrites pending;
+
+  /** It is false until the first command, since an earlier version's snapshot lists no witness. */
+  private boolean hasChosenWitnesses;
+
+  HoldRules(Catalog catalog, PendingWrites pending) {
+    this.catalog = catalog;
+    this.pending = pending;
+  }
+
+  Before before(Command command) {
+    String id =
+        command instanceof Command.PutQuery put
+            ? put.id()
+            : command instanceof Command.DeleteQuery delete ? delete.id() : "";
+    return new Before(catalog.rosters().latest(), catalog.settings(), catalog.queries().get(id));
+  }
+
+  /** Follows a command that has been applied, with whatever outcome. */
+  @SuppressWarnings("ReferenceEquality") // The catalog replaces only what has changed.
+  void after(Command command, Outcome outcome, Before before) {
+    long revision = catalog.revision();
+    Roster roster = catalog.rosters().latest();
+    if (roster != before.roster()) {
+      holdRoster(command, before.roster(), roster);
+    }
+    if (!catalog.settings().equals(before.settings())) {
+      pending.holdEverywhere(revision, List.of(Edit.SETTINGS));
+    }
+    StandingQuery old = before.query();
+    if (old != null && !old.isAlertRanking() && pending.hasWitnesses()) {
+      StandingQuery now = catalog.queries().get(old.id());
+      if (now == null || now.revision() != old.revision()) {
+        pending.holdQuery(revision, zonesAllowing(old, roster), Edit.ofQuery(old.id()));
+      }
+    }
+    if (outcome.kind() == Outcome.Kind.DONE) {
+      followCluster(command, revision);
+    }
+    if (!hasChosenWitnesses) {
+      hasChosenWitnesses = true;
+      roster.zones().forEach(zone -> chooseWitnesses(zone.name()));
+    }
+    pending.onSettled(catalog.rosters().settledRevision(revision), revision);
+  }
+
+  private void followCluster(Command command, long revision) {
+    if (command instanceof FleetChange.PinZone pin) {
+      Zone zone = catalog.rosters().zoneNamed(pin.zone());
+      if (zone != null) {
+        pending.onReshaped(zone.number(), revision);
+        chooseWitnesses(pin.zone());
+      }
+    } else if (command instanceof Command.RecordRelays seen) {
+      seen.byZone().keySet().stream().sorted().forEach(this::chooseWitnesses);
+    } else if (command instanceof Command.ForgetRelay gone) {
+      chooseWitnesses(gone.zone());
+    } else if (command instanceof Command.Announce announce) {
+      pending.stopForgetting(announce.coordinator());
+    } else if (command instanceof Command.Forget forget) {
+      if (forget.force()) {
+        pending.stopForgetting(forget.coordinator());
+      } else if (!pending.isBeingForgotten(forget.coordinator())) {
+        pending.onForgotten(forget.coordinator(), revision);
+      }
+    }
+  }
+
+  /**
+   * A lone relay is no witness, or the loss of its host could hold writes up. Nor are those of a
+   * zone without pins: every query needs that zone, so no region could answer alone.
+   */
+  private void chooseWitnesses(String name) {
+    Zone zone = catalog.rosters().zoneNamed(name);
+    if (zone != null && !zone.isOfUnenrolled()) {
+      List<String> relays = catalog.knownRelays().of(name);
+      boolean hasAny = relays.size() == KnownRelays.PAIR && pinsOf(zone).limitAnyLabel();
+      pending.setWitnesses(zone.number(), hasAny ? relays : List.of(), catalog.revision());
+    }
+  }
+
+  private BitSet zonesAllowing(StandingQuery query, Roster roster) {
+    BitSet zones = new BitSet();
+    for (Zone zone : roster.zones()) {
+      Pins pins = pinsOf(zone);
+      if (!zone.isOfUnenrolled()
+          && query.query().expression().terms().stream()
+              .anyMatch(term -> pins.allowsMemberOf(term.selector()))) {
+        zones.set(zone.number());
+      }
+    }
+    return zones;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A zone that has not changed is the same object.
+  private void holdRoster(Command command, Roster before, Roster after) {
+    Scope scope = scopeOf(command);
+    BitSet zones = new BitSet();
+    Set<String> things = new LinkedHashSet<>(catalog.thingsOf(command));
+    List<Member> expected = new ArrayList<>();
+    for (Zone zone : after.zones()) {
+      Zone old = before.zone(zone.number());
+      if (old == null && !zone.isOfUnenrolled()) {
+        pending.onReshaped(zone.number(), catalog.revision());
+        chooseWitnesses(zone.name());
+      }
+      if (old != zone) {
+        zones.set(zone.number(), !zone.isOfUnenrolled());
+        compare(before.versionOf(zone), zone, things, expected);
+      }
+    }
+    for (Member member : expected) {
+      if (scope != Scope.EVERY_ZONE && !addZoneAllowing(member, zones, after)) {
+        scope = Scope.EVERY_ZONE;
+      }
+    }
+    if (!things.isEmpty()) {
+      pending.holdRoster(catalog.revision(), scope, zones, List.copyOf(things));
+    }
+  }
+
+  /** Collects the servers whose records differ, and those that are now only expected. */
+  private static void compare(Zone old, Zone zone, Set<String> things, List<Member> expected) {
+    for (int position : zone.positionsUnlike(old).stream().toArray()) {
+      Member was = old.occupant(position);
+      Member now = zone.occupant(position);
+      if (was != null && !Objects.equals(was, now)) {
+        things.add(Edit.ofSource(was.id()));
+      }
+      if (now != null && !Objects.equals(was, now)) {
+        things.add(Edit.ofSource(now.id()));
+      }
+      if (now != null && zone.isOfUnenrolled()) {
+        expected.add(now);
+      }
+    }
+  }
+
+  /** An expected server has no witnesses, but its queries need any zone that could take it. */
+  private boolean addZoneAllowing(Member expected, BitSet zones, Roster roster) {
+    int found =
+        IntStream.concat(zones.stream(), IntStream.range(0, roster.zones().size()))
+            .filter(number -> !roster.zones().get(number).isOfUnenrolled())
+            .filter(number -> pinsOf(roster.zones().get(number)).allows(expected))
+            .findFirst()
+            .orElse(-1);
+    if (found >= 0) {
+      zones.set(found);
+    }
+    return found >= 0;
+  }
+
+  /** These commands give a zone no record that its pins rule out. */
+  private static Scope scopeOf(Command command) {
+    if (command instanceof FleetChange.RecordRuns || command instanceof FleetChange.RetireSilent) {
+      return Scope.EACH_OF_OWNED;
+    }
+    return command instanceof Command.Retire
+            || command instanceof FleetChange.StartMaintenance
+            || command instanceof FleetChange.ExtendMaintenance
+            || command instanceof FleetChange.EndMaintenance
+            || command instanceof FleetChange.RestoreMaintenance
+        ? Scope.EACH_OF
+        : Scope.EVERY_ZONE;
+  }
+
+  private Pins pinsOf(Zone zone) {
+    return catalog.fleet().runs().pinsOf(zone.name());
+  }
+}
