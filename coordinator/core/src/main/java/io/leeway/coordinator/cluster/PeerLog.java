@@ -83,7 +83,8 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
 
   /** Returns the frame that tells a peer between beats how far this copy has got. */
   LogPosition position(long revision) {
-    return new LogPosition(history, isLoaded ? copy.index() : 0, isAbandoned ? 0 : revision, 0, 0, 0);
+    return new LogPosition(
+        history, isLoaded ? copy.index() : 0, isAbandoned ? 0 : revision, 0, 0, 0);
   }
 
   /**

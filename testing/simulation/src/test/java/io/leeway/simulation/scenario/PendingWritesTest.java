@@ -1,0 +1,227 @@
+package io.leeway.simulation.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Acknowledge;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write is acknowledged only once no coordinator that is cut off can answer without it. */
+class PendingWritesTest {
+  private static final List<String> SITES = List.of("a", "b", "c", "d");
+
+  private final ScenarioCluster scene = new ScenarioCluster();
+  private final CoordinatorHost inside = scene.ownerOf("a");
+  private final List<CoordinatorHost> outside =
+      scene.world.coordinators().stream().filter(host -> host != inside).toList();
+  private int writes;
+
+  static Stream<Command> concerningSiteA() {
+    return Stream.of(
+        tighten("a"),
+        new Command.DeleteQuery("a"),
+        new Command.Retire(List.of("a2")),
+        rest("a1"),
+        new Command.DeclareMetric(new Metric("other", "", 0, 1, 0.1)),
+        new FleetChange.StartMaintenance("w", List.of("a1", "b1"), null, 99 * BEAT_US, ""));
+  }
+
+  static Stream<Command> concerningOtherSites() {
+    return Stream.of(
+        tighten("b"),
+        new Command.PutQuery("all", Query.parse("sum(load) within 0.5%")),
+        new Command.PutQuery("new", Query.parse("sum(load{site=\"a\"}) within 1")),
+        new Command.DeleteQuery("b"),
+        new Command.Retire(List.of("b2")),
+        rest("b1"));
+  }
+
+  static Stream<Command> ofEveryKind() {
+    return Stream.concat(concerningSiteA(), concerningOtherSites());
+  }
+
+  @ParameterizedTest
+  @MethodSource("concerningSiteA")
+  void aWriteAboutACutOffRegionIsPendingEverywhereUntilTheCutHeals(Command command) {
+    chooseWitnesses();
+    Runnable heal = cutOffSiteA();
+
+    assertThat(outcomeAt(outside.get(0), "key", command, 4 * SECOND_US)).isEqualTo(Kind.PENDING);
+    assertThat(outcomeAt(outside.get(1), "key", command, 4 * SECOND_US)).isEqualTo(Kind.PENDING);
+    heal.run();
+    scene.run(8 * SECOND_US);
+    assertThat(outcomeAt(outside.get(1), "key", command, SECOND_US / 10)).isEqualTo(Kind.DONE);
+  }
+
+  @ParameterizedTest
+  @MethodSource("concerningOtherSites")
+  void aWriteAboutOtherRegionsGoesOnBesideOneThatIsPending(Command command) {
+    chooseWitnesses();
+    cutOffSiteA();
+    scene.run(3 * SECOND_US);
+    assertThat(outcomeOf(tighten("a"), 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+
+    assertThat(outcomeOf(command, SECOND_US / 2)).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void aWriteThatChangesNothingWaitsForTheOneThatDid() {
+    chooseWitnesses();
+    cutOffSiteA();
+    for (Command command : List.of(tighten("a"), new Command.DeleteQuery("a"), tighten("a"))) {
+      assertThat(outcomeOf(command, 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+      assertThat(outcomeOf(command, 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("ofEveryKind")
+  void noWriteWaitsForAHostWithACoordinatorAndARelayOfEachZone(Command command) {
+    chooseWitnesses();
+    inside.pause();
+    SITES.forEach(site -> scene.world.relaysOf(site).get(0).pause());
+
+    assertThat(outcomeOf(command, SECOND_US)).isEqualTo(Kind.DONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nothingWaitsInAZoneWithOneRelayOrWithoutPins(boolean hasPins) {
+    if (hasPins) {
+      scene.world.relaysOf("a").get(0).kill();
+      scene.run(BEAT_US);
+      chooseWitnesses();
+    } else {
+      recordRelays();
+    }
+    cutOffSiteA();
+
+    concerningSiteA()
+        .forEach(command -> assertThat(outcomeOf(command, 2 * SECOND_US)).isEqualTo(Kind.DONE));
+  }
+
+  @Test
+  void aHealthyClusterTellsNoWitnessAndAcknowledgesAtOnce() {
+    chooseWitnesses();
+    List<Acknowledge> recorded = new ArrayList<>();
+    scene
+        .catalogHistory()
+        .follow(
+            command -> {
+              if (command instanceof Acknowledge news) {
+                recorded.add(news);
+              }
+            });
+
+    ofEveryKind()
+        .forEach(command -> assertThat(outcomeOf(command, SECOND_US / 10)).isEqualTo(Kind.DONE));
+    scene.run(12 * SECOND_US);
+
+    assertThat(recorded).hasSizeBetween(1, 2).allMatch(news -> news.required().isEmpty());
+    assertThat(scene.catalog().pending().things(0)).isEmpty();
+  }
+
+  @Test
+  void forgettingACutOffCoordinatorIsPendingUnlessItIsForced() {
+    chooseWitnesses();
+    cutOffSiteA();
+    scene.run(5 * SECOND_US);
+    String id = inside.config().id();
+
+    assertThat(outcomeOf(new Command.Forget(id), 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+    assertThat(outcomeOf(new Command.Forget(id), 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+    assertThat(outcomeOf(tighten("a"), 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+    inside.kill();
+    assertThat(outcomeOf(new Command.Forget(id, true), SECOND_US / 10)).isEqualTo(Kind.DONE);
+    assertThat(outcomeOf(tighten("a"), SECOND_US / 10)).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void anAgentOutsideGetsReadyDuringACutUnlessItsZoneHasNewPins() {
+    chooseWitnesses();
+    Runnable heal = cutOffSiteA();
+    scene.run(3 * SECOND_US);
+    assertThat(outcomeOf(pin("c", "c", "a"), SECOND_US)).isEqualTo(Kind.DONE);
+    SourceHost plain = scene.startRun("b3", "b", 1);
+    SourceHost held = scene.startRun("c3", "c", 1);
+    scene.run(5 * BEAT_US);
+
+    assertThat(isReady(plain)).isTrue();
+    assertThat(isReady(held)).isFalse();
+    heal.run();
+    scene.run(8 * SECOND_US);
+    assertThat(isReady(held)).isTrue();
+  }
+
+  private void chooseWitnesses() {
+    SITES.forEach(site -> scene.submit(pin(site, site)));
+    recordRelays();
+    scene.run(6 * BEAT_US);
+  }
+
+  private void recordRelays() {
+    scene.world.coordinators().forEach(host -> host.request(api -> api.recordRelays()));
+    scene.run(BEAT_US);
+  }
+
+  private Runnable cutOffSiteA() {
+    List<Host> region = new ArrayList<>(scene.world.relaysOf("a"));
+    region.addAll(List.of(inside, scene.source("a1"), scene.source("a2")));
+    Runnable network =
+        scene
+            .world
+            .network()
+            .impair((from, to) -> region.contains(from) != region.contains(to), Conditions.CUT);
+    Runnable log = scene.world.log().impair((host, way) -> host == inside, Conditions.CUT);
+    return () -> List.of(network, log).forEach(Runnable::run);
+  }
+
+  private Kind outcomeOf(Command command, long withinUs) {
+    return outcomeAt(outside.get(0), "write " + writes++, command, withinUs);
+  }
+
+  private Kind outcomeAt(CoordinatorHost host, String key, Command command, long withinUs) {
+    List<Outcome> outcomes = new ArrayList<>();
+    host.request(api -> api.submit(key, command, outcomes::add));
+    scene.run(withinUs);
+    assertThat(outcomes).as("the reply to %s", command).hasSize(1);
+    return outcomes.get(0).kind();
+  }
+
+  private static boolean isReady(SourceHost host) {
+    return requireNonNull(host.run()).saysItIsReady();
+  }
+
+  private static Command tighten(String site) {
+    return new Command.PutQuery(site, Query.parse("max(load{site=\"" + site + "\"}) within 0.5"));
+  }
+
+  private static Command rest(String source) {
+    return new FleetChange.StartMaintenance(source, List.of(source), null, 99 * BEAT_US, "");
+  }
+
+  private static Command pin(String zone, String... sites) {
+    return new FleetChange.PinZone(zone, new Pins(new TreeMap<>(Map.of("site", List.of(sites)))));
+  }
+}
