@@ -507,3 +507,12 @@ These tests required the wrong answer itself, in a scene whose evidence is that 
 | `UnreadInputsTest.anUnreadInputOfAnotherJobOnAnotherServerCostsNothing` (3100), and the same scene in `testing/prometheus/inputs.py` | It required a bounded sum because a job was called `node`. It now requires that once some server has read that job, and that the server is missing until then. |
 | two rows of `NeighbouringInputsTest` | They required a sum beside unread jobs called `varnish` and `prod-shop-exporter`. |
 | `LostReportsTest.aRankingThatIsPutAfterADeathStaysUsableThroughATakeover` | It required a usable ranking without the dead server that had its leader. It now requires that only once the server is retired, and a new test requires it beside a dead server without the metric. |
+## From pending writes
+
+These await a second reader.
+
+| check | change |
+| --- | --- |
+| `CurrentRevision`, `Usable` | They dated the change of a query by when any coordinator first read it. A cut-off region may now answer by the old revision while the write is pending. In a run that has recorded both pins and relays, the date is now the earlier of two: when a simulated client was told that the write, or a later one of that query, was done (`Replies`), and when the last living coordinator read it. Every other run keeps the old date, and gains the reply's. |
+| `Membership` and all that use `CatalogHistory.rostersFor` | In those same runs, an answer may go by an earlier roster while its own coordinator has not read that the next is settled. It may not once a client has been told of a change that alters the query's members or any metric, nor from the beat that the reply names. `WhoCounts` is unchanged, and still holds every answer to each agent that said it was ready. |
+| `CatalogHistory.timetablesSince`, `NarrowedRanges` | In those same runs, new settings count from their reply, or from when the last living coordinator read them. A cleared mark has no reply, so it counts from the latter. |

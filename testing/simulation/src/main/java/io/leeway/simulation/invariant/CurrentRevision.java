@@ -3,8 +3,9 @@ package io.leeway.simulation.invariant;
 import io.leeway.simulation.truth.CatalogHistory;
 
 /**
- * No answer is called bounded by a revision whose replacement or deletion could have been
- * acknowledged before its timestamp. That is so from when any coordinator has read the change.
+ * No answer is called bounded by a revision whose replacement or deletion was acknowledged to a
+ * client before its timestamp. Nor is one once every living coordinator has read the change, or any
+ * coordinator has in a cluster without witnesses.
  */
 final class CurrentRevision implements Invariant {
   private final CatalogHistory history;
@@ -16,7 +17,7 @@ final class CurrentRevision implements Invariant {
   @Override
   public void check(Claim claim) {
     if (claim.isBounded()) {
-      long untilUs = history.acknowledgeableUs(claim.revision().untilUs());
+      long untilUs = history.inForceUntilUs(claim.revision());
       require(
           claim.answer().timestampUs() <= untilUs,
           "its revision went out of force at " + untilUs,

@@ -63,8 +63,7 @@ final class Usable implements Invariant {
     Range interval = answer.result().actOn() == Basis.ALL ? answer.range() : answer.reported();
     require(meets(interval, 1, claim), "the interval to act on misses the bound", claim);
     require(
-        answer.timestampUs()
-            <= truth.catalogHistory().acknowledgeableUs(claim.revision().untilUs()),
+        answer.timestampUs() <= truth.catalogHistory().inForceUntilUs(claim.revision()),
         "its revision was out of force",
         claim);
     require(

@@ -12,6 +12,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,11 +60,22 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   private final List<Enrolment> enrolments = new ArrayList<>();
   private final Map<String, List<Revision>> revisions = new HashMap<>();
   private final NavigableMap<Long, Timetable> timetables = new TreeMap<>();
-  private final NarrowedRanges narrowedRanges = new NarrowedRanges(this::acknowledgeableUs);
+  private final NarrowedRanges narrowedRanges = new NarrowedRanges(this::knownUs);
   private final List<Consumer<Command>> followers = new ArrayList<>();
 
   /** By the time of its commit, when an entry first reached a coordinator that may acknowledge. */
   private final NavigableMap<Long, Long> firstReadUs = new TreeMap<>();
+
+  /** The same for each coordinator by itself. */
+  private final Map<Host, NavigableMap<Long, Long>> readUs = new LinkedHashMap<>();
+
+  private final Replies replies;
+
+  /** By the time of their commit, the revisions of the settings. */
+  private final Map<Long, Long> settingsRevisions = new HashMap<>();
+
+  private boolean hasPins;
+  private boolean hasRelays;
 
   /** By its version, when the settling of a roster was committed. */
   private final Map<Long, Long> settledUs = new HashMap<>(Map.of(0L, Long.MIN_VALUE));
@@ -81,9 +94,14 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     timetables.put(Long.MIN_VALUE, Timetable.DEFAULT);
     firstReadUs.put(Long.MIN_VALUE, Long.MIN_VALUE);
     world.log().followReading(this::onRead);
+    this.replies = new Replies(timeline);
+    world.followReplies(replies::onDone);
   }
 
   private void onRead(Host reader, long committedUs) {
+    readUs
+        .computeIfAbsent(reader, first -> new TreeMap<>())
+        .putIfAbsent(committedUs, timeline.nowUs());
     if (committedUs > firstReadUs.lastKey()
         && catalog().placement().isEstablished(reader.toString())) {
       firstReadUs.put(committedUs, timeline.nowUs());
@@ -94,9 +112,42 @@ public final class CatalogHistory implements CatalogReplica.Observer {
    * Returns the earliest that a write which was committed at some time can have been acknowledged,
    * or the greatest time if it cannot have been yet.
    */
-  public long acknowledgeableUs(long committedUs) {
+  private long acknowledgeableUs(long committedUs) {
     Map.Entry<Long, Long> read = firstReadUs.ceilingEntry(committedUs);
     return read == null ? Long.MAX_VALUE : read.getValue();
+  }
+
+  /**
+   * Returns until when answers may lack a commit that no reply has acknowledged. Once zones can
+   * have witnesses, that is until the last living coordinator has read it.
+   */
+  private long knownUs(long committedUs) {
+    return readUs.keySet().stream()
+        .filter(host -> mayHaveWitnesses() && host.isAlive())
+        .mapToLong(host -> knownToUs(host, committedUs))
+        .reduce(acknowledgeableUs(committedUs), Math::max);
+  }
+
+  /** Returns the same for the answers of one coordinator. */
+  private long knownToUs(Host host, long committedUs) {
+    if (!mayHaveWitnesses() || committedUs == Long.MIN_VALUE) {
+      return acknowledgeableUs(committedUs);
+    }
+    Map.Entry<Long, Long> read =
+        readUs.getOrDefault(host, Collections.emptyNavigableMap()).ceilingEntry(committedUs);
+    return Math.max(
+        acknowledgeableUs(committedUs), read == null ? Long.MAX_VALUE : read.getValue());
+  }
+
+  private boolean mayHaveWitnesses() {
+    return hasPins && hasRelays;
+  }
+
+  /** Returns the last instant for which a revision of a query may be answered. */
+  public long inForceUntilUs(Revision revision) {
+    StandingQuery standing = revision.standing();
+    return Math.min(
+        knownUs(revision.untilUs()), replies.queryReplacedUs(standing.id(), standing.revision()));
   }
 
   /** With everything that has been committed. */
@@ -116,17 +167,23 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   /**
    * The roster that counted at an instant, by all that had been committed then. If a change was
    * committed after its own beat, each version is listed until the change has been settled. So is
-   * each while a change is overdue, and no coordinator has read that it is settled.
+   * each while a change is overdue, and no coordinator has read that it is settled. Where zones
+   * have witnesses, each is listed while any coordinator has yet to read that.
    */
   public List<Roster> rostersAt(long instantUs) {
+    return rostersAt(instantUs, this::knownUs);
+  }
+
+  private List<Roster> rostersAt(long instantUs, LongUnaryOperator whenKnownUs) {
+    long waitUs = mayHaveWitnesses() ? 0 : CatalogTimes.SETTLING_WAIT_US;
     List<Roster> rosters = new ArrayList<>();
     boolean isOverdue = false;
     for (Enrolment enrolment : enrolments) {
       if (enrolment.startUs() <= instantUs) {
         long knownUs =
-            acknowledgeableUs(settledUs.getOrDefault(enrolment.roster().version(), Long.MAX_VALUE));
-        isOverdue |=
-            knownUs >= Math.max(instantUs, enrolment.proposedUs() + CatalogTimes.SETTLING_WAIT_US);
+            whenKnownUs.applyAsLong(
+                settledUs.getOrDefault(enrolment.roster().version(), Long.MAX_VALUE));
+        isOverdue |= knownUs >= Math.max(instantUs, enrolment.proposedUs() + waitUs);
         if (enrolment.committedUs() <= instantUs && !isOverdue) {
           rosters.clear();
         }
@@ -199,9 +256,12 @@ public final class CatalogHistory implements CatalogReplica.Observer {
    *
    * @param knownVersion the latest version of the roster that the coordinator knew to be settled
    */
-  public List<Roster> rostersFor(Answer answer, long knownVersion) {
+  public List<Roster> rostersFor(Answer answer, Query query, Host host, long knownVersion) {
     if (answer.reason() != Reason.CATALOG_UNCONFIRMED) {
-      return rostersAt(answer.timestampUs());
+      List<Roster> rosters = rostersAt(answer.timestampUs(), atUs -> knownToUs(host, atUs));
+      long oldest = oldestAllowed(query, answer.timestampUs(), rosters.get(0).version());
+      rosters.removeIf(roster -> roster.version() < oldest);
+      return rosters;
     }
     return enrolments.stream()
         .filter(
@@ -214,6 +274,29 @@ public final class CatalogHistory implements CatalogReplica.Observer {
                 Stream.concat(
                     Stream.of(afterMaintenance(roster, answer.timestampUs())),
                     amendedAt(answer.timestampUs(), roster).stream()))
+        .toList();
+  }
+
+  /** Returns the latest version after one that has changed a query, and has been acknowledged. */
+  private long oldestAllowed(Query query, long instantUs, long afterVersion) {
+    for (int index = enrolments.size() - 1; index > 0; index--) {
+      Roster before = enrolments.get(index - 1).roster();
+      Roster after = enrolments.get(index).roster();
+      if (after.version() <= afterVersion) {
+        break;
+      } else if (enrolments.get(index).startUs() <= instantUs
+          && replies.rosterChangedUs(after.version()) < instantUs
+          && (!before.metrics().equals(after.metrics())
+              || !selected(query, before).equals(selected(query, after)))) {
+        return after.version();
+      }
+    }
+    return afterVersion;
+  }
+
+  private static List<Member> selected(Query query, Roster roster) {
+    return query.expression().terms().stream()
+        .flatMap(term -> TrueValue.selected(term, roster))
         .toList();
   }
 
@@ -257,11 +340,12 @@ public final class CatalogHistory implements CatalogReplica.Observer {
 
   /**
    * Each timetable that has been in force since an instant. One stays in force until the change
-   * that replaces it can have been acknowledged.
+   * that replaces it must be known.
    */
   public Collection<Timetable> timetablesSince(long instantUs) {
     long committedUs = requireNonNull(timetables.floorKey(instantUs));
-    while (acknowledgeableUs(committedUs) > instantUs) {
+    while (knownUs(committedUs) > instantUs
+        && replies.settingsDoneUs(requireNonNull(settingsRevisions.get(committedUs))) > instantUs) {
       committedUs = requireNonNull(timetables.lowerKey(committedUs));
     }
     return timetables.tailMap(committedUs).values();
@@ -281,6 +365,11 @@ public final class CatalogHistory implements CatalogReplica.Observer {
       noteQuery(delete.id());
     } else if (command instanceof Command.Configure) {
       timetables.put(timeline.nowUs(), catalog().settings().timetable());
+      settingsRevisions.put(timeline.nowUs(), catalog().revision());
+    } else if (command instanceof FleetChange.PinZone pin) {
+      hasPins |= pin.pins().limitAnyLabel();
+    } else if (command instanceof Command.RecordRelays) {
+      hasRelays = true;
     } else if (command instanceof TimeChange.SettleRoster) {
       enrolments.replaceAll(enrolment -> enrolment.settledBy(catalog().rosters()));
       postponeUnsettled();

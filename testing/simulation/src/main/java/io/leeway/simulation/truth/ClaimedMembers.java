@@ -6,10 +6,12 @@ import io.leeway.coordinator.answer.Coverage;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.simulation.world.Host;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -43,10 +45,10 @@ public final class ClaimedMembers {
    *
    * @param knownVersion the latest version of the roster that had reached its coordinator
    */
-  public List<Roster> of(Answer answer, long knownVersion) {
+  public List<Roster> of(Answer answer, Query query, Host host, long knownVersion) {
     List<Member> missing = missingIn(answer);
     List<Roster> rosters = new ArrayList<>();
-    for (Roster counting : history.rostersFor(answer, knownVersion)) {
+    for (Roster counting : history.rostersFor(answer, query, host, knownVersion)) {
       Roster roster =
           extend(counting, missing.stream().filter(one -> !lists(counting, one)).toList());
       rosters.add(roster);

@@ -3,6 +3,7 @@ package io.leeway.simulation.world;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.LogEntry;
+import io.leeway.catalog.state.Outcome;
 import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -17,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 
@@ -38,6 +40,7 @@ public final class World {
   private final SimulatedLog log = new SimulatedLog(this);
   private final List<CoordinatorHost> coordinators = new ArrayList<>();
   private final List<RelayHost> relays = new ArrayList<>();
+  private final List<BiConsumer<Command, Outcome>> replyFollowers = new ArrayList<>();
 
   private Workers workers = Workers.NONE;
   private IntSupplier evaluators = () -> 0;
@@ -75,6 +78,18 @@ public final class World {
 
   public SimulatedLog log() {
     return log;
+  }
+
+  /** Tells of each write as its client is told that it is done. */
+  public void followReplies(BiConsumer<Command, Outcome> follower) {
+    replyFollowers.add(follower);
+  }
+
+  /** Takes a reply that a client has been given. */
+  public void onReply(Command command, Outcome outcome) {
+    if (outcome.kind() == Outcome.Kind.DONE) {
+      replyFollowers.forEach(follower -> follower.accept(command, outcome));
+    }
   }
 
   public List<CoordinatorHost> coordinators() {

@@ -55,6 +55,7 @@ public final class Writes {
     }
 
     private void onOutcome(Outcome outcome) {
+      world.onReply(command, outcome);
       boolean isFinal =
           outcome.kind() != Outcome.Kind.UNCERTAIN
               && outcome.kind() != Outcome.Kind.PENDING

@@ -1,8 +1,8 @@
 package io.leeway.simulation.scenario;
 
-import static java.util.Objects.requireNonNull;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Acknowledge;
@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -203,7 +204,8 @@ class PendingWritesTest {
 
   private Kind outcomeAt(CoordinatorHost host, String key, Command command, long withinUs) {
     List<Outcome> outcomes = new ArrayList<>();
-    host.request(api -> api.submit(key, command, outcomes::add));
+    Consumer<Outcome> told = outcome -> scene.world.onReply(command, outcome);
+    host.request(api -> api.submit(key, command, told.andThen(outcomes::add)));
     scene.run(withinUs);
     assertThat(outcomes).as("the reply to %s", command).hasSize(1);
     return outcomes.get(0).kind();
