@@ -1,5 +1,6 @@
 package io.leeway.link.transport;
 
+import io.leeway.link.EncodedFrame;
 import io.leeway.link.Frame;
 import io.leeway.protocol.wire.MessageCodec;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ public final class FrameEncoder {
 
   byte[] encode(Frame frame) {
     if (frame != lastFrame) {
-      lastBytes = codec.encode(frame);
+      lastBytes = codec.encode(EncodedFrame.plain(frame), frame);
       lastFrame = frame;
     }
     return lastBytes;

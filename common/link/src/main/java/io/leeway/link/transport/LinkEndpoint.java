@@ -1,5 +1,6 @@
 package io.leeway.link.transport;
 
+import io.leeway.link.EncodedFrame;
 import io.leeway.link.Frame;
 import io.leeway.link.Stamp;
 import io.leeway.link.transport.DatagramPath.Route;
@@ -73,7 +74,8 @@ public final class LinkEndpoint {
     long nowUs = clock.monotonicUs();
     if (frame instanceof Stamp stamp) {
       sendStamp(stamp, nowUs);
-    } else if (sender.send(frame, encoder.encode(frame), nowUs) && role == Role.DIALLING) {
+    } else if (sender.send(EncodedFrame.plain(frame), encoder.encode(frame), nowUs)
+        && role == Role.DIALLING) {
       path.expectAck(nowUs);
       maybeSetTimer();
     }

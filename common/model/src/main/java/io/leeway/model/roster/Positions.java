@@ -107,12 +107,22 @@ public final class Positions implements Comparable<Positions> {
     return new Positions(rest.toIntArray());
   }
 
-  /** Returns the positions after some members of the group have come or gone. */
+  /** Returns the positions after some changes of the group, which are in order of position. */
   Positions after(List<SlotChange> changes) {
-    BitSet all = new BitSet();
-    addTo(all);
-    changes.forEach(change -> all.set(change.position(), change.joins()));
-    return of(all);
+    int[] all = new int[positions.length + changes.size()];
+    int count = 0;
+    int copied = 0;
+    for (SlotChange change : changes) {
+      while (copied < positions.length && positions[copied] <= change.position()) {
+        all[count++] = positions[copied++];
+      }
+      count -= count > 0 && all[count - 1] == change.position() ? 1 : 0;
+      if (change.joins()) {
+        all[count++] = change.position();
+      }
+    }
+    System.arraycopy(positions, copied, all, count, positions.length - copied);
+    return new Positions(Arrays.copyOf(all, count + positions.length - copied));
   }
 
   /** Those that pass a test. It is this same object if all do. */

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -57,7 +58,7 @@ public final class Roster {
 
   private volatile @Nullable CommonNames commonNames;
   private volatile @Nullable List<Zone> zonesWithMaintenance;
-  private volatile long firstExpiryUs;
+
   private volatile int sources = -1;
   private int @Nullable [] sizes;
 
@@ -199,13 +200,13 @@ public final class Roster {
    * sources that count again, so no answer may rely on it.
    */
   public boolean hasExpiredAt(long instantUs) {
-    if (firstExpiryUs == 0) {
-      firstExpiryUs =
-          zonesWithMaintenance().stream()
-              .flatMap(zone -> zone.maintenance().values().stream())
-              .reduce(Long.MAX_VALUE, Math::min);
+    List<Zone> resting = zonesWithMaintenance();
+    for (int index = 0; index < resting.size(); index++) {
+      if (resting.get(index).firstExpiryUs() <= instantUs) {
+        return true;
+      }
     }
-    return !zonesWithMaintenance().isEmpty() && firstExpiryUs <= instantUs;
+    return false;
   }
 
   public Roster withMetric(long newVersion, Metric metric) {
@@ -256,6 +257,16 @@ public final class Roster {
     if (others.stream().allMatch(zone -> versionOf(zone).sharesNamesWith(zone))) {
       next.labelNames = labelNames;
       next.commonNames = commonNames;
+    }
+    List<Zone> resting = zonesWithMaintenance;
+    if (resting != null) {
+      next.zonesWithMaintenance =
+          Stream.concat(
+                  resting.stream(), others.stream().filter(zone -> !zone.maintenance().isEmpty()))
+              .filter(zone -> changed[zone.number()] == zone)
+              .distinct()
+              .sorted(Comparator.comparingInt(Zone::number))
+              .toList();
     }
     next.sources =
         sources() + others.stream().mapToInt(zone -> zone.size() - versionOf(zone).size()).sum();

@@ -65,6 +65,9 @@ final class RosterDifference {
   }
 
   private boolean isLacked(String label) {
+    if (before.commonNames().allHave(label) && after.commonNames().allHave(label)) {
+      return false;
+    }
     if (common == null) {
       common = CommonNames.ofAll(changes.stream().map(SlotChange::member).map(CommonNames::of));
     }

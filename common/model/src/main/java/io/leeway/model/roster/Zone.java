@@ -100,6 +100,9 @@ public final class Zone {
   /** For each member that is in maintenance, by id: the instant from which it counts again. */
   private final SortedMap<String, Long> maintenance = new TreeMap<>();
 
+  /** The least of those instants. */
+  private final long firstExpiryUs;
+
   private final Map<String, BitSet> countingByMetric = new HashMap<>();
   private final Map<String, Map<String, Positions>> byLabel = new HashMap<>();
 
@@ -158,6 +161,7 @@ public final class Zone {
         maintenance.put(member(slot).id(), untilUs);
       }
     }
+    this.firstExpiryUs = maintenance.values().stream().reduce(Long.MAX_VALUE, Math::min);
   }
 
   /**
@@ -404,6 +408,9 @@ public final class Zone {
   /** Returns the positions at which another version differs, in its member or in maintenance. */
   public BitSet positionsUnlike(Zone other) {
     BitSet unlike = new BitSet();
+    if (other == this) {
+      return unlike;
+    }
     for (int position = 0; position < Math.max(slots(), other.slots()); position++) {
       if (!Objects.equals(occupant(position), other.occupant(position))) {
         unlike.set(position);
@@ -442,6 +449,11 @@ public final class Zone {
   /** For each member that is in maintenance, by id: the instant from which it counts again. */
   public SortedMap<String, Long> maintenance() {
     return Collections.unmodifiableSortedMap(maintenance);
+  }
+
+  /** Returns when the first member's maintenance ends, or the greatest time if none is in any. */
+  long firstExpiryUs() {
+    return firstExpiryUs;
   }
 
   /**

@@ -68,8 +68,13 @@ public final class MessageCodec<M extends MessageCodec.Message> {
   }
 
   public byte[] encode(M message) {
+    return encode(message, message);
+  }
+
+  /** Encodes a message whose fields something else writes. */
+  public byte[] encode(M message, Message fields) {
     WireWriter out = new WireWriter().octet(oldestVersion).octet(Versions.CURRENT);
-    write(message, out);
+    fields.write(out.octet(requireNonNull(tags.get(message.getClass()))));
     return out.toBytes();
   }
 

@@ -539,7 +539,7 @@ public final class ZonePlan {
 
   /** Returns about how many subjects {@link #takeChanges} will look at. */
   int subjectsToSend() {
-    return withNewRules.cardinality() + withNewDemand.cardinality();
+    return withNewRules.cardinality() + withNewDemand.cardinality() + regrouped.size();
   }
 
   /**

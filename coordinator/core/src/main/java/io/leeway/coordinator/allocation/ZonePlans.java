@@ -7,6 +7,7 @@ import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.probe.SubjectNumbers;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.link.EncodedFrame;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Subject;
@@ -126,22 +127,33 @@ public final class ZonePlans implements SubjectNumbers {
     send(List.copyOf(byZone.values()));
   }
 
-  /** Draws up the changes of some zones side by side. A plan that has been recorded is sent. */
+  /**
+   * Draws up and encodes the changes of some zones side by side. A plan that has been recorded is
+   * sent.
+   */
   void send(List<ZonePlan> some) {
     long latestUs = context.latestTimeUs();
     for (ZonePlan zone : some) {
       zone.setUntrusted(context.isUntrusted(zone.zone()));
       zone.wantAdditionsBy(latestUs);
     }
-    @Nullable Plan[] plans = new Plan[some.size()];
+    @Nullable Frame[] plans = new Frame[some.size()];
+    long subjects = some.stream().mapToLong(ZonePlan::subjectsToSend).sum();
+    boolean isShared = lanesFor(subjects) > 1;
     try {
       forEach(
           some.size(),
-          some.stream().mapToLong(ZonePlan::subjectsToSend).sum(),
-          index -> plans[index] = some.get(index).takeChanges());
+          subjects,
+          index -> {
+            Plan plan = some.get(index).takeChanges();
+            plans[index] = plan;
+            if (plan != null && isShared) {
+              plans[index] = new EncodedFrame(plan);
+            }
+          });
     } finally {
       for (int index = 0; index < plans.length; index++) {
-        Plan plan = plans[index];
+        Frame plan = plans[index];
         if (plan != null) {
           context.sendToRelay(some.get(index).session(), plan);
           context.progress().onStep();
@@ -231,6 +243,7 @@ public final class ZonePlans implements SubjectNumbers {
       }
     }
     zones.clear();
+    List<ZonePlan> changed = new ArrayList<>();
     sessions.forEach(
         (number, session) -> {
           zones.set(number);
@@ -238,9 +251,10 @@ public final class ZonePlans implements SubjectNumbers {
           if (zone == null) {
             adopt(session, roster);
           } else if (zone.zone() != session.zone()) {
-            reassign(zone, roster);
+            changed.add(zone);
           }
         });
+    reassign(changed, roster);
     addNewTerms(roster);
     List<LiveTerm> shared = registry.takeNewlyShared();
     byZone.values().forEach(zone -> zone.promoteShared(shared));
@@ -291,12 +305,12 @@ public final class ZonePlans implements SubjectNumbers {
     return members;
   }
 
-  private void reassign(ZonePlan zone, Roster roster) {
-    Map<LiveTerm, Positions> members =
-        membersChangedBetween(zone.zone(), zone.session().zone(), roster);
-    send(List.of(zone));
-    zone.reassign(members);
-    send(List.of(zone));
+  private void reassign(List<ZonePlan> changed, Roster roster) {
+    send(changed);
+    for (ZonePlan zone : changed) {
+      zone.reassign(membersChangedBetween(zone.zone(), zone.session().zone(), roster));
+    }
+    send(changed);
   }
 
   private static Positions membersOf(LiveTerm term, Zone zone, Roster roster) {

@@ -3,6 +3,7 @@ package io.leeway.simulation.world;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.frame.CoordinatorFrames;
+import io.leeway.link.EncodedFrame;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.transport.DatagramCipher;
@@ -88,9 +89,10 @@ final class Socket implements Link, LinkSockets {
   @Override
   public void send(Frame frame) {
     if (!closed) {
-      for (MessageCodec.Message sent : network.asSentBy(host, frame)) {
+      Frame plain = EncodedFrame.plain(frame);
+      for (MessageCodec.Message sent : network.asSentBy(host, plain)) {
         network.noteSent(host, remote, sent);
-        endpoint.send((Frame) sent);
+        endpoint.send(sent == plain ? frame : (Frame) sent);
       }
     }
   }
