@@ -516,3 +516,11 @@ These await a second reader.
 | `CurrentRevision`, `Usable` | They dated the change of a query by when any coordinator first read it. A cut-off region may now answer by the old revision while the write is pending. In a run that has recorded both pins and relays, the date is now the earlier of two: when a simulated client was told that the write, or a later one of that query, was done (`Replies`), and when the last living coordinator read it. Every other run keeps the old date, and gains the reply's. |
 | `Membership` and all that use `CatalogHistory.rostersFor` | In those same runs, an answer may go by an earlier roster while its own coordinator has not read that the next is settled. It may not once a client has been told of a change that alters the query's members or any metric, nor from the beat that the reply names. `WhoCounts` is unchanged, and still holds every answer to each agent that said it was ready. |
 | `CatalogHistory.timetablesSince`, `NarrowedRanges` | In those same runs, new settings count from their reply, or from when the last living coordinator read them. A cleared mark has no reply, so it counts from the latter. |
+
+## Successors on a sender's own server (bug 3661)
+
+| check | change |
+| --- | --- |
+| `StatsdSeriesTest.onlyItsReturnOrASuccessorEndsTheDoubtAboutADeadSender` | It required that a new series `q:new` end the doubt about `q:a`, which is bug 3661. That case now requires the doubt to stay, and a new case requires a new `pod` of `q:a` to end it. |
+| `StatsdSeriesTest.aCounterThatHasStoppedStaysInDoubtUnlessANewerOneHasTakenItsWork` | The newer counter differs in `pod`, where it differed in `v`. |
+| the planted bug `ANY_NEW_SENDER_IN_THE_FLEET_IS_A_SUCCESSOR` | The same fault, written for the new code. |

@@ -64,7 +64,7 @@ Senders are counted and not series, since a healthy successor has no series for 
 Two first guesses were wrong. A missing member counted as one lost sender, but it may have lost several, so it now ends the search. And every server counted a sender that had died young as lost, which held a page for a healthy pod
 that had merely come and gone. Only the holder now does.
 
-As first built, the count [took three kinds of ordinary move for a successor](bugs/bug-3660-a-deploy-ends-a-dead-senders-page.md). Some [still pass for one](bugs/bug-3661-another-apps-sender-is-a-successor.md).
+As first built, the count [took three kinds of ordinary move for a successor](bugs/bug-3660-a-deploy-ends-a-dead-senders-page.md). Some [cannot be told from one](bugs/bug-3661-another-apps-sender-is-a-successor.md).
 
 In one run of `testing/prometheus/inputs.py`, with real agents and a `forget_after` of 10 s, three forms of rule kept their pages through the pod's death and another's replacement. They ended 22 s after its own replacement began on the other server.
 

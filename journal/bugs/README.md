@@ -739,7 +739,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3060](bug-3060-wide-incident-of-a-mixed-condition.md) | A wide incident pages in part if no agent judges its whole condition. |
 | [3061](bug-3061-late-answer-is-cleared-by-a-later-end.md) | A late answer was cleared by an end that came after its instant. |
 | [3062](bug-3062-a-blind-rule-raises-nothing.md) | A rule could be blind for an hour, and raise nothing. |
-| [3080](bug-3080-nameless-page-of-a-dead-sender.md) | A page that names nobody can end with its sender. |
+| [3080](bug-3080-nameless-page-of-a-dead-sender.md) | A page that names nobody could end with its sender. |
 | [3100](bug-3100-unread-input-on-a-server-without-the-metric.md) | An unread input makes its server missing from other servers' metrics. |
 | [3140](bug-3140-answer-given-after-it-expired.md) | An overloaded coordinator gave out an answer that had expired. |
 | [3260](bug-3260-relabelled-server-in-one-side-for-a-beat.md) | A relabelled server cost its new pool's ratios one beat. |
@@ -762,7 +762,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3224](bug-3224-silent-zones-histograms.md) | Only a silent zone's owner knew which histograms it had. |
 | [3420](bug-3420-a-held-probe-names-a-removed-subject.md) | A probe that was held for 15 ms named a subject that a plan had removed. |
 | [3660](bug-3660-a-deploy-ends-a-dead-senders-page.md) | A deploy of healthy pods ended a dead sender's page. The entry has 3662 too. |
-| [3661](bug-3661-another-apps-sender-is-a-successor.md) | Another app's new sender on the same server ends a dead sender's page. |
+| [3661](bug-3661-another-apps-sender-is-a-successor.md) | Another app's new sender on the same server ended a dead sender's page. |
 | [3520](bug-3520-relay-forgets-an-acknowledged-profile.md) | A relay forgot a profile that it had acknowledged, and never asked again. |
 | [3580](bug-3580-ranking-without-a-server-that-died-with-its-relay.md) | A ranking was usable without a server that died with its relay. |
 | [3600](bug-3600-relay-changed-for-a-flapping-clock.md) | A zone changed relays for a clock that came and went. |

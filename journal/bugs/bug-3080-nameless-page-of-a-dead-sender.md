@@ -1,6 +1,4 @@
-# Bug 3080: a page that names nobody can end with its sender
-
-**Partly open.** A dead StatsD or OTLP sender's page that names no server can end if every coordinator missed the sender's silence, and over 2,000 of the alert's members are pushed its metric.
+# Bug 3080: a page that names nobody could end with its sender
 
 Found by a review of the fix of [bug 2348](bug-2348-dead-sender-ends-its-pages.md).
 
@@ -8,7 +6,11 @@ Found by a review of the fix of [bug 2348](bug-2348-dead-sender-ends-its-pages.m
 
 **The fix.** It now [asks restarted servers too](../forgotten-senders.md#pages-that-name-nobody), and after a missed beat every member that is pushed the metric. A group that borrows series asks its lenders, unless it is a ranking or the mean of a gauge.
 
-**Why the rest stays.** Asking over 2,000 servers at each failover would hold up the end of every such page for minutes.
+At first it asked only 2,000 members, so as not to hold up the end of the page. It now goes through them all, 500 at a beat, which by arithmetic is 3.6 minutes for 60,000. A late end was chosen over a wrong one.
+It does so too if it has had to drop a server from its lists of the unknown and the restarted, which was a second way to lose the page.
+
+A coordinator in an overload misses beats all the time, so a pass must not begin again at each. It need not: a sender that is forgotten after the condition first failed was heard at that failure.
+Only a beat at which the condition holds makes a new pass necessary.
 
 **Tests.** In `PagesOutlastSendersTest`, `aPageThatNamesNobodyOutlastsARebootThatItsSenderDoesNot` and `aPageThatNamesNobodyOutlastsASilenceThatNoCoordinatorSaw`.
-`aPageOfAGroupThatBorrowsSeriesOutlastsItsSender` has the lenders. `aPageThatNamesNobodyOutlastsAnUnseenSilenceAmongThousandsOfSenders` is expected to fail.
+`aPageOfAGroupThatBorrowsSeriesOutlastsItsSender` has the lenders. `aPageThatNamesNobodyOutlastsAnUnseenSilenceAmongThousandsOfSenders` has 2,001 senders.

@@ -18,6 +18,18 @@ In one run of the same trial with the fix, the pages of all three cases stayed o
 
 **What it costs.** A successor usually starts as its predecessor dies, so it is old enough when that is forgotten. One that starts later ends the page `forget_after` later than it did.
 
-**Bug 3662, which is open.** A restart of another agent of the job now holds the page for its day, as [bug 3241](bug-3241-moved-sender-holds-its-pages.md) did. That was chosen over a lost page. An agent with `state_dir` could save its senders' comings and goings.
+**Bug 3662.** A restart of another agent of the job then held the page for its day, as did a missing member: the search needed every agent's memory. A coordinator now counts a group's senders while its page is firing, and the row keeps the count (`SenderCount`).
+If any member cannot say what it had, the group must have that many senders again. A member that cannot be heard then counts as having none, so it can only keep the page open.
 
-**Tests.** In `PagesOutlastSendersTest`, `aRollingDeployThatStartsEachPodBeforeItStopsTheLastSucceedsNobody` and the three that follow it. `aSuccessorIsFoundThoughAnotherAgentOfItsJobHasRestarted` is expected to fail.
+| option | outcome |
+| --- | --- |
+| Agents save their senders' comings and goings. | Not built. It would serve neither a missing server nor one without `state_dir`. |
+| Use only the coordinator's count, and delete the agents' records. | Not built. A page can open after the death, as that of an idle counter does, and the count then has both the dead sender and its successor. |
+| Count once, when the page opens. | Not built. A group that grows in a long incident would lose the page at the first death. |
+| **Count every five minutes while it fires, keep the most, and use that only in doubt.** | It shares the 50 requests a second of open pages. |
+
+**A wrong guess.** The count was first kept in the coordinators' memory, which passed every scripted test. The third seed of the generated test lost it at all three coordinators, so it went into the row.
+
+A page has no count if its sender dies before the first poll is over, if over 32 of the job's servers cannot be counted, or for the series that its group borrows. Its search then needs every agent's memory, as before.
+
+**Tests.** In `PagesOutlastSendersTest`, `aRollingDeployThatStartsEachPodBeforeItStopsTheLastSucceedsNobody` and the three that follow it. For bug 3662, `aSuccessorIsFoundThoughAnotherAgentOfItsJobHasRestarted`, `aDeadServerOfItsJobNeitherHidesASuccessorNorMakesOne` and `RandomSendersTest.soItDoesWhileOtherAgentsRestart`.

@@ -94,7 +94,8 @@ class StatsdSeriesTest {
           """
           depth:1|g|#q:a;   ''
           depth:300|g|#q:a; [q, a]=300.0
-          depth:1|g|#q:new; ''
+          depth:1|g|#q:a,pod:new; ''
+          depth:1|g|#q:new; [q, a]=-Infinity..Infinity?
           depth:1|g|#q:b;   [q, a]=-Infinity..Infinity?
           depth:300|g|#q:b; [q, b]=300.0 [q, a]=-Infinity..Infinity?
           """)
@@ -112,7 +113,7 @@ class StatsdSeriesTest {
     ServerExpression rate =
         WindowCall.of(WindowCall.Function.RATE, SeriesSelector.of("done"), Duration.ofSeconds(60));
     ServerExpression idle = SeriesProbe.eachAbove(new Constant(1), rate);
-    String other = isReplaced ? "done:5|c|#v:2" : "other:5|c";
+    String other = isReplaced ? "done:5|c|#pod:2" : "other:5|c";
     keepSending(100, idle, "done:5|c");
     keepSending(30, idle, "done:5|c", other);
     assertThat(keepSending(200, idle, other)).isEqualTo("0.0");

@@ -371,14 +371,12 @@ final class Evaluator {
   }
 
   /**
-   * Counts an expression's senders. It never waits, and returns null if it cannot just now. Nor can
-   * it count from a time of an earlier run, whose senders may have moved away since.
+   * Counts an expression's senders. It never waits, and returns null if it cannot just now. It does
+   * not know those of an earlier run, which may have moved away since.
    */
   @Nullable SenderCensus countSenders(Demand demand, SenderCensus.Scope scope, long atUs) {
-    if (scope.task() == SenderCensus.Task.COUNT && atUs < startedAtUs && !isIdNew) {
-      return null;
-    }
-    return readRoot(demand, root -> root.countSenders(scope, atUs, clock.monotonicUs()));
+    boolean ranThen = scope.task() != SenderCensus.Task.COUNT || atUs >= startedAtUs || isIdNew;
+    return readRoot(demand, root -> root.countSenders(scope, atUs, clock.monotonicUs(), ranThen));
   }
 
   private Stream<Labels> pushedSeriesOf(String metric) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FeedJobs {
   /** These labels tell servers apart, so that no two would share a profile that listed them. */
-  private static final Set<String> OF_ONE_SERVER = Set.of("instance", "exported_instance", "pod");
+  static final Set<String> OF_ONE_SERVER = Set.of("instance", "exported_instance", "pod");
 
   /** So do many labels of the metrics with this ending, such as names and addresses. */
   private static final String INFO = "_info";

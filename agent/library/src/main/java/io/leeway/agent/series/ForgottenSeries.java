@@ -4,28 +4,28 @@ import io.leeway.agent.series.SenderChanges.Pushed;
 import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.number.Range;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The series that one leaf has lost since their senders fell silent, with their last values. That
  * silence is no evidence that their trouble has ended, so they still count for an open page.
  *
  * <p>Each is kept until it is heard again or has a successor, and for a day at most. A successor is
- * a newer series of the leaf or a new process of its job, which began no earlier than shortly
- * before the silence. A total that is merely idle is kept as one without events.
+ * a new process of its job, or a newer series that an expression puts in the same group, pods
+ * aside. It must have begun no earlier than shortly before the silence. A total that is merely idle
+ * is kept as one without events.
  */
 final class ForgottenSeries {
   static final long LONGEST_US = 86_400_000_000L;
@@ -106,6 +106,7 @@ final class ForgottenSeries {
 
   /** Takes the leaf, whose value is known, and the parts that give its series in turn. */
   void take(Node leaf, FeedPart[] parts, long nowUs) {
+    boolean hasChanged = leaf.series != series || !departures.isEmpty() || !hasTheSeriesOf(leaf);
     if (leaf.series != series) {
       int[] origins = Origins.of(leaf.series, series);
       keepTheGone(leaf, Origins.of(series, leaf.series), nowUs);
@@ -119,7 +120,7 @@ final class ForgottenSeries {
               .flatMap(part -> Stream.generate(part::feed).limit(part.series().length))
               .toArray(Feed[]::new);
       noteArrivals(leaf, i -> origins[i] >= 0 && had.isPresent(origins[i]), nowUs);
-    } else if (!departures.isEmpty() || !hasTheSeriesOf(leaf)) {
+    } else if (hasChanged) {
       int[] places = new int[series.length];
       Arrays.setAll(places, i -> i);
       keepTheGone(leaf, places, nowUs);
@@ -130,8 +131,9 @@ final class ForgottenSeries {
     if (!departures.isEmpty()) {
       departures.keySet().removeIf(feed -> feed.isClosed() && !List.of(feeds).contains(feed));
     }
-    if (!kept.isEmpty()) {
-      dropTheSucceeded(nowUs);
+    kept.values().removeIf(one -> one.untilUs() < nowUs);
+    if (hasChanged && !kept.isEmpty()) {
+      dropTheSucceeded();
     }
   }
 
@@ -140,14 +142,13 @@ final class ForgottenSeries {
   }
 
   /** Returns whether it keeps any series that counts for trouble that began at a time. */
-  boolean hasAnySince(long sinceUs, long nowUs) {
-    return kept.values().stream().anyMatch(one -> counts(one, sinceUs, nowUs));
+  boolean hasAnySince(long sinceUs, Predicate<String> isOfGroup, long nowUs) {
+    return !counting(sinceUs, isOfGroup, nowUs).isEmpty();
   }
 
   /** Returns the leaf with the series that count for such trouble, at their last values. */
-  Node addedTo(Node leaf, long sinceUs, long nowUs) {
-    List<Map.Entry<Labels, Kept>> added =
-        kept.entrySet().stream().filter(it -> counts(it.getValue(), sinceUs, nowUs)).toList();
+  Node addedTo(Node leaf, long sinceUs, Predicate<String> isOfGroup, long nowUs) {
+    List<Map.Entry<Labels, Kept>> added = counting(sinceUs, isOfGroup, nowUs);
     int[] present = leaf.values.presentIndexes();
     Labels[] all = new Labels[present.length + added.size()];
     Values allValues = new Values(all.length);
@@ -162,62 +163,67 @@ final class ForgottenSeries {
     return new GivenNode(all, allValues);
   }
 
-  /**
-   * Counts the senders that it has gained since a time, and gives up the kept ones if it is told
-   * to. It returns null if it no longer knows what it had then.
-   */
-  @Nullable List<SenderCensus.Count> count(SenderCensus.Scope scope, long atUs, long nowUs) {
+  /** Returns whether it still knows which series it had at a time. */
+  boolean reachesBackTo(long atUs) {
+    return changes.reachesBackTo(atUs);
+  }
+
+  /** Counts its senders, now and at an earlier time, or gives up the kept ones if it is told to. */
+  List<SenderCensus.Count> count(SenderCensus.Scope scope, long atUs, long nowUs) {
     Predicate<Pushed> isMeant = one -> one.isIn(scope, server);
     if (scope.task() == SenderCensus.Task.GIVE_UP) {
       kept.entrySet()
           .removeIf(it -> it.getValue().forgottenAtUs() <= atUs && isMeant.test(pushed(it)));
       return List.of();
-    } else if (!changes.reachesBackTo(atUs)) {
-      return null;
     }
-    List<Pushed> present =
-        Arrays.stream(values.presentIndexes())
-            .filter(i -> feeds[i].hasSenders())
-            .mapToObj(this::pushed)
-            .toList();
-    Map<String, Integer> gains = new TreeMap<>();
-    BiConsumer<Collection<Pushed>, Integer> add =
-        (some, sign) ->
-            some.stream()
-                .filter(isMeant)
+    int[] places =
+        Arrays.stream(values.presentIndexes()).filter(i -> feeds[i].hasSenders()).toArray();
+    List<Pushed> present = Arrays.stream(places).mapToObj(this::pushed).toList();
+    Function<Stream<Pushed>, Map<String, Integer>> sendersByJob =
+        some ->
+            some.filter(isMeant)
                 .map(one -> Map.entry(one.job(), one.sender(scope)))
                 .distinct()
-                .forEach(sender -> gains.merge(sender.getKey(), sign, Integer::sum));
+                .collect(Collectors.toMap(Map.Entry::getKey, one -> 1, Integer::sum));
     Set<Pushed> earlier = changes.seriesAt(atUs, present.stream());
-    Set<Pushed> settled = changes.seriesAt(nowUs - scope.leastAgeUs(), present.stream());
-    add.accept(
-        present.stream().filter(it -> earlier.contains(it) || settled.contains(it)).toList(), 1);
+    Set<Pushed> lasting = changes.seriesAt(nowUs - scope.leastAgeUs(), present.stream());
+    Map<String, Integer> has =
+        sendersByJob.apply(
+            present.stream().filter(it -> earlier.contains(it) || lasting.contains(it)));
+    Map<String, Integer> settled =
+        sendersByJob.apply(
+            Arrays.stream(places)
+                .filter(i -> arrivedAtUs[i] <= nowUs - scope.leastAgeUs())
+                .mapToObj(this::pushed));
     if (scope.task() == SenderCensus.Task.COUNT_AS_HOLDER) {
       kept.entrySet().stream()
           .filter(it -> it.getValue().forgottenAtUs() > atUs)
           .forEach(it -> earlier.add(pushed(it)));
     }
-    add.accept(earlier, -1);
+    Map<String, Integer> had = sendersByJob.apply(earlier.stream());
     Map<String, Long> withinUs = new HashMap<>();
     Map<String, Long> overlapsUs = new HashMap<>();
     for (Map.Entry<Labels, Kept> one : kept.entrySet()) {
       if (counts(one.getValue(), atUs, nowUs) && isMeant.test(pushed(one))) {
-        gains.putIfAbsent(pushed(one).job(), 0);
         withinUs.merge(pushed(one).job(), nowUs - one.getValue().succeededFromUs(), Math::max);
         overlapsUs.merge(pushed(one).job(), overlapOf(one.getValue().departure()), Math::max);
       }
     }
-    List<SenderCensus.Count> counts = new ArrayList<>();
-    gains.forEach(
-        (job, gain) ->
-            counts.add(
+    return Stream.of(had, has, settled, withinUs)
+        .flatMap(byJob -> byJob.keySet().stream())
+        .distinct()
+        .sorted()
+        .map(
+            job ->
                 new SenderCensus.Count(
                     metric,
                     job,
-                    gain,
+                    had.getOrDefault(job, 0),
+                    has.getOrDefault(job, 0) - had.getOrDefault(job, 0),
+                    settled.getOrDefault(job, 0),
                     withinUs.getOrDefault(job, 0L),
-                    overlapsUs.getOrDefault(job, 0L))));
-    return counts;
+                    overlapsUs.getOrDefault(job, 0L)))
+        .toList();
   }
 
   long cells() {
@@ -231,6 +237,39 @@ final class ForgottenSeries {
    */
   private long overlapOf(Departure departure) {
     return reachUs + (departure.mayBeIdle() ? 2 : 1) * departure.silenceUs();
+  }
+
+  /** Returns the kept series that count for some trouble, and have no successor in their group. */
+  private List<Map.Entry<Labels, Kept>> counting(
+      long sinceUs, Predicate<String> isOfGroup, long nowUs) {
+    List<Map.Entry<Labels, Kept>> found =
+        kept.entrySet().stream().filter(it -> counts(it.getValue(), sinceUs, nowUs)).toList();
+    return found.isEmpty() ? found : found.stream().filter(succeeded(isOfGroup).negate()).toList();
+  }
+
+  /** A successor that has gone in its turn still counts. */
+  private Predicate<Map.Entry<Labels, Kept>> succeeded(Predicate<String> isOfGroup) {
+    Map<String, Boolean> byName = new HashMap<>();
+    Predicate<String> tellsApart =
+        name ->
+            !FeedJobs.OF_ONE_SERVER.contains(name) && byName.computeIfAbsent(name, isOfGroup::test);
+    // A process that has a job may push other series than the one that it follows.
+    UnaryOperator<Pushed> groupOf =
+        one ->
+            new Pushed(
+                one.process().isEmpty() ? one.labels().keeping(tellsApart) : Labels.NONE,
+                one.process());
+    long fromUs = kept.values().stream().mapToLong(Kept::succeededFromUs).min().orElse(0);
+    Map<Pushed, Long> newestAtUs = new HashMap<>();
+    ObjLongConsumer<Pushed> note =
+        (one, atUs) -> newestAtUs.merge(groupOf.apply(one), atUs, Math::max);
+    changes.forEachArrivalAfter(fromUs, note);
+    Arrays.stream(values.presentIndexes())
+        .filter(i -> arrivedAtUs[i] > fromUs)
+        .forEach(i -> note.accept(pushed(i), arrivedAtUs[i]));
+    return one ->
+        newestAtUs.getOrDefault(groupOf.apply(pushed(one)), Long.MIN_VALUE)
+            > one.getValue().succeededFromUs();
   }
 
   /** A process that started during the trouble, or just before it, is a successor too. */
@@ -295,16 +334,9 @@ final class ForgottenSeries {
     return new Pushed(one.getKey(), one.getValue().job());
   }
 
-  private void dropTheSucceeded(long nowUs) {
-    Map<String, Long> newestByJob = new HashMap<>();
-    for (int i : values.presentIndexes()) {
-      kept.remove(series[i]);
-      newestByJob.merge(feeds[i].jobOfSender(), arrivedAtUs[i], Math::max);
-    }
-    kept.values()
-        .removeIf(
-            one ->
-                one.untilUs() < nowUs
-                    || newestByJob.getOrDefault(one.job(), Long.MIN_VALUE) > one.succeededFromUs());
+  /** Gives up the series that are back, or that have a successor in any expression's eyes. */
+  private void dropTheSucceeded() {
+    Arrays.stream(values.presentIndexes()).forEach(i -> kept.remove(series[i]));
+    kept.entrySet().removeIf(succeeded(any -> true));
   }
 }

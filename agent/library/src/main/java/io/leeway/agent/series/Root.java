@@ -201,7 +201,8 @@ final class Root {
 
   /** Returns what senders that were forgotten since a time would add, or null if it is unknown. */
   @Nullable ForgottenValues readForgotten(Graph graph, long sinceUs) {
-    WithForgotten supposed = new WithForgotten(graph, sinceUs);
+    WithForgotten supposed =
+        new WithForgotten(graph, sinceUs, label -> alwaysKeeps(expression, label));
     if (isSuspended() || top().problem != null) {
       return isOneSided ? ForgottenValues.NONE : null;
     } else if (Arrays.stream(nodes)
@@ -227,21 +228,21 @@ final class Root {
   }
 
   /** Returns null while it is unknown, since a sender may be silent or about to count. */
-  @Nullable SenderCensus countSenders(SenderCensus.Scope scope, long atUs, long nowUs) {
+  @Nullable SenderCensus countSenders(
+      SenderCensus.Scope scope, long atUs, long nowUs, boolean ranThen) {
     if (isSuspended() || top().problem != null) {
       return null;
     }
+    boolean reachesBack = ranThen;
     Map<List<String>, SenderCensus.Count> byKind = new LinkedHashMap<>();
     for (Node node : nodes) {
       if (node instanceof SelectorNode leaf && leaf.forgotten() != null) {
+        reachesBack &= leaf.forgotten().reachesBackTo(atUs);
         List<SenderCensus.Count> counts = leaf.forgotten().count(scope, atUs, nowUs);
-        if (counts == null) {
-          return null;
-        }
         counts.forEach(it -> byKind.merge(List.of(it.metric(), it.job()), it, Root::lesser));
       }
     }
-    return new SenderCensus(List.copyOf(byKind.values()));
+    return new SenderCensus(List.copyOf(byKind.values()), reachesBack);
   }
 
   /** Two leaves of one metric may have the same senders, so their gains are not added. */
@@ -249,7 +250,9 @@ final class Root {
     return new SenderCensus.Count(
         one.metric(),
         one.job(),
+        Math.max(one.had(), other.had()),
         Math.min(one.gain(), other.gain()),
+        Math.max(one.settled(), other.settled()),
         Math.max(one.succeededWithinUs(), other.succeededWithinUs()),
         Math.max(one.overlapUs(), other.overlapUs()));
   }
@@ -354,7 +357,8 @@ final class Root {
         sinceUs = Math.min(sinceUs, listedAtUs[i]);
       }
     }
-    WithForgotten supposed = new WithForgotten(graph, sinceUs);
+    WithForgotten supposed =
+        new WithForgotten(graph, sinceUs, label -> alwaysKeeps(expression, label));
     if (ended.isEmpty() || !supposed.affectsAnyOf(nodes)) {
       return List.of();
     }

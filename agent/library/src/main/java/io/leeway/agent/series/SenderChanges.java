@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -71,6 +72,12 @@ final class SenderChanges {
               }
             });
     return series;
+  }
+
+  void forEachArrivalAfter(long atUs, ObjLongConsumer<Pushed> reader) {
+    changes.stream()
+        .filter(change -> change.isArrival() && change.atUs() > atUs)
+        .forEach(change -> reader.accept(change.series(), change.atUs()));
   }
 
   int size() {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * It reads only the leaves, which must be known and up to date.
  *
  * @param sinceUs when the trouble began. The series that were forgotten before then are left out
+ * @param isOfGroup tests whether the expression's results keep a label
  */
-record WithForgotten(Graph graph, long sinceUs) {
+record WithForgotten(Graph graph, long sinceUs, Predicate<String> isOfGroup) {
   static boolean hasForgotten(Node node) {
     return node instanceof SelectorNode leaf
         && leaf.forgotten() != null
@@ -26,7 +28,7 @@ record WithForgotten(Graph graph, long sinceUs) {
     for (Node node : nodes) {
       if (node instanceof SelectorNode leaf
           && leaf.forgotten() != null
-          && leaf.forgotten().hasAnySince(sinceUs, graph.nowUs())) {
+          && leaf.forgotten().hasAnySince(sinceUs, isOfGroup, graph.nowUs())) {
         return true;
       }
     }
@@ -44,7 +46,8 @@ record WithForgotten(Graph graph, long sinceUs) {
   @Nullable Node addedTo(Aggregation aggregate, Node top) {
     Node with = evaluate(aggregate.operand(), top.operand(0));
     Node without =
-        new WithForgotten(graph, Long.MAX_VALUE).evaluate(aggregate.operand(), top.operand(0));
+        new WithForgotten(graph, Long.MAX_VALUE, isOfGroup)
+            .evaluate(aggregate.operand(), top.operand(0));
     if (with.problem != null || without.problem != null) {
       return null;
     }
@@ -78,7 +81,7 @@ record WithForgotten(Graph graph, long sinceUs) {
 
   private Node withForgotten(Node node) {
     return node instanceof SelectorNode leaf && leaf.forgotten() != null
-        ? leaf.forgotten().addedTo(leaf, sinceUs, graph.nowUs())
+        ? leaf.forgotten().addedTo(leaf, sinceUs, isOfGroup, graph.nowUs())
         : node;
   }
 }

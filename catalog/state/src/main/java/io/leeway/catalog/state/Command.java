@@ -85,6 +85,7 @@ public interface Command extends MessageCodec.Message {
           .with(112, PageChange.NameServers.class, PageChange.NameServers::read)
           .with(113, PageChange.BeginPost.class, PageChange.BeginPost::read)
           .with(114, PageChange.SettlePost.class, PageChange.SettlePost::read)
+          .with(230, PageChange.CountSenders.class, PageChange.CountSenders::read)
           .with(119, PageChange.UseLabels.class, PageChange.UseLabels::read)
           .with(140, PageChange.ExplainAbsence.class, PageChange.ExplainAbsence::read)
           .with(30, StartMaintenance.class, StartMaintenance::read)

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param number zero, unless a late end of an earlier page could otherwise close this one
  * @param serverLabels the labels of the group's server that the page has besides the group's own
  * @param value that of its series as it fired, which is kept only if no answer listed the series
+ * @param senders those that its group had, which tell when a dead one has been replaced
  */
 public record Page(
     SortedMap<String, String> group,
@@ -44,7 +45,8 @@ public record Page(
     List<String> servers,
     int number,
     SortedMap<String, String> serverLabels,
-    @Nullable Range value) {
+    @Nullable Range value,
+    SenderCount senders) {
 
   /** The group of the row that stands for all of a query's groups that fired and found no room. */
   public static final SortedMap<String, String> OVERFLOW =
@@ -61,6 +63,9 @@ public record Page(
 
   /** This one says that its wait has restarted. */
   private static final int HAS_RESTARTED = 0x20;
+
+  /** This one says that a count of senders comes last. */
+  private static final int HAS_SENDERS = 0x10;
 
   /** The stages of a row, in their usual order. */
   public enum Phase {
@@ -102,7 +107,8 @@ public record Page(
         List.of(),
         0,
         emptySortedMap(),
-        null);
+        null,
+        SenderCount.NONE);
   }
 
   /**
@@ -153,7 +159,8 @@ public record Page(
         List.of(),
         0,
         emptySortedMap(),
-        null);
+        null,
+        SenderCount.NONE);
   }
 
   public Page opened(long instantUs, Excused list, int memberCount) {
@@ -170,7 +177,8 @@ public record Page(
         isActive() ? servers : List.of(),
         number,
         serverLabels,
-        isActive() ? value : null);
+        isActive() ? value : null,
+        isActive() ? senders : SenderCount.NONE);
   }
 
   /** Returns the same active row, with a shorter list. */
@@ -194,7 +202,8 @@ public record Page(
         servers,
         number,
         serverLabels,
-        value);
+        value,
+        senders);
   }
 
   /** Returns the same row, whose wait counts for nothing, since it may have become longer. */
@@ -244,7 +253,8 @@ public record Page(
         servers,
         number,
         serverLabels,
-        value);
+        value,
+        next == Phase.GONE ? SenderCount.NONE : senders);
   }
 
   public Page naming(List<String> named) {
@@ -260,13 +270,31 @@ public record Page(
         named,
         number,
         serverLabels,
-        value);
+        value,
+        senders);
+  }
+
+  public Page having(SenderCount count) {
+    return new Page(
+        group,
+        version,
+        phase,
+        sinceUs,
+        atUs,
+        excused,
+        members,
+        waited,
+        servers,
+        number,
+        serverLabels,
+        value,
+        count);
   }
 
   public Page labelled(SortedMap<String, String> ofServer) {
     return new Page(
         group, version, phase, sinceUs, atUs, excused, members, waited, servers, number, ofServer,
-        value);
+        value, senders);
   }
 
   public Page valued(@Nullable Range asItFired) {
@@ -282,7 +310,8 @@ public record Page(
         servers,
         number,
         serverLabels,
-        asItFired);
+        asItFired,
+        senders);
   }
 
   /** Returns the same row with a count of members, if it lacks one, as a converted page does. */
@@ -301,7 +330,8 @@ public record Page(
             servers,
             number,
             serverLabels,
-            value);
+            value,
+            senders);
   }
 
   /** Returns the same row with the fields that the catalog decides. */
@@ -318,7 +348,8 @@ public record Page(
         servers,
         newNumber,
         serverLabels,
-        value);
+        value,
+        senders);
   }
 
   /** Returns the room that the row takes, without its list of the excused. */
@@ -337,6 +368,7 @@ public record Page(
     int marked =
         PHASES.indexOf(phase)
             | (serverLabels.isEmpty() ? 0 : HAS_SERVER_LABELS)
+            | (senders.equals(SenderCount.NONE) ? 0 : HAS_SENDERS)
             | (value == null ? 0 : HAS_VALUE)
             | (waited.hasRestarted ? HAS_RESTARTED : 0);
     out.unsigned(version).octet(marked).signed(sinceUs).signed(atUs);
@@ -352,6 +384,9 @@ public record Page(
     if (value != null) {
       out.range(value);
     }
+    if (!senders.equals(SenderCount.NONE)) {
+      senders.write(out);
+    }
   }
 
   static Page read(WireReader in) {
@@ -360,7 +395,7 @@ public record Page(
         .forEach(label -> group.put(label.getKey(), label.getValue()));
     long version = in.unsigned();
     int marked = in.octet();
-    int phase = marked & ~(HAS_SERVER_LABELS | HAS_VALUE | HAS_RESTARTED);
+    int phase = marked & ~(HAS_SERVER_LABELS | HAS_VALUE | HAS_RESTARTED | HAS_SENDERS);
     WireReader.require(phase < PHASES.size(), "an unknown phase");
     return new Page(
         group,
@@ -374,6 +409,7 @@ public record Page(
         in.texts(),
         in.index(),
         (marked & HAS_SERVER_LABELS) == 0 ? emptySortedMap() : in.labels(),
-        (marked & HAS_VALUE) == 0 ? null : in.range());
+        (marked & HAS_VALUE) == 0 ? null : in.range(),
+        (marked & HAS_SENDERS) == 0 ? SenderCount.NONE : SenderCount.read(in));
   }
 }

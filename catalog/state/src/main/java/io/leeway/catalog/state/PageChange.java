@@ -50,6 +50,18 @@ public sealed interface PageChange extends Command {
     }
   }
 
+  /** Raises the counts of senders that active rows have, and leaves their versions as they are. */
+  record CountSenders(List<Row> rows) implements PageChange {
+    @Override
+    public void write(WireWriter out) {
+      out.list(rows, Row::write);
+    }
+
+    static CountSenders read(WireReader in) {
+      return new CountSenders(in.list(Row::read));
+    }
+  }
+
   /**
    * Brings back pages from a backup. They come before their query, so that it is never answered
    * without them, and they count only while its id is free.

@@ -102,6 +102,8 @@ public final class Pages {
       forEachCurrent(write.rows(), queries, (query, next) -> replace(query, next, stampUs));
     } else if (change instanceof PageChange.NameServers names) {
       forEachCurrent(names.rows(), queries, this::name);
+    } else if (change instanceof PageChange.CountSenders counts) {
+      forEachCurrent(counts.rows(), queries, this::count);
     } else if (change instanceof PageChange.BeginPost begun) {
       ends.begin(begun, stampUs);
     } else if (change instanceof PageChange.SettlePost settled) {
@@ -157,6 +159,7 @@ public final class Pages {
             owner,
             row.moved(Page.Phase.CLOSING, stampUs)
                 .naming(List.of())
+                .having(SenderCount.NONE)
                 .stored(++lastVersion, Excused.EVERYBODY, number));
       }
     }
@@ -215,7 +218,7 @@ public final class Pages {
     if (next.phase() != Page.Phase.GONE) {
       boolean starts = isRelabelled || (next.isActive() && !old.isActive());
       int number = starts ? ends.takeNumber(query, next, stampUs) : old.number();
-      Page named = next.naming(old.isActive() ? old.servers() : List.of());
+      Page named = next.naming(old.isActive() ? old.servers() : List.of()).having(old.senders());
       add(
           query.id(),
           owner,
@@ -230,6 +233,16 @@ public final class Pages {
     OfQuery known = byQuery.get(query.id());
     if (known != null) {
       known.rows.computeIfPresent(named.labels(), (same, row) -> row.naming(named.servers()));
+    }
+  }
+
+  private void count(StandingQuery query, Page counted) {
+    OfQuery known = byQuery.get(query.id());
+    if (known != null) {
+      known.rows.computeIfPresent(
+          counted.labels(),
+          (same, row) ->
+              row.isActive() ? row.having(row.senders().orMore(counted.senders())) : row);
     }
   }
 

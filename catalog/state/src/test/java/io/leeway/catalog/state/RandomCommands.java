@@ -193,10 +193,16 @@ public final class RandomCommands {
         write,
         write,
         new PageChange.NameServers(rows),
+        new PageChange.CountSenders(rows.stream().map(RandomCommands::withSenders).toList()),
         new PageChange.BeginPost(pick(1L, 2L), ends),
         new PageChange.UseLabels(new TreeMap<>(Map.of("monitor", pick("a", "b")))),
         new PageChange.ExplainAbsence(rows.isEmpty() ? "none" : rows.get(0).query(), pick("", "a")),
         new PageChange.SettlePost(pick(1L, 2L), pick("", "http://am")));
+  }
+
+  private static PageChange.Row withSenders(PageChange.Row row) {
+    SenderCount count = SenderCount.of(Map.of(-7, 3), List.of("dead"));
+    return new PageChange.Row(row.query(), row.sinceUs(), row.page().having(count));
   }
 
   /** A client's key, which may have been used before, and may name any place in the sequence. */

@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * How the senders of one server expression have changed on a server, within the group of a page. It
  * is asked for and sent as past beats are. An agent that knows nothing of it replies with no bytes.
+ *
+ * @param reachesBack whether the agent knows which senders it had at the request's instant
  */
-public record SenderCensus(List<Count> counts) {
+public record SenderCensus(List<Count> counts, boolean reachesBack) {
 
   /** This begins the text that stands in the place of a gauge's name. */
   private static final String TOPIC = "?senders ";
@@ -23,18 +25,40 @@ public record SenderCensus(List<Count> counts) {
   /**
    * The senders of one metric and job.
    *
-   * @param gain how many more there are than at the request's instant
+   * @param had how many there were at the request's instant
+   * @param gain how many more there are than then
+   * @param settled how many there are that are not too young
    * @param succeededWithinUs if some that were forgotten since then are kept, for how long a new
    *     sender has counted as their successor. It is otherwise zero
    * @param overlapUs for how long a new sender may then be seen beside one that it replaces
    */
-  public record Count(String metric, String job, int gain, long succeededWithinUs, long overlapUs) {
+  public record Count(
+      String metric,
+      String job,
+      int had,
+      int gain,
+      int settled,
+      long succeededWithinUs,
+      long overlapUs) {
     private void write(WireWriter out) {
-      out.text(metric).text(job).signed(gain).signed(succeededWithinUs).signed(overlapUs);
+      out.text(metric)
+          .text(job)
+          .unsigned(had)
+          .signed(gain)
+          .unsigned(settled)
+          .signed(succeededWithinUs)
+          .signed(overlapUs);
     }
 
     private static Count read(WireReader in) {
-      return new Count(in.text(), in.text(), (int) in.signed(), in.signed(), in.signed());
+      return new Count(
+          in.text(),
+          in.text(),
+          in.index(),
+          (int) in.signed(),
+          in.index(),
+          in.signed(),
+          in.signed());
     }
   }
 
@@ -93,10 +117,10 @@ public record SenderCensus(List<Count> counts) {
   }
 
   public byte[] toBytes() {
-    return new WireWriter().list(counts, Count::write).toBytes();
+    return new WireWriter().list(counts, Count::write).flag(reachesBack).toBytes();
   }
 
   public static SenderCensus read(WireReader in) {
-    return new SenderCensus(in.list(Count::read));
+    return new SenderCensus(in.list(Count::read), in.flag());
   }
 }

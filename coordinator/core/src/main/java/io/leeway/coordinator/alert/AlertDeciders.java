@@ -148,7 +148,7 @@ public final class AlertDeciders {
                   ? new AlertDecision(
                       decision.state(),
                       decision.basis(),
-                      decider.findingOn(value, evaluation.silence()))
+                      decider.findingOn(value, row, evaluation.silence()))
                   : decision);
         };
     for (Labels labels : rows.keySet()) {

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Pages;
+import io.leeway.catalog.state.SenderCount;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.alert.UnlistedSeries.Offender;
 import io.leeway.coordinator.answer.AlertDecision;
@@ -41,8 +42,9 @@ final class AlertPages {
    * The answer that clients may be given, and the rows that should replace the catalog's.
    *
    * @param named the rows that should name other servers
+   * @param counted the rows that should have higher counts of senders
    */
-  record Review(Answer told, List<Page> writes, List<Page> named) {}
+  record Review(Answer told, List<Page> writes, List<Page> named, List<Page> counted) {}
 
   private static final int MAX_HOLDING_SERVERS = 5;
 
@@ -167,8 +169,8 @@ final class AlertPages {
     Collection<Page> rows = catalog.pages().of(query.id()).values();
     rows.forEach(row -> onRow(row, nowUs));
     dropWrittenFailures(query, catalog.pages());
-    senders.follow(answer, rows, catalog);
-    successors.follow(answer, catalog);
+    senders.follow(query.query(), answer, rows, catalog);
+    successors.follow(answer, rows, catalog);
     if (!closingSinceUs.isEmpty()) {
       closingSinceUs.keySet().retainAll(rows.stream().map(Page::version).collect(toSet()));
     }
@@ -191,7 +193,7 @@ final class AlertPages {
       absentees.stopFollowing();
       roomlessSinceUs = Map.of();
       rowless.onReview(List.of(), Set.of(), List.of());
-      return new Review(Verdicts.checked(query, answer), List.of(), List.of());
+      return new Review(Verdicts.checked(query, answer), List.of(), List.of(), List.of());
     } else if (!query.query().tolerance().isNone()) {
       absentees.follow(answer, catalog);
     }
@@ -236,6 +238,7 @@ final class AlertPages {
     private final Page overflow;
     private final Map<Labels, Page> writes = new TreeMap<>();
     private final List<Page> named = new ArrayList<>(0);
+    private final List<Page> counted = new ArrayList<>(0);
     private boolean isOverflowClear;
 
     Pass(StandingQuery query, Answer answer, Catalog catalog, Sightings sightings) {
@@ -280,7 +283,8 @@ final class AlertPages {
       return new Review(
           Verdicts.checked(query, told),
           answer.reason() == Reason.CATALOG_UNCONFIRMED ? List.of() : List.copyOf(writes.values()),
-          named);
+          named,
+          counted);
     }
 
     /**
@@ -326,6 +330,12 @@ final class AlertPages {
         return AlertDecision.UNKNOWN;
       } else if (row.isActive() && seen.finding().holds() == Truth.UNKNOWN) {
         onDoubt(row, seen.finding());
+      } else if (row.isActive() && seen.finding().holds() == Truth.TRUE) {
+        senders.onHolding(row);
+        SenderCount count = successors.onHolding(row, seen.finding(), catalog);
+        if (!count.equals(row.senders())) {
+          counted.add(row.having(count));
+        }
       }
       advance(row, endUs.isPresent() ? Sighting.clear(endUs.getAsLong()) : seen);
       if (row.isActive()) {

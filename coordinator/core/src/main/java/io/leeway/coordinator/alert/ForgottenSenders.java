@@ -12,6 +12,7 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.Witnesses;
+import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
@@ -20,10 +21,13 @@ import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.ForgottenValues;
+import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.time.CatalogTimes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +47,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A server is missing from the alert before its agent forgets a sender. So only the servers that
  * have been missing since a page opened are asked, and only once that page would end. Most pages
  * have none. A page asks its own server, or else those that it names, or else all of them. If this
- * coordinator has missed a beat of such a page, it asks each member that is pushed the metrics.
+ * coordinator has missed a beat of such a page, or has lost count of the missing, it goes through
+ * all the members that are pushed the metrics, some at each beat.
  */
 final class ForgottenSenders {
   /** Asks agents. A request or its reply may be lost. */
@@ -74,6 +79,12 @@ final class ForgottenSenders {
     ForgottenValues told = ForgottenValues.NONE;
   }
 
+  /**
+   * One pass through the members for one page, which begins once its condition fails. A sender that
+   * is forgotten later was heard at that failure, so beats that are missed meanwhile do not matter.
+   */
+  private record Sweep(long blindAtUs, Iterator<String> unasked, Set<String> suspects) {}
+
   private final Agents agents;
   private final Runnable onReply;
 
@@ -93,8 +104,7 @@ final class ForgottenSenders {
   /** The latest instant up to which some server may have been missing unseen. */
   private long blindAtUs = Long.MIN_VALUE;
 
-  /** The members that may have had senders then, once a page has needed them. */
-  private @Nullable Set<String> pushed;
+  private final Map<Labels, Sweep> sweeps = new HashMap<>(0);
 
   // These are of the last answer: its roster, who was silent or warming up, and who of those is
   // old.
@@ -102,13 +112,16 @@ final class ForgottenSenders {
   private Set<String> wereMissing = Set.of();
   private Set<String> restarting = Set.of();
 
+  private boolean isNeeded;
+  private long neededAtUs = Long.MIN_VALUE;
+
   ForgottenSenders(Agents agents, Runnable onReply) {
     this.agents = agents;
     this.onReply = onReply;
   }
 
   /** Takes each answer, with the alert's rows. */
-  void follow(Answer answer, Collection<Page> rows, Catalog catalog) {
+  void follow(Query query, Answer answer, Collection<Page> rows, Catalog catalog) {
     long beatUs = catalog.settings().timetable().beatUs();
     long instantUs = answer.timestampUs();
     boolean hasMissedABeat = followedAtUs < instantUs - beatUs;
@@ -116,40 +129,63 @@ final class ForgottenSenders {
       requests = 0;
     }
     followedAtUs = instantUs;
-    if (hasMissedABeat || answer.members() == 0) {
+    MissingMembers missing = answer.result().coverage().missing();
+    if (hasMissedABeat || answer.members() == 0 || missing.count() > MAX_LISTED) {
       blindAtUs = instantUs;
-      pushed = null;
     }
     List<Page> open = rows.isEmpty() ? List.of() : rows.stream().filter(Page::isActive).toList();
     forgetWhatEnded(open);
-    if (open.isEmpty()) {
+    if (open.isEmpty() || !isNeeded(query, catalog, CatalogTimes.PROFILE_WRITE_US)) {
       before = Roster.EMPTY;
       restarting = Set.of();
       wereMissing = Set.of();
       return;
     }
-    MissingMembers missing = answer.result().coverage().missing();
     followRestarts(missing, open, catalog.rosters().inForceAt(instantUs));
-    boolean isAnyInDoubt = hasMissedABeat || answer.members() == 0 || missing.count() > MAX_LISTED;
-    if (missing.count() == 0 && !isAnyInDoubt) {
+    if (missing.count() == 0 || missing.count() > MAX_LISTED) {
       return;
     }
     open.stream()
         .flatMap(row -> serversOf(row).stream())
-        .filter(server -> isAnyInDoubt || missing.mayInclude(server))
+        .filter(missing::mayInclude)
         .forEach(server -> namedAtUs.put(server, instantUs));
-    restarting.stream().limit(MAX_UNNAMED).forEach(server -> suspect(server, restartedAtUs));
+    restarting.forEach(server -> suspect(server, restartedAtUs));
     missing.living().stream()
         .filter(part -> part.reason() == Reason.VALUE_UNKNOWN)
         .flatMap(MissingMembers.Part::ids)
-        .limit(MAX_UNNAMED)
         .forEach(server -> suspect(server, unknownAtUs));
+  }
+
+  /** Most alerts have no senders, and following their missing members would cost each beat. */
+  private boolean isNeeded(Query query, Catalog catalog, long trustedForUs) {
+    if (neededAtUs < followedAtUs - trustedForUs || followedAtUs < neededAtUs) {
+      boolean wasIdle = !isNeeded && neededAtUs != Long.MIN_VALUE;
+      neededAtUs = followedAtUs;
+      isNeeded = maySpanALoss(query) || PushedServers.mayAnyBe(query, catalog.profiles());
+      blindAtUs = isNeeded && wasIdle ? followedAtUs : blindAtUs;
+    }
+    return isNeeded;
+  }
+
+  /** An agent is also asked whether a partial window has lost samples, which no rate's does. */
+  private static boolean maySpanALoss(Query query) {
+    return query.expression().terms().stream()
+        .flatMap(term -> term.expression().parts().stream())
+        .anyMatch(
+            part ->
+                part instanceof WindowCall call
+                    && call.selector().allowsPartial()
+                    && call.function() != WindowCall.Function.RATE
+                    && call.function() != WindowCall.Function.INCREASE);
   }
 
   private void suspect(String server, Map<String, Long> latest) {
     latest.remove(server);
     latest.put(server, followedAtUs);
-    latest.keySet().removeIf(oldest -> latest.size() > MAX_UNNAMED);
+    if (latest.size() > MAX_UNNAMED) {
+      blindAtUs =
+          Math.max(blindAtUs, requireNonNull(latest.remove(latest.keySet().iterator().next())));
+    }
   }
 
   /**
@@ -183,25 +219,30 @@ final class ForgottenSenders {
 
   /** Takes an active row that the latest answer would end, and asks what it must. */
   Hold holdOn(Page row, Finding found, Catalog catalog) {
-    Map<String, Long> suspects = suspectsOf(row);
     Silence evidence = found.evidence();
-    if (evidence != null
-        && row.sinceUs() < blindAtUs
-        && row.labels().get(Schema.INSTANCE).isEmpty()) {
-      (row.servers().isEmpty() ? pushedAmong(evidence, catalog) : row.servers())
+    if (evidence == null || !(isNeeded || isNeeded(evidence.query(), catalog, 0))) {
+      return new Hold(false, new TreeSet<>());
+    }
+    Map<String, Long> suspects = suspectsOf(row);
+    Sweep sweep = null;
+    if (row.sinceUs() < blindAtUs) {
+      sweep = serversOf(row).isEmpty() ? advanceSweep(row, evidence, catalog) : null;
+      long atUs = sweep == null ? blindAtUs : sweep.blindAtUs();
+      (sweep == null ? serversOf(row) : sweep.suspects())
           .stream()
               .filter(server -> !row.excused().contains(server))
-              .forEach(server -> suspects.merge(server, blindAtUs, Math::max));
+              .forEach(server -> suspects.merge(server, atUs, Math::max));
     }
-    List<List<Witnesses>> terms =
-        evidence == null || suspects.isEmpty() ? List.of() : evidence.witnessesWithLenders();
+    List<List<Witnesses>> terms = suspects.isEmpty() ? List.of() : evidence.witnessesWithLenders();
     SortedSet<String> holding = new TreeSet<>();
-    if (evidence == null || terms.isEmpty()) {
-      return new Hold(false, holding);
+    if (terms.isEmpty()) {
+      return new Hold(suspects.isEmpty() && sweep != null && sweep.unasked().hasNext(), holding);
     }
     List<Witnesses> own = terms.stream().map(all -> all.get(0)).toList();
     Replayer replayer = new Replayer(evidence.query(), own, evidence.picks());
-    boolean isAwaited = false;
+    boolean isAwaited = sweep != null && sweep.unasked().hasNext();
+    Set<String> unsettled = new HashSet<>();
+    List<Runnable> renewals = new ArrayList<>();
     boolean areUnknown = false;
     List<Map<String, Witnesses.Given>> added = new ArrayList<>();
     for (List<Witnesses> witnesses : terms) {
@@ -223,9 +264,14 @@ final class ForgottenSenders {
             Inquiry inquiry = inquiries.computeIfAbsent(question, first -> new Inquiry());
             // A server that is missing counts as it last reported, and as it last replied.
             boolean isStale = inquiry.toldOfUs < requireNonNull(suspects.get(server));
-            if (!missing.contains(server) && (isStale || !inquiry.told.isNone())) {
+            if (isStale || !inquiry.told.isNone()) {
+              unsettled.add(server);
+            }
+            if (!missing.contains(server) && isStale) {
               ask(question, inquiry);
-              isAwaited |= isStale;
+              isAwaited = true;
+            } else if (!missing.contains(server) && !inquiry.told.isNone()) {
+              renewals.add(() -> ask(question, inquiry));
             }
             boolean isAnothers =
                 serversOf(row).isEmpty() && rulesOut(server, inquiry.told, row, replayer.query());
@@ -242,6 +288,12 @@ final class ForgottenSenders {
           ofTerm.compute(server, (same, none) -> given);
         }
       }
+    }
+    if (sweep != null) {
+      sweep.suspects().retainAll(unsettled);
+    }
+    if (sweep == null || !sweep.unasked().hasNext()) {
+      renewals.forEach(Runnable::run);
     }
     if (!holding.isEmpty() && !areUnknown) {
       List<UnseenBeat.Heard> heard = evidence.terms().stream().map(UnseenBeat.Heard::of).toList();
@@ -271,20 +323,29 @@ final class ForgottenSenders {
         .toList();
   }
 
-  private Set<String> pushedAmong(Silence evidence, Catalog catalog) {
-    if (pushed == null) {
-      List<String> metrics =
-          evidence.query().expression().terms().stream()
-              .flatMap(term -> term.expression().metrics().stream())
-              .toList();
-      pushed =
-          PushedServers.among(
-              evidence.witnessesWithLenders().stream().flatMap(List::stream).toList(),
-              metrics,
-              catalog.profiles(),
-              MAX_LISTED);
+  /** Takes an active row whose condition holds, so that its sender may yet die unseen. */
+  void onHolding(Page row) {
+    if (!sweeps.isEmpty()) {
+      sweeps.computeIfPresent(
+          row.labels(), (same, sweep) -> sweep.blindAtUs() < blindAtUs ? null : sweep);
     }
-    return pushed;
+  }
+
+  /** Adds as many members to a page's suspects as may still be asked at this beat. */
+  private Sweep advanceSweep(Page row, Silence evidence, Catalog catalog) {
+    Sweep sweep =
+        sweeps.computeIfAbsent(
+            row.labels(),
+            first ->
+                new Sweep(
+                    blindAtUs,
+                    PushedServers.among(evidence, catalog.profiles()).iterator(),
+                    new HashSet<>()));
+    for (int room = REQUESTS_PER_BEAT - requests; room > 0 && sweep.unasked().hasNext(); ) {
+      String server = sweep.unasked().next();
+      room -= !row.excused().contains(server) && sweep.suspects().add(server) ? 1 : 0;
+    }
+    return sweep;
   }
 
   /**
@@ -301,6 +362,9 @@ final class ForgottenSenders {
   }
 
   private void forgetWhatEnded(List<Page> open) {
+    if (!sweeps.isEmpty()) {
+      sweeps.keySet().retainAll(open.stream().map(Page::labels).collect(toSet()));
+    }
     if (namedAtUs.isEmpty()
         && unknownAtUs.isEmpty()
         && restartedAtUs.isEmpty()

@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -92,7 +93,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   private boolean hasRowlessNews;
 
   private boolean isWriting;
-  private boolean isNaming;
+  private boolean isAnnotating;
   private boolean isReconsidering;
 
   /** Takes a clock that gives the latest that the time may be. */
@@ -156,7 +157,8 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       if (!review.writes().isEmpty()) {
         awaitingRows.add(query.id());
       }
-      name(query, review.named());
+      annotate(query, review.named(), PageChange.NameServers::new);
+      annotate(query, review.counted(), PageChange.CountSenders::new);
       if (query.query().waitsOnEachSeries()) {
         gaps.askAbout(query.query(), answer, replica.catalog());
       }
@@ -410,17 +412,19 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   }
 
   /**
-   * One such write is under way at a time. Each review asks again for what is still to be named.
+   * Writes what leaves the rows' versions as they are. One such write is under way at a time, and
+   * each review asks again for what is still due.
    */
-  private void name(StandingQuery query, List<Page> named) {
-    if (!named.isEmpty() && !isNaming) {
-      isNaming = true;
+  private void annotate(
+      StandingQuery query, List<Page> pages, Function<List<PageChange.Row>, PageChange> change) {
+    if (!pages.isEmpty() && !isAnnotating) {
+      isAnnotating = true;
       List<PageChange.Row> rows =
-          named.stream()
+          pages.stream()
               .limit(FEW_GROUPS)
               .map(row -> PageChange.Row.of(query, row.stored(row.version(), Excused.NOBODY, 0)))
               .toList();
-      replica.submitUrgently(new PageChange.NameServers(rows), outcome -> isNaming = false);
+      replica.submitUrgently(change.apply(rows), outcome -> isAnnotating = false);
     }
   }
 

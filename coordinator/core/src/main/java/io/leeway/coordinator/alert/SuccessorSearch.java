@@ -3,23 +3,16 @@ package io.leeway.coordinator.alert;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.SenderCount;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Witnesses;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.MemberSet;
-import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.protocol.datagram.SenderCensus.Task;
 import io.leeway.protocol.profile.Job;
 import io.leeway.protocol.time.CatalogTimes;
-import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Bytes;
-import io.leeway.protocol.wire.MalformedMessageException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -32,169 +25,132 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * the stage    asks                                       for
  * HOLDER       the server that holds the page             the senders that it keeps, and since when
- * MEMBERS      each member that may have had such a job   how many it has gained since then
+ * MEMBERS      each member that may have had such a job   how many it had then, and has now
  * GIVING_UP    the server that holds the page             those senders to be given up
  * </pre>
  *
- * <p>The page then ends as any other does. Whatever is in doubt ends the search, and keeps the
- * page.
+ * <p>The page then ends as any other does. If some member cannot say how many it had, as after a
+ * restart, the group must instead have as many as the row's {@link SenderCount}.
  */
 final class SuccessorSearch {
   private enum Stage {
     HOLDER,
     MEMBERS,
-    GIVING_UP,
-    OVER
-  }
-
-  private static final int MOST_TRIES = 5;
-
-  /** No further zone is looked through at a beat once so many members have been, or are awaited. */
-  private static final int MEMBERS_PER_BEAT = 2_000;
-
-  private static final int MOST_AWAITED = 64;
-
-  private record Kind(String metric, String job) {}
-
-  private static final class Question {
-    final String server;
-    final int zone;
-    final long expression;
-    @Nullable Bytes reply;
-    int tries;
-
-    Question(String server, int zone, long expression) {
-      this.server = server;
-      this.zone = zone;
-      this.expression = expression;
-    }
+    GIVING_UP
   }
 
   private final SeriesTurns agents;
+  private final int termNumber;
   private final Witnesses term;
   private final Member holder;
   private final int zoneOfHolder;
   private final long beganAtUs;
   private final SenderCensus.Scope scope;
   private final Excused excused;
-  private final Deque<MemberSet.Slice> unsearched;
-  private final List<Question> awaited = new ArrayList<>();
-  private final Map<Kind, Integer> gains = new HashMap<>();
-  private Stage stage = Stage.HOLDER;
+  private final SenderCount counted;
 
-  /** The instant that the present stage asks about. */
-  private long instantUs;
+  /** The holder's counts of the kinds of sender that it keeps. */
+  private final List<SenderCensus.Count> lost = new ArrayList<>();
+
+  private Stage stage = Stage.HOLDER;
+  private SenderPoll poll;
+
+  /** Whether some server that had such senders may no longer be known by its profile. */
+  private boolean mayOverlook;
 
   /** A sender counts as gained only once it is so old. The holder says how old. */
   private long overlapUs;
 
   SuccessorSearch(
       SeriesTurns agents,
+      int termNumber,
       Witnesses term,
       Member holder,
       int zoneOfHolder,
       SenderCensus.Scope scope,
       Page row,
+      SenderCount counted,
       long beganAtUs) {
     this.agents = agents;
+    this.termNumber = termNumber;
     this.term = term;
     this.holder = holder;
     this.zoneOfHolder = zoneOfHolder;
     this.scope = scope;
     this.excused = row.excused();
-    this.instantUs = row.sinceUs();
+    this.counted = counted;
     this.beganAtUs = beganAtUs;
-    this.unsearched = new ArrayDeque<>(term.members().slices());
-    await(holder, zoneOfHolder);
+    this.poll = pollOf(Task.COUNT_AS_HOLDER, row.sinceUs());
   }
 
   /** Takes in the replies and makes a beat's requests. It returns whether the search goes on. */
   boolean advance(long beatUs, MissingMembers missing, Catalog catalog) {
-    awaited.removeIf(this::takeReply);
-    if (stage == Stage.HOLDER && awaited.isEmpty()) {
-      stage = gains.isEmpty() ? Stage.OVER : Stage.MEMBERS;
-    }
-    if (stage == Stage.MEMBERS) {
-      findMembers(missing, catalog);
-    }
-    if (stage != Stage.OVER && awaited.isEmpty() && unsearched.isEmpty()) {
-      boolean areSucceeded = gains.values().stream().allMatch(gain -> gain >= 0);
-      stage = stage == Stage.MEMBERS && areSucceeded ? Stage.GIVING_UP : Stage.OVER;
-      instantUs = beganAtUs;
-      await(holder, zoneOfHolder);
-    }
-    for (int i = 0; stage != Stage.OVER && i < Math.min(awaited.size(), MOST_AWAITED); i++) {
-      ask(awaited.get(i), beatUs, catalog.settings().timetable());
-    }
-    return stage != Stage.OVER;
-  }
-
-  private void ask(Question question, long beatUs, Timetable timetable) {
-    Task ofHolder = stage == Stage.GIVING_UP ? Task.GIVE_UP : Task.COUNT_AS_HOLDER;
-    SenderCensus.Scope asked =
-        scope.with(question.server.equals(holder.id()) ? ofHolder : Task.COUNT, overlapUs);
-    if (agents.askAgentIfRoom(
-        asker ->
-            asked.requestOf(
-                question.server, asker, question.zone, question.expression, instantUs, beganAtUs),
-        beatUs,
-        timetable,
-        reply -> question.reply = reply)) {
-      stage = ++question.tries > MOST_TRIES ? Stage.OVER : stage;
-    }
-  }
-
-  private boolean takeReply(Question question) {
-    if (question.reply == null) {
-      return false;
-    }
-    try {
-      for (SenderCensus.Count count : question.reply.decode(SenderCensus::read).counts()) {
-        Kind kind = new Kind(count.metric(), count.job());
-        if (stage == Stage.MEMBERS) {
-          gains.computeIfPresent(kind, (same, gain) -> gain + count.gain());
-        } else if (stage == Stage.HOLDER && count.succeededWithinUs() > 0) {
-          long fromUs = beganAtUs - count.succeededWithinUs();
-          instantUs = gains.isEmpty() ? fromUs : Math.min(instantUs, fromUs);
-          overlapUs = Math.max(overlapUs, count.overlapUs());
-          gains.put(kind, 0);
-        }
+    while (!poll.advance(beatUs, missing, catalog)) {
+      SenderCensus ofHolder = poll.told().get(holder.id());
+      if (ofHolder == null || stage == Stage.GIVING_UP) {
+        return false;
+      } else if (stage == Stage.HOLDER && askMembers(ofHolder)) {
+        stage = Stage.MEMBERS;
+      } else if (stage == Stage.MEMBERS && areSucceeded()) {
+        stage = Stage.GIVING_UP;
+        poll = pollOf(Task.GIVE_UP, beganAtUs);
+      } else {
+        return false;
       }
-    } catch (MalformedMessageException e) {
-      stage = Stage.OVER;
     }
     return true;
   }
 
-  /**
-   * A member that has gone missing may have lost senders, which would explain new ones elsewhere.
-   */
-  private void findMembers(MissingMembers missing, Catalog catalog) {
-    // By now a profile may have forgotten that its server had a sender at the instant.
-    boolean asksAll = beganAtUs - instantUs >= CatalogTimes.FORGOTTEN_NAME_US;
-    int seen = 0;
-    while (!unsearched.isEmpty() && seen < MEMBERS_PER_BEAT && awaited.size() < MOST_AWAITED) {
-      MemberSet.Slice slice = unsearched.remove();
-      Zone zone = slice.zone();
-      seen += slice.positions().size();
-      for (int index = 0; index < slice.positions().size(); index++) {
-        Member member = zone.member(slice.positions().get(index));
-        ProfileRecord record = catalog.profiles().of(zone).of(member.id());
-        if (!asksAll
-            && !member.id().equals(holder.id())
-            && gains.keySet().stream().noneMatch(kind -> mayHave(record, kind))) {
-          continue;
-        } else if (!missing.mayInclude(member.id())) {
-          await(member, zone.number());
-        } else if (!excused.contains(member.id())) {
-          stage = Stage.OVER;
-          return;
-        }
+  /** Returns false if the holder keeps no sender. */
+  private boolean askMembers(SenderCensus ofHolder) {
+    long withinUs = 0;
+    for (SenderCensus.Count count : ofHolder.counts()) {
+      if (count.succeededWithinUs() > 0) {
+        withinUs = Math.max(withinUs, count.succeededWithinUs());
+        overlapUs = Math.max(overlapUs, count.overlapUs());
+        lost.add(count);
       }
     }
+    boolean isOld = withinUs >= CatalogTimes.FORGOTTEN_NAME_US;
+    mayOverlook = isOld && !counted.equals(SenderCount.NONE);
+    poll =
+        pollOf(Task.COUNT_AS_HOLDER, beganAtUs - withinUs)
+            .askingEach(
+                record ->
+                    (isOld && !mayOverlook)
+                        || lost.stream().anyMatch(kind -> mayHave(record, kind)));
+    return !lost.isEmpty();
   }
 
-  private static boolean mayHave(@Nullable ProfileRecord record, Kind kind) {
+  /** A member that cannot say may have lost senders, which would explain new ones elsewhere. */
+  private boolean areSucceeded() {
+    if (mayOverlook
+        || poll.uncounted().stream()
+            .anyMatch(server -> poll.told().containsKey(server) || !excused.contains(server))) {
+      Map<Integer, Integer> settled = poll.sum(counted::includes, SenderCensus.Count::settled);
+      return lost.stream()
+          .map(poll::kindOf)
+          .allMatch(
+              kind ->
+                  settled.getOrDefault(kind, 0)
+                      >= counted.byKind().getOrDefault(kind, Integer.MAX_VALUE));
+    }
+    Map<Integer, Integer> gains = poll.sum(any -> true, SenderCensus.Count::gain);
+    return lost.stream().allMatch(kind -> gains.getOrDefault(poll.kindOf(kind), 0) >= 0);
+  }
+
+  private SenderPoll pollOf(Task ofHolder, long instantUs) {
+    return new SenderPoll(
+            agents,
+            termNumber,
+            term,
+            server -> scope.with(server.equals(holder.id()) ? ofHolder : Task.COUNT, overlapUs),
+            instantUs,
+            beganAtUs)
+        .asking(holder, zoneOfHolder);
+  }
+
+  private static boolean mayHave(@Nullable ProfileRecord record, SenderCensus.Count kind) {
     return record != null
         && record
             .profiles()
@@ -203,12 +159,5 @@ final class SuccessorSearch {
                 job ->
                     job.labels().getOrDefault(Job.LABEL, kind.job()).equals(kind.job())
                         && job.names().includes(kind.metric()));
-  }
-
-  private void await(Member member, int zone) {
-    term.topicsOf(member).stream()
-        .limit(1)
-        .filter(topic -> topic.gauge().isEmpty())
-        .forEach(topic -> awaited.add(new Question(member.id(), zone, topic.expression())));
   }
 }

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page stays open when the sender at fault dies, and its agent then forgets it. */
 class PagesOutlastSendersTest {
@@ -202,7 +201,6 @@ class PagesOutlastSendersTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3080: after a missed beat, only the first 2,000 pushed members are asked")
   void aPageThatNamesNobodyOutlastsAnUnseenSilenceAmongThousandsOfSenders() {
     for (int number = 0; number < 2_000; number++) {
       SourceHost server = fleet.addServer("b" + number, "fra");
@@ -225,7 +223,7 @@ class PagesOutlastSendersTest {
     fleet.world.coordinators().forEach(CoordinatorHost::start);
     run(12);
 
-    assertThat(pages()).hasSize(1);
+    assertThat(pages()).extracting(Page::servers).containsExactly(List.of("last"));
   }
 
   @Test
@@ -330,7 +328,6 @@ class PagesOutlastSendersTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3662: a restarted agent cannot say how many senders it had")
   void aSuccessorIsFoundThoughAnotherAgentOfItsJobHasRestarted() {
     pushedByOther.add(Labels.of("queue", "a", "pod", "bystander"));
     pageFor("sum by (queue) (depth) > 100");
@@ -341,6 +338,42 @@ class PagesOutlastSendersTest {
     pushedByOther.add(Labels.of("queue", "a", "pod", "successor"));
     run(50);
 
+    assertThat(pages()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeadServerOfItsJobNeitherHidesASuccessorNorMakesOne(boolean isReplaced) {
+    SourceHost third = fleet.addServer("third", "fra");
+    Feed ofThird = newFeedOf(third);
+    feedsOfOthers.add(ofThird);
+    pushedByOther.add(Labels.of("queue", "a", "pod", "bystander"));
+    run(4);
+    pageFor("sum by (queue) (depth) > 100 tolerate 50% missing");
+    feedsOfOthers.remove(ofThird);
+    third.kill();
+    pushedByOther.add(Labels.of("queue", "a", "pod", "moved"));
+    die("a");
+    if (isReplaced) {
+      pushedByOther.add(Labels.of("queue", "a", "pod", "successor"));
+    }
+    run(60);
+
+    assertThat(pages()).hasSize(isReplaced ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"depth > 100", "max by (queue, pod) (depth) > 100"})
+  void onItsOwnServerOnlyANewPodOfItsGroupSucceedsAPod(String rule) {
+    ofWorker = Labels.of("pod", "p1");
+    pageFor(rule);
+    die("a");
+    ofWorker = Labels.of("pod", "p2");
+    run(12);
+    assertThat(pages()).hasSize(1);
+
+    pushed.put("a", 5.0);
+    run(4);
     assertThat(pages()).isEmpty();
   }
 
@@ -355,7 +388,6 @@ class PagesOutlastSendersTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3661: on the sender's own server, any newer series of the selector counts")
   void aNewSenderOfAnotherGroupOnItsOwnServerSucceedsNobody() {
     pageFor("sum by (queue) (depth) > 100");
     die("a");

@@ -14,6 +14,12 @@ class RandomSendersTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aPageLastsUntilItsPodRecoversOrIsReplaced(int seed) {
-    assertThatNoException().isThrownBy(new TrueSenders(seed)::run);
+    assertThatNoException().isThrownBy(new TrueSenders(seed, /* restartsAgents= */ false)::run);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soItDoesWhileOtherAgentsRestart(int seed) {
+    assertThatNoException().isThrownBy(new TrueSenders(seed, /* restartsAgents= */ true)::run);
   }
 }

@@ -42,13 +42,21 @@ public final class TrueSenders implements Runnable {
   private static final int BEATS_TO_END = 60;
 
   private final class Server {
-    final Feed feed;
+    final SourceHost host;
+    Feed feed;
     final Map<String, Double> pods = new TreeMap<>();
     int silentBeats;
 
     Server(SourceHost host) {
-      feed = host.source().series().addFeed(FeedConfig.of(Duration.ofSeconds(3)));
-      feed.takeFromSenders("");
+      this.host = host;
+      this.feed = newFeed(host);
+    }
+
+    /** Its pods go on, and its agent has forgotten them. */
+    void restart() {
+      host.kill();
+      host.start();
+      feed = newFeed(host);
     }
 
     void startAPod() {
@@ -79,14 +87,16 @@ public final class TrueSenders implements Runnable {
   private final ExporterFleet fleet = new ExporterFleet(3);
   private final List<Server> servers = new ArrayList<>();
   private final Random random;
+  private final boolean restartsAgents;
   private int started;
 
   /** Planted bugs are tried with this seed. */
   public TrueSenders() {
-    this(1);
+    this(1, /* restartsAgents= */ false);
   }
 
-  TrueSenders(int seed) {
+  TrueSenders(int seed, boolean restartsAgents) {
+    this.restartsAgents = restartsAgents;
     this.random = new Random(seed);
   }
 
@@ -105,6 +115,12 @@ public final class TrueSenders implements Runnable {
     }
   }
 
+  private static Feed newFeed(SourceHost host) {
+    Feed feed = host.source().series().addFeed(FeedConfig.of(Duration.ofSeconds(3)));
+    feed.takeFromSenders("");
+    return feed;
+  }
+
   private void runIncident() {
     Server troubled = anyWithAPodBut(null);
     String pod = troubled.pods.keySet().iterator().next();
@@ -119,6 +135,9 @@ public final class TrueSenders implements Runnable {
         moveAHealthyPod(troubled);
       }
       maybeRestartSomething();
+      if (restartsAgents && beat == 2) {
+        anyWithAPodBut(troubled).restart();
+      }
       runBeats(1);
       require(true, "has no page while " + pod + (dies ? " lies dead" : " is at fault"));
     }

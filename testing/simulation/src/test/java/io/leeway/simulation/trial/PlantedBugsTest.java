@@ -12,6 +12,7 @@ import io.leeway.simulation.scenario.RareCases;
 import io.leeway.simulation.scenario.ShedAlerts;
 import io.leeway.simulation.scenario.SteppedClocks;
 import io.leeway.simulation.scenario.TrueSenders;
+import io.leeway.simulation.scenario.TrueWaits;
 import io.leeway.simulation.scenario.TrueWideIncidents;
 import io.leeway.simulation.scenario.UnlistedOffender;
 import io.leeway.simulation.scenario.WritesBeyondACut;
@@ -157,8 +158,12 @@ class PlantedBugsTest {
         "TrueSenders",
         new Patch(
             "coordinator.alert.SuccessorSearch",
-            "gain + count.gain()",
-            "gain + (question.server.equals(holder.id()) ? count.gain() : Math.max(0, count.gain()))")),
+            "any -> true",
+            "one -> one.equals(holder.id()) || poll.told().get(one).counts().stream().allMatch(it -> it.gain() >= 0)")),
+
+    AN_OPEN_PAGE_RECORDS_NO_FAILURE(
+        "TrueWaits",
+        new Patch("coordinator.alert.PageRules", "failedUs < row.atUs() - forUs", "true")),
 
     A_PAGE_IS_NOT_KEPT_FIRING(
         "KeptPages",
@@ -761,6 +766,7 @@ reports[source] = said = new SourceReport(
                   new TrueWideIncidents()),
               entry(Bug.A_FORGOTTEN_SENDER_COUNTS_FOR_NOTHING, new TrueSenders()),
               entry(Bug.ANY_NEW_SENDER_IN_THE_FLEET_IS_A_SUCCESSOR, new TrueSenders()),
+              entry(Bug.AN_OPEN_PAGE_RECORDS_NO_FAILURE, new TrueWaits()),
               entry(Bug.A_PAUSE_WITHOUT_SAMPLES_HAS_NO_LIMIT, new RareCases.RareSamples()),
               entry(Bug.A_LAST_REPORT_IS_OUTDATED, new RareCases.OffenderThatWasWell()),
               entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
