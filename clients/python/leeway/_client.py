@@ -83,6 +83,11 @@ class Client:
         body, _ = self._request("GET", "/v1/queries")
         return [Query.from_json(query) for query in body["queries"]]
 
+    def list_pending(self) -> list[tuple[str, str]]:
+        """The kind and name of each saved write that a cut-off region may still answer without."""
+        body, _ = self._request("GET", "/v1/pending", attempt_s=_QUESTION_ATTEMPT_S)
+        return [(write["kind"], write["name"]) for write in body["writes"]]
+
     def delete_query(self, id: str) -> None:
         """Deletes a query if it exists."""
         self._request("DELETE", _path_of(id))
@@ -221,6 +226,7 @@ class Client:
             headers = {"Idempotency-Key": str(uuid.uuid4())}
         deadline_s = local_s() + self._timeout_s
         failures: dict[str, str] = {}
+        pending: Unavailable | None = None
         while local_s() < deadline_s:
             for address in self._coordinators.in_order():
                 path_s = 2 * (self._coordinators.round_trip_s(address) or 0)
@@ -231,6 +237,9 @@ class Client:
                     return self._attempt(address, method, path, body, limit_s, headers)
                 except FAILURES as failure:
                     failures[address] = str(failure)
+                    if isinstance(failure, Unavailable) and failure.pending:
+                        pending = failure
+                        continue
                     if isinstance(failure, Unavailable) and failure.retry_after_s is not None:
                         # The whole cluster is busy, so another coordinator would do no better.
                         if local_s() + failure.retry_after_s >= deadline_s:
@@ -240,6 +249,8 @@ class Client:
                     self._coordinators.failed(address)
             attempt_s += _ATTEMPT_S
             time.sleep(_PAUSE_BETWEEN_ROUNDS_S)
+        if pending is not None:
+            raise pending
         details = "".join(f"\n  {address}: {why}" for address, why in failures.items())
         raise Unavailable("no coordinator could serve the request" + details)
 

@@ -186,6 +186,7 @@ def _refusal(response: HTTPResponse) -> LeewayError:
         unavailable = Unavailable(*details)
         wait = response.getheader("Retry-After", "")
         unavailable.retry_after_s = int(wait) if wait.isdecimal() else None
+        unavailable.pending = error.get("pending") is True
         return unavailable
     kinds = {401: Denied, 403: Denied, 404: NotFound, 409: Conflict}
     return kinds.get(response.status, BadRequest)(*details)

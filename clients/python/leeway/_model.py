@@ -24,6 +24,7 @@ class Query:
 
     `warnings` tells of the labels and values that it names and no source has at present.
     `changed_by` names the token that changed it last, if that is known.
+    `pending` is true while a region that is cut off may still answer by an earlier revision.
     """
 
     id: str
@@ -33,12 +34,13 @@ class Query:
     labels: dict[str, str] = field(default_factory=dict, hash=False)
     annotations: dict[str, str] = field(default_factory=dict, hash=False)
     changed_by: str | None = None
+    pending: bool = False
 
     @staticmethod
     def from_json(body: Json) -> Query:
         return Query(body["id"], body["query"], body["revision"], tuple(body.get("warnings", ())),
                      body.get("labels", {}), body.get("annotations", {}),
-                     body.get("changed_by"))
+                     body.get("changed_by"), body.get("pending", False))
 
 
 @dataclass(frozen=True)
@@ -364,6 +366,8 @@ class Unavailable(LeewayError):
     """No coordinator served the request in time. A write may still have taken effect.
 
     If the cluster had no time for it, `retry_after_s` says how long to wait before trying again.
+    If `pending` is true, the write is saved, but a region that is cut off may answer without it.
     """
 
     retry_after_s: int | None = None
+    pending: bool = False

@@ -95,6 +95,16 @@ class RequestsTest(WithTwoCoordinators):
         self.assertEqual(self.first.keys, [self.first.keys[0]] * 2)
         self.assertEqual(self.second.keys, [])
 
+    def test_a_write_that_stays_pending_says_so_though_another_coordinator_is_cut_off(self) -> None:
+        self.first.reply = 503, {"error": {"code": "uncertain", "message": "saved", "pending": True}}
+        self.second.reply = 503, {"error": {"code": "uncertain", "message": "no quorum"}}
+
+        with self.assertRaises(Unavailable) as caught:
+            Client([self.first.address, self.second.address], timeout_s=2).delete_query("q")
+
+        self.assertTrue(caught.exception.pending)
+        self.assertEqual(str(caught.exception), "saved")
+
     def test_a_refusal_is_final_and_says_where(self) -> None:
         self.first.reply = 400, {"error": {"code": "syntax", "message": "expected )", "column": 6}}
 

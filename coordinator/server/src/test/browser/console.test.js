@@ -562,6 +562,19 @@ test("a save that gets no reply is said to be uncertain", async () => {
   await see("#editor-problem", "may still take effect");
 });
 
+test("a query whose change is pending says so", async (t) => {
+  await putForNow(t, "held", "sum(load) within 1");
+  await page.route("**/v1/queries?stale=true", async (route) => {
+    const response = await route.fetch();
+    const { queries } = await response.json();
+    const json = { queries: queries.map((query) => ({ ...query, pending: true })) };
+    await route.fulfill({ response, json });
+  });
+  await visit("queries/held");
+
+  await see("#detail-head", "Pending: a region that is cut off");
+});
+
 test("a new query does not keep the labels of the alert whose id it takes", async (t) => {
   await putForNow(t, "taken", "max(load) > 900", { labels: { team: "edge" } });
   await visit("queries/taken");

@@ -3,18 +3,21 @@ package io.leeway.cli.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.Metric;
+import io.leeway.client.PendingWrite;
 import io.leeway.client.Plan;
 import io.leeway.client.Query;
 import io.leeway.model.query.Metadata;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -112,6 +115,9 @@ public final class ApplyCommand implements Callable<Integer> {
   /** The file's queries as the cluster last gave them, with their warnings, by id. */
   private final Map<String, Query> applied = new TreeMap<>();
 
+  /** What the files have, whether or not it has to be written. */
+  private final Set<PendingWrite> listed = new HashSet<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     boolean isWhole = true;
@@ -124,10 +130,35 @@ public final class ApplyCommand implements Callable<Integer> {
     } else {
       applyManifest(read(files.get(0)));
     }
+    if (!dryRun) {
+      failIfAnyIsPending(options.client());
+    }
     if (!dryRun && !watch) {
       LimitWarnings.tell(applied.keySet(), options.client(), options::remark);
     }
     return watch && !dryRun ? watchApplied() : (isWhole ? Exit.OK : Exit.FAILED).code();
+  }
+
+  /** A pending write looks done to a later run, which must not report success either. */
+  private void failIfAnyIsPending(LeewayClient client) {
+    List<PendingWrite> pending = new ArrayList<>(client.listPending());
+    Set<PendingWrite> existing = new HashSet<>();
+    if (!pending.isEmpty()) {
+      client.listQueries().forEach(query -> existing.add(new PendingWrite("query", query.id())));
+      client.listMetrics().forEach(one -> existing.add(new PendingWrite("metric", one.name())));
+    }
+    pending.removeIf(
+        write -> !listed.contains(write) && (existing.contains(write) || !prunes(write)));
+    if (!pending.isEmpty()) {
+      throw new CommandFailure(
+          Exit.UNAVAILABLE,
+          "every change is saved, but a region that is cut off may still answer without these, which are pending: %s. Apply the file again to learn when they count everywhere"
+              .formatted(pending.stream().map(PendingWrite::toString).collect(joining(", "))));
+    }
+  }
+
+  private boolean prunes(PendingWrite write) {
+    return write.kind().equals("query") ? prune : write.kind().equals("metric") && pruneMetrics;
   }
 
   private void applyManifest(Manifest manifest) throws IOException {
@@ -245,6 +276,7 @@ public final class ApplyCommand implements Callable<Integer> {
     Map<String, Metric> metrics = new HashMap<>();
     client.listMetrics().forEach(metric -> metrics.put(metric.name(), metric));
     for (Metric wanted : manifest.metrics()) {
+      listed.add(new PendingWrite("metric", wanted.name()));
       Metric old = metrics.put(wanted.name(), wanted);
       if (!wanted.equals(old)) {
         steps.put(
@@ -265,6 +297,7 @@ public final class ApplyCommand implements Callable<Integer> {
     all.forEach(query -> registered.put(query.id(), query));
     queries.forEach(
         (id, entry) -> {
+          listed.add(new PendingWrite("query", id));
           Query old = registered.get(id);
           String text = entry.query().toString();
           Metadata metadata = entry.metadata();

@@ -33,6 +33,15 @@ public final class DrainCommand implements Callable<Integer> {
       description = "Remove a coordinator, or a relay named as ZONE/ID, that is gone for good.")
   boolean forget;
 
+  // This ends the wait of pending writes; there is no figure for that gain. It is off by default
+  // because a coordinator that is only cut off would answer without writes that are acknowledged.
+  // Turn it on once the process has surely stopped. See journal/pending-writes.md.
+  @Option(
+      names = "--force",
+      description =
+          "With --forget, promise that the coordinator has stopped, so that no write stays pending for it.")
+  boolean force;
+
   @Option(
       names = "--wait",
       paramLabel = "DURATION",
@@ -46,6 +55,8 @@ public final class DrainCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     if (undo && forget) {
       throw new CommandFailure(Exit.BAD_INPUT, "give --undo or --forget, and not both");
+    } else if (force && (!forget || id.contains("/"))) {
+      throw new CommandFailure(Exit.BAD_INPUT, "--force is only for --forget of a coordinator");
     }
     LeewayClient client = options.client();
     if (undo) {
@@ -64,7 +75,9 @@ public final class DrainCommand implements Callable<Integer> {
 
   private void forget(LeewayClient client) {
     int slash = id.lastIndexOf('/');
-    if (slash < 0) {
+    if (force) {
+      client.forgetStoppedCoordinator(id);
+    } else if (slash < 0) {
       client.forgetCoordinator(id);
     } else {
       client.forgetRelay(id.substring(0, slash), id.substring(slash + 1));

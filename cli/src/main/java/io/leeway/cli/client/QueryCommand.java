@@ -91,6 +91,13 @@ public final class QueryCommand {
         ids == null ? client.listQueries() : ids.stream().map(client::getQuery).toList();
     options.print(Map.of("queries", queries), () -> tableOf(queries).toString());
     queries.forEach(options::warnOf);
+    queries.stream()
+        .filter(Query::pending)
+        .forEach(
+            query ->
+                options.remark(
+                    "%s is pending: a region that is cut off may still answer by its earlier text"
+                        .formatted(query.id())));
   }
 
   /** A cluster without security has no tokens to name. */

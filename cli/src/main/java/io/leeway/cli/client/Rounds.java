@@ -135,6 +135,8 @@ final class Rounds {
       } catch (LeewayException e) {
         if (Plan.isOutdatedBy(e)) {
           return false;
+        } else if (e.isPending()) {
+          made.add(step.getKey());
         } else if (!round.takeFailure().test(step.getKey(), e)) {
           throw stopAt(step.getKey(), total, e);
         }

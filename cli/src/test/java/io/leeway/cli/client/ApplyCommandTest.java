@@ -180,6 +180,37 @@ class ApplyCommandTest {
   }
 
   @Test
+  void aPendingChangeHoldsUpNoOtherAndFailsEveryRunUntilItCounts(@TempDir Path dir)
+      throws IOException {
+    String file = manifest(dir, "[queries]\na = 'sum(x) within 1'\nb = 'max(x) within 1'");
+    String a = "{\"id\":\"a\",\"query\":\"sum(x) within 1\"}";
+    String b = "{\"id\":\"b\",\"query\":\"max(x) within 1\"}";
+    coordinator.reply(
+        "PUT /v1/queries/a",
+        503,
+        "{\"error\":{\"code\":\"uncertain\",\"message\":\"saved\",\"pending\":true}}");
+    coordinator.reply("PUT /v1/queries/b", 200, b);
+    coordinator.reply(
+        "GET /v1/pending",
+        200,
+        """
+        {"writes":[{"kind":"query","name":"a"},{"kind":"query","name":"gone"}]}""");
+
+    Run first = coordinator.leeway("apply", file);
+    coordinator.reply("GET /v1/queries", 200, "{\"queries\":[" + a + "," + b + "]}");
+    Run again = coordinator.leeway("apply", file);
+    Run pruning = coordinator.leeway("apply", file, "--prune");
+    coordinator.reply("GET /v1/pending", 200, "{\"writes\":[]}");
+
+    assertThat(first.out()).contains("Made 2 changes.");
+    assertThat(again.out()).contains("Nothing to change.");
+    assertThat(List.of(first, again, pruning)).allMatch(run -> run.exit() == 5);
+    assertThat(again.err()).contains("pending: query a.");
+    assertThat(pruning.err()).contains("pending: query a, query gone.");
+    assertThat(coordinator.leeway("apply", file).exit()).isZero();
+  }
+
+  @Test
   void theRankingOfAFiringAlertIsNotPruned(@TempDir Path dir) throws IOException {
     String file = manifest(dir, "[queries]\nhot = 'max(x) > 1 within 1'\n");
     coordinator.reply(

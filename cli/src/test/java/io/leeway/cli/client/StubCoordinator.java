@@ -41,6 +41,7 @@ final class StubCoordinator implements AutoCloseable {
     server.createContext("/", this::handle);
     server.start();
     reply("GET /v1/pages", 200, "{\"open\":{}}");
+    reply("GET /v1/pending", 200, "{\"writes\":[]}");
     reply("PUT /v1/plan", 200, "{\"sequence\":1}");
   }
 

@@ -45,6 +45,8 @@ public final class LeewayClient implements AutoCloseable {
 
   record Queries(List<Query> queries) {}
 
+  record Pending(List<PendingWrite> writes) {}
+
   record Metrics(List<Metric> metrics) {}
 
   record Deletion(long revision) {}
@@ -101,6 +103,11 @@ public final class LeewayClient implements AutoCloseable {
 
   public List<Query> listQueries() {
     return requests.get("/v1/queries", Queries.class).body().queries();
+  }
+
+  /** Returns the writes that are saved, and that a region which is cut off may answer without. */
+  public List<PendingWrite> listPending() {
+    return requests.getPatiently("/v1/pending", Pending.class).writes();
   }
 
   /** Returns how many pages are open, by the id of each alert that has any. */
@@ -309,6 +316,11 @@ public final class LeewayClient implements AutoCloseable {
   /** Removes from the catalog a coordinator that is gone for good. */
   public void forgetCoordinator(String coordinator) {
     requests.delete(path("coordinators", coordinator), Object.class);
+  }
+
+  /** Forgets a coordinator whose process has surely stopped, so that no write waits for it. */
+  public void forgetStoppedCoordinator(String coordinator) {
+    requests.delete(path("coordinators", coordinator) + "?force=true", Object.class);
   }
 
   /** Stops missing a relay that is gone for good, and will not be replaced. */

@@ -29,15 +29,22 @@ public final class LeewayException extends RuntimeException {
   private final String code;
   private final int column;
   private final @Nullable Duration retryAfter;
+  private final boolean isPending;
 
   LeewayException(Kind kind, String code, String message, int column) {
-    this(kind, code, message, column, null);
+    this(kind, code, message, column, null, false);
   }
 
   private LeewayException(
-      Kind kind, String code, String message, int column, @Nullable Duration retryAfter) {
+      Kind kind,
+      String code,
+      String message,
+      int column,
+      @Nullable Duration retryAfter,
+      boolean isPending) {
     super(message);
     this.retryAfter = retryAfter;
+    this.isPending = isPending;
     this.kind = kind;
     this.code = code;
     this.column = column;
@@ -48,7 +55,19 @@ public final class LeewayException extends RuntimeException {
   }
 
   LeewayException withRetryAfter(Duration wait) {
-    return new LeewayException(kind, code, String.valueOf(getMessage()), column, wait);
+    return new LeewayException(kind, code, String.valueOf(getMessage()), column, wait, isPending);
+  }
+
+  LeewayException asPending() {
+    return new LeewayException(kind, code, String.valueOf(getMessage()), column, retryAfter, true);
+  }
+
+  /**
+   * Returns whether the write is saved, though a region that is cut off may still answer without
+   * it. It need not be sent again, unless to learn when it counts everywhere.
+   */
+  public boolean isPending() {
+    return isPending;
   }
 
   /**

@@ -9,7 +9,8 @@ import java.util.Map;
 /**
  * Makes writes that are decided by what is read after the plan began. A write is refused as
  * {@linkplain #isOutdatedBy outdated} if its thing has been written since, or if another plan has
- * begun. So it undoes nothing that its client has not seen, however long it is held up.
+ * begun. So it undoes nothing that its client has not seen, however long it is held up. A write
+ * that is {@linkplain LeewayException#isPending pending} fails at once.
  */
 public final class Plan {
   private final Requests requests;

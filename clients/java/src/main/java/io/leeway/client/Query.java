@@ -15,6 +15,7 @@ import java.util.Map;
  * @param labels those of its alerts in Alertmanager
  * @param annotations likewise
  * @param warnings of the labels and values that it names and no source has at present
+ * @param pending whether a region that is cut off may still answer by an earlier revision
  */
 public record Query(
     String id,
@@ -27,4 +28,17 @@ public record Query(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, String> annotations,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> warnings) {}
+        List<String> warnings,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pending) {
+  /** Creates one that is not pending. */
+  public Query(
+      String id,
+      String query,
+      long revision,
+      String changedBy,
+      Map<String, String> labels,
+      Map<String, String> annotations,
+      List<String> warnings) {
+    this(id, query, revision, changedBy, labels, annotations, warnings, false);
+  }
+}

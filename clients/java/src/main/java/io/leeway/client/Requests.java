@@ -53,7 +53,7 @@ final class Requests {
   record Reply<T>(T body, URI coordinator, ServerTime time) {}
 
   record Refusal(@Nullable Detail error) {
-    record Detail(String code, String message, int column) {}
+    record Detail(String code, String message, int column, boolean pending) {}
   }
 
   private final Transport transport;
@@ -229,6 +229,7 @@ final class Requests {
       HttpRequest.Builder request, String path, Class<T> type, long attemptUs, long deadlineUs)
       throws InterruptedException {
     Map<URI, String> failures = new LinkedHashMap<>();
+    LeewayException pending = null;
     try (HedgedRequest attempts = new HedgedRequest(transport.http(), clock)) {
       for (int round = 1; clock.nowUs() < deadlineUs; round++) {
         for (URI coordinator : coordinators.inOrder()) {
@@ -247,7 +248,17 @@ final class Requests {
                   .headers()
                   .firstValueAsLong(SEQUENCE_HEADER)
                   .ifPresent(told -> sequence = told);
-              if (!isStale(response)) {
+              LeewayException unserved =
+                  response.statusCode() == 503 ? refusal(503, response.body()) : null;
+              if (unserved != null && unserved.isPending()) {
+                // A plan has other writes to make, which a long cut must not hold up.
+                if (request.build().headers().firstValue(PLANNED_HEADER).isPresent()) {
+                  throw unserved;
+                }
+                pending = unserved;
+                continue;
+              }
+              if (unserved == null || !unserved.code().equals(STALE_WRITE)) {
                 Reply<T> reply = conclude(ended, response, type);
                 attempts.onServed();
                 return reply;
@@ -267,10 +278,15 @@ final class Requests {
           }
           // The last attempt is cut short, and that must not hide what an earlier one was told.
           failures.putIfAbsent(coordinator, "no reply in time");
-          coordinators.failed(coordinator);
+          if (pending == null) {
+            coordinators.failed(coordinator);
+          }
         }
         MICROSECONDS.sleep(PAUSE_BETWEEN_ROUNDS_US);
       }
+    }
+    if (pending != null) {
+      throw pending;
     }
     StringBuilder message = new StringBuilder("no coordinator could serve the request");
     failures.forEach((coordinator, why) -> message.append("\n  " + coordinator + ": " + why));
@@ -288,11 +304,6 @@ final class Requests {
   private static boolean followsLatest(HttpRequest request) {
     return request.headers().firstValue(KEY_HEADER).isPresent()
         && request.headers().firstValue(AFTER_SEQUENCE_HEADER).isEmpty();
-  }
-
-  private static boolean isStale(HttpResponse<byte[]> response) {
-    return response.statusCode() == 503
-        && refusal(response.statusCode(), response.body()).code().equals(STALE_WRITE);
   }
 
   private static <T> Reply<T> conclude(Attempt ended, HttpResponse<byte[]> response, Class<T> type)
@@ -343,6 +354,8 @@ final class Requests {
           case 409 -> "uncertain".equals(error.code()) ? Kind.UNAVAILABLE : Kind.CONFLICT;
           default -> httpStatus / 100 == 4 ? Kind.BAD_REQUEST : Kind.UNAVAILABLE;
         };
-    return new LeewayException(kind, error.code(), error.message(), error.column());
+    LeewayException refusal =
+        new LeewayException(kind, error.code(), error.message(), error.column());
+    return error.pending() ? refusal.asPending() : refusal;
   }
 }

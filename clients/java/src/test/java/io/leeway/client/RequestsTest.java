@@ -4,6 +4,7 @@ import static io.leeway.client.FakeCoordinator.answer;
 import static io.leeway.client.FakeCoordinator.nowUs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.client.LeewayException.Kind;
 import java.time.Duration;
@@ -42,6 +43,22 @@ class RequestsTest {
 
     assertThat(second.requests.get(0).idempotencyKey()).isNotBlank();
     assertThat(first.requests.get(0)).isEqualTo(second.requests.get(0));
+  }
+
+  @Test
+  void aWriteThatStaysPendingSaysSoThoughAnotherCoordinatorIsCutOff() {
+    first.replyWith(
+        503, "{\"error\":{\"code\":\"uncertain\",\"message\":\"saved\",\"pending\":true}}");
+    second.replyWith(503, NO_QUORUM);
+    LeewayClient brief =
+        LeewayClient.builder(List.of(first.address(), second.address()))
+            .timeout(Duration.ofSeconds(3))
+            .build();
+
+    assertThatThrownBy(() -> brief.deleteQuery("q"))
+        .isInstanceOfSatisfying(
+            LeewayException.class, failure -> assertThat(failure.isPending()).isTrue())
+        .hasMessage("saved");
   }
 
   @Test

@@ -216,30 +216,45 @@ public final class CoordinatorApi {
 
   /** Passes on an outcome once no coordinator can answer without the write. */
   private void acknowledge(Command command, Outcome outcome, Consumer<Outcome> done) {
-    if (outcome.kind() != Outcome.Kind.DONE || !catalog().pending().hasWitnesses()) {
+    // A second removal finds nothing, which would tell its client that the first is done.
+    boolean isFinal =
+        outcome.kind() == Outcome.Kind.DONE
+            || (outcome.kind() == Outcome.Kind.NOT_FOUND && command instanceof Command.Retire);
+    if (!isFinal || !catalog().pending().hasWitnesses()) {
       done.accept(settledChanges.dated(outcome));
       return;
     }
-    acknowledgements.await(
+    whenAcknowledged(
         catalog().thingsOf(command),
-        wallClock.read().monotonicUs(),
         isOver -> {
           Outcome dated = settledChanges.datedAfterNow(outcome, catalog().settings().timetable());
           done.accept(isOver ? dated : dated.pending(whyPending()));
         });
   }
 
-  private String whyPending() {
-    return ("the write is saved, but it is pending: %s may be cut off with the relays of a zone"
-            + " that it concerns, and still answer without it. It will count there once the cut"
-            + " heals. If that coordinator has stopped for good, run leeway drain ID --forget"
-            + " --force")
-        .formatted(String.join(" or ", acknowledgements.laggards()));
+  /** Calls back with whether the writes of some things so far have ceased to be pending in time. */
+  public void whenAcknowledged(List<String> things, Consumer<Boolean> done) {
+    acknowledgements.await(things, wallClock.read().monotonicUs(), done);
   }
 
-  /** Returns whether any write of a thing is pending. {@link Edit} names the things. */
-  public boolean isPending(String thing) {
-    return acknowledgements.isPending(thing);
+  /** Returns what the client of a pending write is told. */
+  public String whyPending() {
+    return ("the write is saved but pending: %s may be cut off with the relays of a zone that it"
+            + " concerns, and answer without it until the cut heals. If that coordinator has"
+            + " stopped for good, run leeway drain ID --forget --force")
+        .formatted(String.join(" or ", laggards()));
+  }
+
+  /** Returns the coordinators that may lack some pending write. */
+  public List<String> laggards() {
+    return acknowledgements.laggards();
+  }
+
+  /** Returns the things that have a pending write of a client, as {@link Edit} names them. */
+  public List<String> pendingThings() {
+    return catalog().pending().hasWitnesses()
+        ? catalog().pending().things(acknowledgements.floor())
+        : List.of();
   }
 
   /** Returns false while it cannot reach a quorum of the catalog, though it may still answer. */

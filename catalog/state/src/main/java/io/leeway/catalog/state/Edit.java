@@ -21,7 +21,7 @@ public record Edit(String thing, @Nullable String before, @Nullable String after
   /** The thing that a restore writes. Every other thing is a part of it. */
   static final String EVERYTHING = "everything";
 
-  static final String INVENTORY = "inventory";
+  public static final String INVENTORY = "inventory";
 
   static final String PLAN = "plan";
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The writes that are committed and may not be acknowledged yet, because a coordinator that is cut
@@ -76,18 +77,26 @@ public final class PendingWrites {
 
   /** Returns whether a write of a thing, made by a revision, is pending. */
   public boolean isPending(String thing, long byRevision, long floor) {
-    for (Hold hold : byThing.getOrDefault(thing, List.of())) {
-      if (hold.writtenAt() <= byRevision && !isMet(hold, floor)) {
-        return true;
-      }
-    }
-    return false;
+    return latestPending(thing, byRevision, floor) > 0;
   }
 
-  /** Returns the things that have a pending write, in order. */
+  /** Returns the revision that the last such write waits for, or zero if none is pending. */
+  public long latestPending(String thing, long byRevision, long floor) {
+    long latest = 0;
+    for (Hold hold : byThing.getOrDefault(thing, List.of())) {
+      if (hold.writtenAt() <= byRevision && !isMet(hold, floor)) {
+        latest = Math.max(latest, hold.revision());
+      }
+    }
+    return latest;
+  }
+
+  /** Returns the things that have a pending write of a client, in order. */
   public List<String> things(long floor) {
-    return byThing.keySet().stream()
-        .filter(thing -> isPending(thing, Long.MAX_VALUE, floor))
+    return Stream.concat(unsettled.stream(), after(floor).stream())
+        .filter(hold -> hold.scope() != Hold.Scope.EACH_OF_OWNED && !isMet(hold, floor))
+        .flatMap(hold -> hold.things().stream())
+        .distinct()
         .sorted()
         .toList();
   }

@@ -89,14 +89,28 @@ public final class Acknowledgements {
    * after a time.
    */
   public void await(List<String> things, long nowUs, Consumer<Boolean> done) {
-    long untilUs = nowUs + CatalogTimes.giveUpUs(health.catalogRoundTripUs());
-    Wait wait = new Wait(things, replica.catalog().revision(), untilUs, done);
-    if (isOver(wait)) {
+    long revision = replica.catalog().revision();
+    long awaited =
+        things.stream()
+            .mapToLong(thing -> pending().latestPending(thing, revision, floor()))
+            .reduce(0, Math::max);
+    if (awaited == 0) {
       done.accept(true);
-    } else {
-      waits.add(wait);
-      nextWaitEndsAtUs = Math.min(nextWaitEndsAtUs, untilUs);
+      return;
     }
+    // A retry is told sooner, or a client that tries each coordinator briefly would never hear why.
+    long sinceUs =
+        seen.stream()
+            .filter(one -> one.revision() >= awaited)
+            .mapToLong(Seen::atUs)
+            .findFirst()
+            .orElse(nowUs);
+    long untilUs =
+        Math.max(
+            sinceUs + CatalogTimes.giveUpUs(health.catalogRoundTripUs()),
+            nowUs + CatalogTimes.RETRY_US);
+    waits.add(new Wait(things, revision, untilUs, done));
+    nextWaitEndsAtUs = Math.min(nextWaitEndsAtUs, untilUs);
   }
 
   public void onPosition(String peer, LogPosition position) {

@@ -330,6 +330,30 @@ paths:
                   open: {type: object, additionalProperties: {type: integer}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/pending:
+    get:
+      operationId: listPending
+      summary: List the writes that are saved, and that a region which is cut off may still answer without.
+      responses:
+        "200":
+          description: The writes, and the coordinators that may lack them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [writes, coordinators]
+                properties:
+                  writes:
+                    type: array
+                    items:
+                      type: object
+                      required: [kind, name]
+                      properties:
+                        kind: {type: string, enum: [query, metric, source, window, inventory, settings, coordinator]}
+                        name: {type: string, description: Empty for the inventory and the settings.}
+                  coordinators: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/groups:
     get:
       operationId: searchGroups
@@ -762,7 +786,13 @@ paths:
     delete:
       operationId: forgetCoordinator
       summary: Forget a coordinator that is gone for good.
-      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
+      parameters:
+        - name: force
+          in: query
+          description: Promises that its process has stopped, so that no write stays pending for it.
+          schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/AfterSequence"
       responses:
         "200":
           description: It is forgotten.
@@ -1091,6 +1121,7 @@ components:
                      sequence_required]
             message: {type: string, description: What to do about it.}
             column: {type: integer, description: "Where a bad query goes wrong, counting from 1."}
+            pending: {type: boolean, description: "With uncertain: the write is saved, but a region that is cut off may still answer without it."}
 
     Query:
       type: object
@@ -1100,6 +1131,7 @@ components:
         query: {type: string}
         revision: {type: integer, format: int64, description: Rises with each change.}
         changed_by: {type: string, description: The token that changed it last. Absent without security.}
+        pending: {type: boolean, description: Present while a region that is cut off may still answer by an earlier revision.}
         labels: {$ref: "#/components/schemas/AlertLabels"}
         annotations: {$ref: "#/components/schemas/AlertAnnotations"}
         warnings: {$ref: "#/components/schemas/Warnings"}

@@ -13,9 +13,11 @@ import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Edit;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Settings;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Metadata;
@@ -32,6 +34,7 @@ import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -48,8 +51,9 @@ public final class CatalogEndpoints {
       @JsonInclude(Include.NON_EMPTY) String changedBy,
       @JsonInclude(Include.NON_EMPTY) Map<String, String> labels,
       @JsonInclude(Include.NON_EMPTY) Map<String, String> annotations,
-      @JsonInclude(Include.NON_EMPTY) List<String> warnings) {
-    static QueryJson of(StandingQuery standing, List<String> warnings) {
+      @JsonInclude(Include.NON_EMPTY) List<String> warnings,
+      @JsonInclude(Include.NON_DEFAULT) boolean pending) {
+    static QueryJson of(StandingQuery standing, List<String> warnings, Set<String> pending) {
       return new QueryJson(
           standing.id(),
           standing.query().toString(),
@@ -57,7 +61,30 @@ public final class CatalogEndpoints {
           standing.changedBy(),
           standing.metadata().labels(),
           standing.metadata().annotations(),
-          warnings);
+          warnings,
+          pending.contains(Edit.ofQuery(standing.id())));
+    }
+  }
+
+  record PendingJson(List<Write> writes, List<String> coordinators) {
+    record Write(String kind, String name) {
+      static Write of(String thing) {
+        String[] words = thing.split(" ", 2);
+        return new Write(words[0], words.length > 1 ? words[1] : "");
+      }
+    }
+
+    static PendingJson of(CoordinatorApi api, Set<String> among) {
+      List<Write> writes =
+          api.pendingThings().stream().filter(among::contains).map(Write::of).toList();
+      return new PendingJson(writes, writes.isEmpty() ? List.of() : api.laggards());
+    }
+  }
+
+  /** The queries, and the things that had a pending write at the same moment. */
+  private record Listing(List<StandingQuery> queries, Set<String> pending) {
+    static Listing of(CoordinatorApi api) {
+      return new Listing(List.copyOf(api.catalog().queries().values()), pendingOf(api));
     }
   }
 
@@ -132,6 +159,7 @@ public final class CatalogEndpoints {
     routes.add(DELETE, "/v1/queries/:id", this::deleteQuery);
     routes.add(POST, "/v1/queries/:id/check", request -> checkQuery(request, routes));
     routes.add(GET, "/v1/pages", this::countPages);
+    routes.add(GET, "/v1/pending", this::listPending);
     routes.add(PUT, "/v1/plan", this::beginPlan);
     routes.add(GET, "/v1/metrics", this::listMetrics);
     routes.add(PUT, "/v1/metrics/:id", this::putMetric);
@@ -142,9 +170,7 @@ public final class CatalogEndpoints {
 
   private Future<Reply> listQueries(ApiRequest request, Routes routes) {
     return confirmUnlessStale(request)
-        .compose(
-            ready ->
-                gateway.askCostly(request, api -> List.copyOf(api.catalog().queries().values())))
+        .compose(ready -> gateway.askCostly(request, Listing::of))
         .compose(
             queries ->
                 warnings
@@ -152,10 +178,12 @@ public final class CatalogEndpoints {
                     .compose(check -> routes.offLoop(request, () -> listing(queries, check))));
   }
 
-  private static Reply listing(List<StandingQuery> queries, LabelWarnings.Check check) {
+  private static Reply listing(Listing all, LabelWarnings.Check check) {
     List<QueryJson> listed =
-        queries.stream()
-            .map(standing -> QueryJson.of(standing, check.of(standing.query().expression())))
+        all.queries().stream()
+            .map(
+                standing ->
+                    QueryJson.of(standing, check.of(standing.query().expression()), all.pending()))
             .toList();
     return Reply.json(Map.of("queries", listed));
   }
@@ -167,7 +195,31 @@ public final class CatalogEndpoints {
             standing ->
                 warnings
                     .of(request, standing.query())
-                    .map(found -> Reply.json(QueryJson.of(standing, found))));
+                    .compose(
+                        found ->
+                            gateway
+                                .ask(CatalogEndpoints::pendingOf)
+                                .map(
+                                    pending ->
+                                        Reply.json(QueryJson.of(standing, found, pending)))));
+  }
+
+  private static Set<String> pendingOf(CoordinatorApi api) {
+    return Set.copyOf(api.pendingThings());
+  }
+
+  /** Any write is pending for a moment, so it first waits as long as a write's reply would. */
+  private Future<Reply> listPending(ApiRequest request) {
+    return gateway
+        .read(Catalog::revision)
+        .compose(current -> gateway.askCostly(request, CatalogEndpoints::pendingOf))
+        .compose(
+            things ->
+                gateway
+                    .requireAcknowledged(things)
+                    .transform(
+                        any -> gateway.askCostly(request, api -> PendingJson.of(api, things))))
+        .map(Reply::json);
   }
 
   private Future<Reply> putQuery(ApiRequest request, Routes routes) {
@@ -242,7 +294,7 @@ public final class CatalogEndpoints {
               StandingQuery standing = stored.revision() == revision ? stored : asPut;
               return warnings
                   .of(request, stored.query())
-                  .map(found -> Reply.json(QueryJson.of(standing, found)));
+                  .map(found -> Reply.json(QueryJson.of(standing, found, Set.of())));
             });
   }
 

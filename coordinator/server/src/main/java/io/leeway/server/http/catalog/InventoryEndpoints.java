@@ -5,6 +5,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
 import io.leeway.catalog.state.Command.BeginWrite;
+import io.leeway.catalog.state.Edit;
 import io.leeway.coordinator.ClusterOverview;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiException;
@@ -127,6 +128,8 @@ public final class InventoryEndpoints {
                 routes
                     .offLoop(request, change::commands)
                     .compose(commands -> gateway.writeAll(request, begun, commands))
+                    // A load that finds nothing left to do may repeat one that is pending.
+                    .compose(done -> gateway.requireAcknowledged(List.of(Edit.INVENTORY)))
                     .map(reply));
   }
 

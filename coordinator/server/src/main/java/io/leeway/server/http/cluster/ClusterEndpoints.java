@@ -206,7 +206,11 @@ public final class ClusterEndpoints {
 
   private Future<Reply> forget(ApiRequest request) {
     String id = request.id("coordinator id");
-    return gateway.write(request, new Command.Forget(id)).map(Reply.json(Map.of("id", id)));
+    // force is off by default, since a coordinator that is only cut off would then answer without
+    // writes that are acknowledged. It ends the wait of pending writes, so turn it on once the
+    // process has surely stopped. See journal/pending-writes.md.
+    boolean force = request.allowing("force").flag("force");
+    return gateway.write(request, new Command.Forget(id, force)).map(Reply.json(Map.of("id", id)));
   }
 
   /** The names are parameters, since a relay's id is any text and is often an address. */

@@ -21,10 +21,12 @@ import io.leeway.server.http.request.PacedQueue.Timed;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -418,20 +420,45 @@ public final class CoordinatorGateway {
 
   /**
    * Makes the commands of a write that has begun. Only commands of one kind go together, so that a
-   * kind that fails is followed by no other.
+   * kind that fails is followed by no other. A command that is pending holds up only the reply.
    */
   public Future<?> writeAll(ApiRequest request, long begun, List<Command> commands) {
+    return writeParts(request, begun, commands, new TreeSet<>());
+  }
+
+  /** Fails if a write of one of some things stays pending. */
+  public Future<?> requireAcknowledged(Collection<String> things) {
+    return this.<Optional<String>>visit(
+            (api, reply) ->
+                api.whenAcknowledged(
+                    List.copyOf(things),
+                    isOver ->
+                        reply.accept(isOver ? Optional.empty() : Optional.of(api.whyPending()))))
+        .compose(
+            why ->
+                why.isEmpty()
+                    ? Future.succeededFuture()
+                    : Future.failedFuture(ApiException.pending(why.get())));
+  }
+
+  private Future<?> writeParts(
+      ApiRequest request, long begun, List<Command> commands, Set<String> whyPending) {
     if (commands.isEmpty()) {
-      return Future.succeededFuture();
+      return whyPending.isEmpty()
+          ? Future.succeededFuture()
+          : Future.failedFuture(ApiException.pending(whyPending.iterator().next()));
     }
     Class<?> kind = commands.get(0).getClass();
     List<Command> next =
         commands.stream().limit(COMMANDS_AT_ONCE).takeWhile(kind::isInstance).toList();
-    return Future.all(next.stream().map(command -> writePart(request, begun, command)).toList())
-        .compose(done -> writeAll(request, begun, commands.subList(next.size(), commands.size())));
+    List<Command> rest = commands.subList(next.size(), commands.size());
+    return Future.all(
+            next.stream().map(command -> writePart(request, begun, command, whyPending)).toList())
+        .compose(done -> writeParts(request, begun, rest, whyPending));
   }
 
-  private Future<Outcome> writePart(ApiRequest request, long begun, Command command) {
+  private Future<Outcome> writePart(
+      ApiRequest request, long begun, Command command, Set<String> whyPending) {
     return submit(WriteKeys.ofPart(request, command, begun), command)
         .map(
             outcome -> {
@@ -439,6 +466,9 @@ public final class CoordinatorGateway {
                 throw new ApiException(
                     Code.OVERTAKEN,
                     "a later write has overtaken this one, of which some or all may have been made; send it with a new key if you still want it");
+              } else if (outcome.kind() == Outcome.Kind.PENDING) {
+                whyPending.add(outcome.problem());
+                return outcome;
               }
               return requireDone(outcome);
             });
@@ -502,7 +532,8 @@ public final class CoordinatorGateway {
       case INVALID -> throw new ApiException(Code.BAD_REQUEST, outcome.problem());
       case NOT_FOUND -> throw new ApiException(Code.NOT_FOUND, outcome.problem());
       case CONFLICT -> throw new ApiException(Code.CONFLICT, outcome.problem());
-      case UNCERTAIN, PENDING -> throw new ApiException(Code.UNCERTAIN, outcome.problem());
+      case PENDING -> throw ApiException.pending(outcome.problem());
+      case UNCERTAIN -> throw new ApiException(Code.UNCERTAIN, outcome.problem());
       case BUSY -> throw ApiException.busy(outcome.problem(), outcome.retryAfterUs());
       case NEEDS_SEQUENCE -> throw new ApiException(Code.SEQUENCE_REQUIRED, outcome.problem());
       case STALE -> throw new ApiException(Code.STALE_WRITE, outcome.problem());

@@ -46,21 +46,29 @@ public final class ApiException extends RuntimeException {
 
   private final Code code;
   private final long retryAfterSeconds;
+  private final boolean isPending;
 
   public ApiException(Code code, String message) {
-    this(code, message, 0);
+    this(code, message, 0, false);
   }
 
-  private ApiException(Code code, String message, long retryAfterSeconds) {
+  private ApiException(Code code, String message, long retryAfterSeconds, boolean isPending) {
     super(message, null, false, false);
     this.code = code;
     this.retryAfterSeconds = retryAfterSeconds;
+    this.isPending = isPending;
+  }
+
+  /** Returns the reply to a write that is made, but may not be acknowledged yet. */
+  public static ApiException pending(String problem) {
+    return new ApiException(Code.UNCERTAIN, problem, 0, true);
   }
 
   /** Returns a refusal for lack of time in the whole cluster, which says when to try again. */
   public static ApiException busy(String problem, long retryAfterUs) {
     long seconds = TimeUnit.MICROSECONDS.toSeconds(retryAfterUs) + 1;
-    return new ApiException(Code.UNAVAILABLE, problem + "; retry in " + seconds + " s", seconds);
+    return new ApiException(
+        Code.UNAVAILABLE, problem + "; retry in " + seconds + " s", seconds, false);
   }
 
   public static ApiException badRequest(String message) {
@@ -79,6 +87,10 @@ public final class ApiException extends RuntimeException {
   /** Returns the value of the reply's Retry-After header, or 0 if it has none. */
   public long retryAfterSeconds() {
     return retryAfterSeconds;
+  }
+
+  public boolean isPending() {
+    return isPending;
   }
 
   public Code code() {

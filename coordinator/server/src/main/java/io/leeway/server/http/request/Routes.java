@@ -65,7 +65,11 @@ public final class Routes {
   }
 
   record Refusal(Detail error) {
-    record Detail(Code code, String message, @Nullable Integer column) {}
+    record Detail(Code code, String message, @Nullable Integer column, @Nullable Boolean pending) {
+      Detail(Code code, String message, @Nullable Integer column) {
+        this(code, message, column, null);
+      }
+    }
   }
 
   private final Vertx vertx;
@@ -221,7 +225,9 @@ public final class Routes {
     if (retryAfterSeconds > 0 && !context.response().headWritten()) {
       context.response().putHeader(HttpHeaders.RETRY_AFTER, Long.toString(retryAfterSeconds));
     }
-    context.put(IS_SAME_EVERYWHERE, detail.code() == Code.STALE_WRITE || retryAfterSeconds > 0);
+    context.put(
+        IS_SAME_EVERYWHERE,
+        detail.code() == Code.STALE_WRITE || detail.pending() != null || retryAfterSeconds > 0);
     if (detail.code() == Code.SEQUENCE_REQUIRED || detail.code() == Code.STALE_WRITE) {
       String advice = "; if you still want it, send it again with Leeway-After-Sequence: " + told;
       detail = new Refusal.Detail(detail.code(), detail.message() + advice, null);
@@ -241,7 +247,7 @@ public final class Routes {
   private static Refusal.Detail explain(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
     if (failure instanceof ApiException refusal) {
-      return new Refusal.Detail(refusal.code(), message, null);
+      return new Refusal.Detail(refusal.code(), message, null, refusal.isPending() ? true : null);
     } else if (failure instanceof QuerySyntaxException syntax) {
       return new Refusal.Detail(Code.BAD_QUERY, message, syntax.column());
     } else if (failure instanceof IllegalArgumentException || failure instanceof HttpException) {

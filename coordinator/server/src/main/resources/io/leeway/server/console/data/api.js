@@ -9,12 +9,13 @@ const FLEET_TIMEOUT_MS = 60_000;
 
 /** The API's own refusal, as opposed to a failure to reach it. */
 class Refusal extends Error {
-  constructor(status, sequence, { code, message, column }) {
+  constructor(status, sequence, { code, message, column, pending }) {
     super(message);
     this.status = status;
     this.sequence = sequence;
     this.code = code;
     this.column = column;
+    this.pending = pending === true;
   }
 }
 

@@ -47,6 +47,7 @@ export class Catalog {
   async put(id, fields, seen) {
     const sequence = await this.#confirm(id, seen);
     const saved = await write("PUT", queryPath(id), fields, sequence).catch((failure) => {
+      this.#behind ||= failure.pending === true;
       if (failure instanceof Unconfirmed || failure.code === "uncertain") {
         this.#unconfirmed.add(id);
       }

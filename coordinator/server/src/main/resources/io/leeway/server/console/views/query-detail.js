@@ -148,8 +148,12 @@ export class QueryDetail {
   }
 }
 
-function lastChange({ changed_by: token }) {
-  return token && html("p.note", `Last changed by ${token}`);
+function lastChange({ changed_by: token, pending }) {
+  const notes = [
+    token && `Last changed by ${token}`,
+    pending && "Pending: a region that is cut off may still answer by its earlier text",
+  ].filter(Boolean);
+  return notes.length > 0 ? html("p.note", notes.join(". ")) : undefined;
 }
 
 function groupChoice(id, name, answer) {
