@@ -72,6 +72,8 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
   /** The threads of the collector share this work. */
   private static final long TOUCHING_US_PER_MEGABYTE = 8_000;
 
+  private static final int ROSTERS_WITH_EVALUATORS = 6;
+
   private static final long USUAL_WARMUP_US = 40_000_000;
 
   public static Sizing of(int sources, int metrics) {
@@ -150,14 +152,14 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
   }
 
   /**
-   * Returns the packaged heap, or if that is more, four times what was found live: the whole
-   * roster, a share of the values, and every query.
+   * Returns the packaged heap, or if that is more, four times what was found live: the whole roster
+   * for each thread that has one, a share of the values, and every query.
    */
   int coordinatorHeapMegabytes(int coordinators, int queries) {
     long liveBytes =
         30_000_000
-            + 600L * sources
-            + 800L * sources * readings() / coordinators
+            + 600L * sources * (series == 0 ? 1 : ROSTERS_WITH_EVALUATORS)
+            + (800L * readings() + 130L * series) * sources / coordinators
             + (3_000L + 750L * series) * queries;
     return (int) Math.max(JvmOptions.COORDINATOR_HEAP_MEGABYTES, 4 * liveBytes >> 20);
   }
