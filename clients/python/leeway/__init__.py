@@ -25,6 +25,7 @@ from ._model import (
     Result,
     Status,
     Unavailable,
+    Window,
 )
 from ._watch import Watch
 
@@ -58,4 +59,5 @@ __all__ = [
     "Transitions",
     "Unavailable",
     "Watch",
+    "Window",
 ]

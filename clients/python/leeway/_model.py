@@ -168,6 +168,27 @@ class Group(Result):
     labels: dict[str, str]
 
 
+@dataclass(frozen=True)
+class Window:
+    """How much of a query's window over answers was not seen in full, where it lacks most.
+
+    `missing_us` has no usable value, and is left out of `reported`. `incomplete_us` counts there
+    although some servers were missing. `undefined_us` was 0 / 0, and `early_us` is from before
+    Leeway began to keep the window's steps.
+    """
+
+    length_us: int
+    missing_us: int
+    incomplete_us: int
+    undefined_us: int
+    early_us: int
+
+    @staticmethod
+    def from_json(body: Json) -> Window:
+        return Window(body["length_us"], body["missing_us"], body["incomplete_us"],
+                      body["undefined_us"], body["early_us"])
+
+
 @dataclass(frozen=True, kw_only=True)
 class Answer(Result):
     """What is known of a query at `timestamp_us`.
@@ -186,6 +207,7 @@ class Answer(Result):
     filling_until_us: int | None = None
     unheard_zones: tuple[str, ...] = ()
     late: bool = False
+    window: Window | None = None
 
     def expired(self) -> Answer:
         return replace(
@@ -217,6 +239,7 @@ class Answer(Result):
             filling_until_us=body.get("filling_until_us"),
             unheard_zones=tuple(body.get("unheard_zones", ())),
             late=body.get("late", False),
+            window=Window.from_json(body["window"]) if "window" in body else None,
             **_estimate_in(body),
         )
 

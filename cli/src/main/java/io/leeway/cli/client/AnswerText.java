@@ -10,6 +10,8 @@ import io.leeway.client.Interval;
 import io.leeway.client.Notice;
 import io.leeway.client.Ranked;
 import io.leeway.client.Result;
+import io.leeway.client.Window;
+import io.leeway.model.formula.WindowGaps;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -95,10 +97,20 @@ final class AnswerText {
         answer instanceof Answer whole && whole.fillingUntilUs() > 0
             ? "(until " + instant(whole.fillingUntilUs()) + " at the latest)"
             : "",
+        answer instanceof Answer whole && !window(whole).isEmpty() ? "(" + window(whole) + ")" : "",
         answer.partial() == 0 ? "" : "(" + answer.partial() + " with partial windows)",
         answer.excluded() == 0
             ? ""
             : "(" + answer.excluded() + " in maintenance or without the metric)");
+  }
+
+  /** What a window over answers lacks; empty if there is nothing to say. */
+  static String window(Answer answer) {
+    Window it = answer.window();
+    return it == null
+        ? ""
+        : WindowGaps.describe(
+            it.lengthUs(), it.missingUs(), it.incompleteUs(), it.undefinedUs(), it.earlyUs());
   }
 
   /** What a widened answer is still good for; empty if there is nothing to say. */

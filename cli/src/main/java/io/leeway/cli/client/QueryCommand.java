@@ -197,6 +197,9 @@ public final class QueryCommand {
     if (answer.fillingUntilUs() > 0) {
       table.row("filling until", AnswerText.instant(answer.fillingUntilUs()) + " at the latest");
     }
+    if (!AnswerText.window(answer).isEmpty()) {
+      table.row("not seen", AnswerText.window(answer));
+    }
     if (answer.alert() != null) {
       table.row("alert", AnswerText.alert(answer));
     }

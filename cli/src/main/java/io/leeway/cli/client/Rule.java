@@ -10,6 +10,7 @@ import java.util.TreeMap;
  * One rule, as its file has it. A time that is not given is empty.
  *
  * @param flags those with which its file is applied
+ * @param interval its group's
  * @param labels its own and its group's
  * @param unknownKeys those of its keys that Prometheus does not have for its kind
  */
@@ -22,6 +23,7 @@ record Rule(
     String expression,
     String forTime,
     String keepTime,
+    String interval,
     SortedMap<String, String> labels,
     SortedMap<String, String> annotations,
     List<String> unknownKeys) {

@@ -6,6 +6,8 @@ import static io.leeway.cli.client.YamlNodes.itemsOf;
 
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
+import io.leeway.model.query.QuerySyntaxException;
+import io.leeway.model.query.RecordedRules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,16 +75,24 @@ final class RuleFile {
         throw damagedAt(group, "a group has no key \"%s\"".formatted(field.getKey()));
       }
     }
+    String interval = textOf(fields.get("interval"));
+    try {
+      RecordedRules.intervalOf(interval);
+    } catch (QuerySyntaxException e) {
+      throw damagedAt(
+          group, "a group's interval is a time such as 1m, not \"%s\"".formatted(interval));
+    }
     Node listed = fields.get("rules");
     List<Rule> rules = new ArrayList<>();
     for (Node rule : listed == null ? List.<Node>of() : itemsOf(listed)) {
-      rules.add(ruleOf(file, flags, rule, textsOf(fields.get("labels"))));
+      rules.add(ruleOf(file, flags, rule, textsOf(fields.get("labels")), interval));
     }
     return rules;
   }
 
   private static Rule ruleOf(
-      Path file, RuleFlags flags, Node rule, SortedMap<String, String> labels) throws IOException {
+      Path file, RuleFlags flags, Node rule, SortedMap<String, String> labels, String interval)
+      throws IOException {
     Map<String, Node> fields = fieldsOf(rule);
     boolean isAlert = fields.containsKey("alert");
     String name = textOf(fields.get(isAlert ? "alert" : "record"));
@@ -106,6 +116,7 @@ final class RuleFile {
         expression,
         textOf(fields.get("for")),
         textOf(fields.get("keep_firing_for")),
+        interval,
         labels,
         annotations,
         fields.keySet().stream().filter(key -> !known.contains(key)).toList());

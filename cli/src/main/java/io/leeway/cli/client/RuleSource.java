@@ -27,6 +27,7 @@ record RuleSource(
     SortedMap<String, String> labels,
     @JsonProperty("for") String forTime,
     @JsonProperty("keep_firing_for") String keepTime,
+    String interval,
     String within,
     String tolerate,
     SortedMap<String, SortedSet<String>> reads,
@@ -82,6 +83,7 @@ record RuleSource(
         expr,
         forTime,
         keepTime,
+        interval,
         isAlert ? metadata.labels() : labels,
         metadata.annotationsToSend(),
         List.of());

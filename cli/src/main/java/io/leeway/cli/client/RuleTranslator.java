@@ -14,8 +14,10 @@ import io.leeway.model.query.ResultForm;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.Syntax;
 import io.leeway.model.template.Template;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +25,9 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -37,7 +41,6 @@ final class RuleTranslator {
   /** Prometheus makes these itself, so only a server that reads a Prometheus can have them. */
   private static final Set<String> OF_PROMETHEUS =
       Set.of(
-          "ALERTS",
           "ALERTS_FOR_STATE",
           "scrape_body_size_bytes",
           "scrape_duration_seconds",
@@ -59,6 +62,7 @@ final class RuleTranslator {
   private final Map<String, String> recordedElsewhere;
   private final Map<String, List<Rule>> recordsByName;
   private final List<Rule.Remark> warnings = new ArrayList<>();
+  private final Set<String> filesWithLongRates = new HashSet<>();
 
   /**
    * Takes all the rules that are known, the files of the other recorded names, and tests of whether
@@ -80,8 +84,8 @@ final class RuleTranslator {
             .sorted(comparing(rule -> rule.labels() + canonical(rule.expression())))
             .collect(groupingBy(Rule::name));
     for (Rule rule : recordsByName.values().stream().flatMap(List::stream).toList()) {
-      recorded.add(rule.name(), rule.expression(), rule.labels());
-      shadowed.add(rule.name(), rule.expression(), rule.labels());
+      recorded.add(rule.name(), rule.expression(), rule.labels(), intervalOf(rule));
+      shadowed.add(rule.name(), rule.expression(), rule.labels(), intervalOf(rule));
     }
   }
 
@@ -118,16 +122,49 @@ final class RuleTranslator {
       }
     }
     try {
-      Query query =
-          (rule.isAlert() ? alertOf(rule) : recordOf(rule))
-              .withRecorded(recorded.recordedNamesOf(rule.expression()));
       return new Manifest.Entry(
-          query.recorded().isEmpty() ? query : withFallback(query, rule),
-          withSource(metadataOf(rule), sourceOf(rule).toJson()));
+          queryOf(rule), withSource(metadataOf(rule), sourceOf(rule).toJson()));
     } catch (QuerySyntaxException e) {
       // The column is of a text that the user has not seen.
       throw new IllegalArgumentException(e.problem(), e);
     }
+  }
+
+  /** A rule that cannot run with windows in place of its long rates leaves those to the agents. */
+  private Query queryOf(Rule rule) {
+    try {
+      Query query = queryOf(rule, /* rewritesRates= */ true);
+      if (recorded.hasLongRates(rule.expression(), intervalOf(rule))
+          && filesWithLongRates.add(rule.fileName())) {
+        warnings.add(
+            rule.remark(
+                "this and the file's other sums of rates over more than 15m are taken as windows over answers, which start empty, and keep what servers gave before they left"));
+      }
+      return query;
+    } catch (QuerySyntaxException refused) {
+      return queryOf(rule, /* rewritesRates= */ false);
+    }
+  }
+
+  private Query queryOf(Rule rule, boolean rewritesRates) {
+    Function<RecordedRules, Syntax> writtenOut =
+        rules ->
+            rules.writtenOut(
+                rule.expression(),
+                rule.isAlert() ? Collections.emptySortedMap() : rule.labels(),
+                intervalOf(rule),
+                rewritesRates);
+    Syntax syntax = writtenOut.apply(recorded);
+    Query query =
+        (rule.isAlert() ? alertOf(rule, syntax) : recordOf(rule, syntax))
+            .withRecorded(recorded.recordedNamesOf(rule.expression()));
+    return query.recorded().isEmpty()
+        ? query
+        : withFallback(query, rule, () -> writtenOut.apply(shadowed));
+  }
+
+  private static Duration intervalOf(Rule rule) {
+    return RecordedRules.intervalOf(rule.interval());
   }
 
   /** Returns what keeps the source of a recording rule that cannot run, for other files to read. */
@@ -137,11 +174,9 @@ final class RuleTranslator {
   }
 
   /** A reader whose fallback cannot run has none, and stops while servers give its names. */
-  private Query withFallback(Query query, Rule rule) {
+  private static Query withFallback(Query query, Rule rule, Supplier<Syntax> shadowing) {
     try {
-      Syntax both =
-          shadowed.writtenOut(
-              rule.expression(), rule.isAlert() ? Collections.emptySortedMap() : rule.labels());
+      Syntax both = shadowing.get();
       boolean wouldPage = !rule.isAlert() && Query.parse(both + " within 1").alert() != null;
       String text = wouldPage ? "(" + both + ") * 1" : both.toString();
       return Query.parse(query.withFallback(new Query.Fallback(text, null)).toString());
@@ -150,9 +185,8 @@ final class RuleTranslator {
     }
   }
 
-  private Query alertOf(Rule rule) {
+  private Query alertOf(Rule rule, Syntax syntax) {
     RuleFlags flags = rule.flags();
-    Syntax syntax = recorded.writtenOut(rule.expression(), Collections.emptySortedMap());
     boolean countsSilence = Liveness.saysTargetIsDown(syntax);
     Query query =
         Query.parse(
@@ -190,9 +224,8 @@ final class RuleTranslator {
             .anyMatch(part -> part instanceof Syntax.Reduce it && it.aggregate() == Aggregate.MIN);
   }
 
-  private Query recordOf(Rule rule) {
+  private static Query recordOf(Rule rule, Syntax syntax) {
     RuleFlags flags = rule.flags();
-    Syntax syntax = recorded.writtenOut(rule.expression(), rule.labels());
     String clauses =
         " within %s tolerate %s allow partial windows"
             .formatted(flags.bound == null ? BOUND_OF_RECORDS : flags.bound, flags.tolerance);
@@ -213,6 +246,7 @@ final class RuleTranslator {
         rule.isAlert() ? Collections.emptySortedMap() : rule.labels(),
         rule.forTime(),
         rule.keepTime(),
+        rule.interval(),
         requireNonNullElse(rule.flags().bound, ""),
         rule.flags().tolerance,
         reads,
@@ -241,7 +275,7 @@ final class RuleTranslator {
   static List<String> selectorsOf(String expression) {
     try {
       return Syntax.parse(expression)
-          .parts()
+          .partsAtAnyTime()
           .flatMap(
               part ->
                   part instanceof Syntax.Series it

@@ -241,7 +241,7 @@ class ApplyCommandTest {
       textBlock =
           """
       z = 'sum(x within 1'                                  | line 3: queries.z: column 7: expected
-      z = 'rate(y[1h:5m]) within 1'                         | z: column 11: subqueries are not
+      z = 'rate(y[1h:5m]) within 1'                         | z: column 1: rate cannot be taken
       [querys]                                              | line 3: querys: there is no such key
       [metrics.y]\\nmin = 5\\nmax = 1\\nresolution = 1 | line 3: metrics.y: y needs a min below its max
       """)

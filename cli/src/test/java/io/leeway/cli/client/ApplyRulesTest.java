@@ -140,13 +140,13 @@ class ApplyRulesTest {
 
   @Test
   void aReaderThatCannotFollowIsListedEachTime() throws IOException {
-    String alerts = file("b.yml", "{alert: Busy, expr: 'max_over_time(busy[1m]) > 3'}");
+    String alerts = file("b.yml", "{alert: Busy, expr: 'changes(busy[1m]) > 3'}");
     apply(file("a.yml", "{record: busy, expr: load}"), alerts);
 
     for (int time = 0; time < 2; time++) {
       Run alone = apply(file("a.yml", "{record: busy, expr: sum(load)}"));
       assertThat(alone.exit()).isEqualTo(1);
-      assertThat(alone.err()).contains(alerts + ": Busy: in the recording rule busy");
+      assertThat(alone.err()).contains(alerts + ": Busy: changes cannot be taken");
     }
   }
 
@@ -223,7 +223,7 @@ class ApplyRulesTest {
         apply(
             file(
                 "a.yml",
-                "{alert: Hot, expr: 'max_over_time(t[1h:5m]) > 90'}",
+                "{alert: Hot, expr: 'changes(t[1h:5m]) > 90'}",
                 "{alert: Busy, expr: load > 5}",
                 "{alert: Idle, expr: load < 1, fro: 5m}",
                 DOWN),
@@ -232,7 +232,7 @@ class ApplyRulesTest {
     assertThat(run.exit()).isEqualTo(1);
     assertThat(run.err())
         .contains(
-            "a.yml:4: Hot: subqueries",
+            "a.yml:4: Hot: changes cannot be taken of a subquery",
             "a.yml:5: Busy: no room",
             "a.yml:6: Idle: such a rule has no key \"fro\"",
             "3 of 4 rules");
@@ -282,7 +282,7 @@ class ApplyRulesTest {
 
   @Test
   void aRuleThatCannotRunKeepsItsEarlierVersionWhateverItsNamesakesDo() throws IOException {
-    String refused = HOT.replace("t > 90", "'max_over_time(t[1h:5m]) > 90'");
+    String refused = HOT.replace("t > 90", "'changes(t[1h:5m]) > 90'");
     apply(file("a.yml", HOT));
     apply(file("a.yml", WARM, refused));
     assertThat(textOf("Hot")).startsWith("t > 90");
@@ -664,7 +664,7 @@ class ApplyRulesTest {
       delimiter = '|',
       textBlock =
           """
-      load | count(ALERTS) > 3 | Prometheus makes ALERTS
+      load | count(ALERTS_FOR_STATE) > 3 | Prometheus makes ALERTS_FOR_STATE
       scrape_duration_seconds | busy > 3 | Prometheus makes scrape_duration_seconds
       5 | load > on () group_left busy{team="web"} | in the recording rule busy: no series can pass
       predict_linear(load[5m], 60) | busy offset 1m > 3 | in the recording rule busy: it reads the time
@@ -705,8 +705,22 @@ class ApplyRulesTest {
 
     Run run = apply(file("a.yml", rules.toArray(String[]::new)), "--dry-run");
 
-    assertThat(run.err()).isEmpty();
-    assertThat(run.out()).contains("+ query Busy");
+    assertThat(run.exit()).isZero();
+    assertThat(run.err().lines()).singleElement().asString().contains("as windows over answers");
+    assertThat(run.out())
+        .contains("+ query Busy", "avg_or_zero_over_time(sum(rate(errors[1m]))[6h:1m])");
+  }
+
+  @Test
+  void aReaderInAnotherFileStepsByTheIntervalOfTheRecordingRule() throws IOException {
+    Path records = dir.resolve("a.yml");
+    Files.writeString(
+        records, "groups: [{name: g, interval: 15s, rules: [{record: busy, expr: sum(load)}]}]");
+    apply(records.toString());
+
+    apply(file("b.yml", "{alert: Busy, expr: 'max_over_time(busy[5m]) > 3'}"));
+
+    assertThat(textOf("Busy")).startsWith("max_over_time(sum(load)[5m:15s] as \"busy\") > 3");
   }
 
   @Test

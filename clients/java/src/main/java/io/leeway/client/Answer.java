@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param alertOn the interval that decided a firing or clear alert
  * @param groups for a query with {@code by}; the answer is bounded only if all of them are
  * @param unheardZones up to 100 zones that were not heard, and may have new members that it lacks
+ * @param window what a window over answers lacks, if the query has one
  * @param late whether a member reported only after its lease had run out, whatever the reason says
  */
 public record Answer(
@@ -60,7 +61,8 @@ public record Answer(
     @Nullable Basis alertOn,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Group> groups,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheardZones,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean late)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean late,
+    @Nullable Window window)
     implements Result {
 
   /** The reason given for an answer that expired before a newer one came. */
@@ -137,6 +139,7 @@ public record Answer(
         null,
         List.of(),
         unheardZones,
-        late);
+        late,
+        null);
   }
 }

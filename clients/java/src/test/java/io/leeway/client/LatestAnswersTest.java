@@ -95,7 +95,8 @@ class LatestAnswersTest {
             null,
             List.of(),
             List.of(),
-            false),
+            false,
+            null),
         expiresUs);
   }
 }

@@ -64,6 +64,7 @@ import io.leeway.coordinator.share.Subscribers;
 import io.leeway.coordinator.survey.Surveyor;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.thread.Threads;
+import io.leeway.coordinator.window.Lookups;
 import io.leeway.coordinator.zone.DigestBatch;
 import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.coordinator.zone.RosterUpdater;
@@ -77,11 +78,14 @@ import io.leeway.link.PeerHello;
 import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.SeriesTold;
 import io.leeway.link.evidence.StreakTold;
+import io.leeway.model.formula.Found;
 import io.leeway.model.profile.ProfileView;
+import io.leeway.model.query.Query;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.PlanningTimes;
@@ -136,6 +140,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final Alerts alerts;
   private final LatestAnswers latestAnswers;
   private final Steps steps;
+  private final Lookups lookups = new Lookups();
   private final TimeBudget timeBudget;
   private final RecordedOutliers recordedOutliers;
   private final OutlierRegistry outliers;
@@ -747,6 +752,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
         long nowUs = clock.monotonicUs();
         estimator.onMoves(zone, moves, peers.isLate(nowUs), nowUs);
       }
+    }
+
+    @Override
+    public List<Found> lookUp(Query query, long instantUs, WorkMeter meter) {
+      return lookups.of(query, instantUs, replica.catalog(), steps.windows(), meter);
     }
 
     @Override

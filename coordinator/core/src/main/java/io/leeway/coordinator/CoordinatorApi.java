@@ -332,11 +332,11 @@ public final class CoordinatorApi {
     return latestAnswers.latestTimestampUs() > nowUs + catalog().settings().timetable().beatUs();
   }
 
-  /** Those of some queries that exist. No ids means all, here and below. */
+  /** Those of some queries that exist. No ids means all that are not hidden, here and below. */
   public Collection<StandingQuery> queries(Set<String> ids) {
     Map<String, StandingQuery> all = catalog().queries();
     return ids.isEmpty()
-        ? all.values()
+        ? all.values().stream().filter(query -> !query.isOfSteps()).toList()
         : ids.stream().map(all::get).filter(Objects::nonNull).toList();
   }
 
@@ -539,7 +539,7 @@ public final class CoordinatorApi {
     answers.put(Status.BOUNDED, counts.bounded());
     answers.put(Status.WIDENED, counts.widened());
     answers.put(
-        Status.UNAVAILABLE, catalog().queries().size() - counts.bounded() - counts.widened());
+        Status.UNAVAILABLE, catalog().countShownQueries() - counts.bounded() - counts.widened());
     List<CoordinatorStatus> coordinatorStatuses =
         placement.coordinators().stream()
             .map(

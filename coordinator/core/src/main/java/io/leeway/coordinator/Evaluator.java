@@ -39,17 +39,21 @@ import io.leeway.coordinator.step.FoldedWindows;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.coordinator.window.Lookups;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.ReplaysTold;
 import io.leeway.link.evidence.SeriesTold;
 import io.leeway.link.evidence.StreakTold;
+import io.leeway.model.formula.Found;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.profile.ProfileView;
+import io.leeway.model.query.Query;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.StateMachine;
@@ -147,6 +151,7 @@ final class Evaluator implements StateMachine {
   private final QueryChangeRouter queryChanges;
   private final Map<String, Measurement> toldMeasurements = new HashMap<>();
   private Outlook outlook = Outlook.NONE;
+  private final Lookups lookups = new Lookups();
   private FoldedWindows windows = FoldedWindows.NONE;
   private List<String> watched = List.of();
   private long closedBeatUs = Long.MIN_VALUE;
@@ -208,10 +213,6 @@ final class Evaluator implements StateMachine {
 
   void onFolded(FoldedWindows latest) {
     windows = latest;
-  }
-
-  FoldedWindows windows() {
-    return windows;
   }
 
   void onOrders(List<EvaluatorShare.Order> orders, boolean tunesAll) {
@@ -412,6 +413,11 @@ final class Evaluator implements StateMachine {
     @Override
     public boolean isStillAnsweredElsewhere(long beatUs) {
       return false;
+    }
+
+    @Override
+    public List<Found> lookUp(Query query, long instantUs, WorkMeter meter) {
+      return lookups.of(query, instantUs, replica.catalog(), windows, meter);
     }
 
     @Override

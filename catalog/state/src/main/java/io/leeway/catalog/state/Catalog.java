@@ -20,10 +20,12 @@ import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.RosterHistory.Effect;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Lookup;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.Selector;
+import io.leeway.model.query.StepSource;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;
@@ -42,6 +44,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,6 +134,11 @@ public final class Catalog {
     return queries.byId();
   }
 
+  /** Returns how many queries there are besides the hidden ones of steps. */
+  public int countShownQueries() {
+    return queries.byId().size() - queries.stepSources().count();
+  }
+
   /** Returns the queries that are alerts, and those that find the servers behind them. */
   public Collection<StandingQuery> alertsAndRankings() {
     return queries.alertsAndRankings();
@@ -157,7 +165,7 @@ public final class Catalog {
     return queries.queryOrQuestion(id);
   }
 
-  /** The ids of the queries that the last command had compiled again. */
+  /** The ids of the queries that the last command had compiled again, or derived from others. */
   public List<String> lastCompiled() {
     return lastCompiled;
   }
@@ -236,6 +244,10 @@ public final class Catalog {
     return queries.recordedNames();
   }
 
+  public StepSources stepSources() {
+    return queries.stepSources();
+  }
+
   public Profiles profiles() {
     return profiles;
   }
@@ -297,6 +309,12 @@ public final class Catalog {
         return "the regular expressions cost too much for a label with so many values; shorten them, list the values as a|b|c, or give those sources a label";
       }
     }
+    for (Lookup lookup : expression.lookups()) {
+      String problem = lookup instanceof Lookup.Window window ? problemWith(window.inner()) : null;
+      if (problem != null) {
+        return problem;
+      }
+    }
     if (expression.isGrouped() && new Grouping(expression, scanner).areTooManyIn(roster)) {
       return "by (%s) makes more than %d groups; select fewer members, or use topk"
           .formatted(String.join(", ", expression.by()), Grouping.MAX_GROUPS);
@@ -329,6 +347,10 @@ public final class Catalog {
       writeOrder.record(request.key(), edits, stampUs);
     }
     lastCompiled = queries.follow(rosters.latest().metrics(), profiles.takeNewsOfNames());
+    List<String> hidden = queries.followReaders(revision, stampUs);
+    if (!hidden.isEmpty()) {
+      lastCompiled = Stream.concat(hidden.stream(), lastCompiled.stream()).distinct().toList();
+    }
     if (!request.key().isEmpty()) {
       outcomes.put(request.key().id(), outcome.withoutProblem());
       if (outcomes.size() > OUTCOMES_KEPT) {
@@ -375,6 +397,11 @@ public final class Catalog {
       if (takesUsersQueryForRanking(request)) {
         return Outcome.failed(Kind.CONFLICT, "a user's query has the id of this ranking");
       }
+      if (changesHiddenQuery(request.command())) {
+        return Outcome.failed(
+            Kind.INVALID,
+            "this id is for the steps of other queries' windows; change those instead");
+      }
       if (request.command() instanceof FleetChange.StartMaintenance start
           && wasTooCostlyIn(request.version(), start.selector())) {
         return Outcome.failed(Kind.INVALID, FORMERLY_TOO_COSTLY);
@@ -395,6 +422,11 @@ public final class Catalog {
       LOG.error("refused the command of revision {}, which could not be applied", revision, e);
       return Outcome.failed(Kind.INVALID, "it could not be applied: " + e.getMessage());
     }
+  }
+
+  private static boolean changesHiddenQuery(Command command) {
+    return (command instanceof PutQuery put && StepSource.isId(put.id()))
+        || (command instanceof DeleteQuery delete && StepSource.isId(delete.id()));
   }
 
   /** A coordinator puts and deletes rankings by its own copy, which may be behind. */
@@ -557,7 +589,8 @@ public final class Catalog {
     revision = Math.max(revision, backup.revision());
     for (StandingQuery saved : backup.queries()) {
       StandingQuery old = queries.byId().get(saved.id());
-      if (old == null || (old.isAlertRanking() && !saved.isAlertRanking())) {
+      if (!saved.isOfSteps()
+          && (old == null || (old.isAlertRanking() && !saved.isAlertRanking()))) {
         queries.put(
             new StandingQuery(
                 saved.id(),
@@ -645,6 +678,8 @@ public final class Catalog {
       catalog.placement.newcomers().read(in);
       catalog.pending.read(in);
     }
+    // The snapshot has the hidden queries already, unless an earlier release made it.
+    catalog.queries.followReaders(catalog.revision, catalog.queries.latestSinceUs());
     return catalog;
   }
 }

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -56,6 +57,11 @@ public final class Pages {
     return known == null
         ? Collections.emptySortedMap()
         : Collections.unmodifiableSortedMap(known.rows);
+  }
+
+  /** Returns the ids of the queries that may have rows. */
+  public Set<String> queries() {
+    return Collections.unmodifiableSet(byQuery.keySet());
   }
 
   /** Returns the row that a group's next write must replace. */

@@ -11,12 +11,14 @@ import io.leeway.model.query.RecordedName;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Versions;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -42,6 +44,7 @@ final class Queries {
   private final Map<String, Integer> countByOwner = new HashMap<>();
   private final Map<String, Query> frequent = new HashMap<>();
   private final PollingBudget polling;
+  private final StepSources stepSources = new StepSources();
 
   /** Tests whether servers may give series of a name. */
   private final Predicate<String> mayBeGiven;
@@ -73,6 +76,28 @@ final class Queries {
         withQuestions().stream().filter(old -> !compiled(old).equals(old)).toList();
     changed.forEach(this::put);
     return changed.stream().map(StandingQuery::id).toList();
+  }
+
+  /** Puts and removes hidden queries to suit their readers. Returns the ids of those changed. */
+  List<String> followReaders(long revision, long stampUs) {
+    List<String> changed = new ArrayList<>();
+    for (String id : stepSources.takeTouched()) {
+      StandingQuery old = byId.get(id);
+      StandingQuery wanted = stepSources.wanted(id, old, revision, stampUs);
+      if (wanted == null) {
+        remove(id);
+      } else if (!wanted.equals(old)) {
+        put(wanted);
+      }
+      if (!Objects.equals(wanted, old)) {
+        changed.add(id);
+      }
+    }
+    return changed;
+  }
+
+  StepSources stepSources() {
+    return stepSources;
   }
 
   /** Returns whether every metric that an expression names is declared. */
@@ -118,6 +143,7 @@ final class Queries {
   /** In order, the queries that name the metric. */
   List<String> idsThatUse(String metric) {
     return byId.values().stream()
+        .filter(standing -> !standing.isOfSteps())
         .filter(standing -> standing.query().asWritten().expression().metrics().contains(metric))
         .map(StandingQuery::id)
         .toList();
@@ -191,6 +217,7 @@ final class Queries {
     latestSinceUs = Math.max(latestSinceUs, query.sinceUs());
     countByOwner.merge(query.owner(), 1, Integer::sum);
     countReader(query, 1);
+    stepSources.add(query);
     if (query.query().everyUs() != Query.EVERY_BEAT) {
       frequent.put(query.id(), query.query());
       slowed = null;
@@ -228,6 +255,7 @@ final class Queries {
     everyById.remove(id);
     if (old != null) {
       countReader(old, -1);
+      stepSources.remove(old);
       countByOwner.computeIfPresent(old.owner(), (owner, count) -> count > 1 ? count - 1 : null);
       if (frequent.remove(id) != null) {
         slowed = null;

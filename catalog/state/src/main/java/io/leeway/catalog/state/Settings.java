@@ -70,10 +70,15 @@ public record Settings(
     this(timetable, retireAfterUs, DEFAULT_ESTIMATE_BUDGET);
   }
 
-  /** Returns whether a query is among the last to be shed: an alert, or a controller's. */
+  /**
+   * Returns whether a query is among the last to be shed: an alert, the steps of a window, or a
+   * controller's.
+   */
   public boolean isCritical(Query query, String owner) {
     return !owner.equals(StandingQuery.QUESTION_OWNER)
-        && (query.alert() != null || controllerTokens.contains(owner));
+        && (query.alert() != null
+            || query.manner().isOfSteps()
+            || controllerTokens.contains(owner));
   }
 
   /** Returns the same numbers, with the lists that {@link #writeLists} wrote. */

@@ -66,6 +66,11 @@ public record StandingQuery(
     return owner.equals(RANKING_OWNER);
   }
 
+  /** Whether it is the hidden query whose answers are the steps of other queries' windows. */
+  public boolean isOfSteps() {
+    return query.manner().isOfSteps();
+  }
+
   public boolean isQuestion() {
     return owner.equals(QUESTION_OWNER);
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** An expression over the results of terms. */
 public sealed interface Formula
     permits Formula.Leaf,
+        Formula.Given,
         Formula.Fixed,
         Formula.Time,
         Formula.Unary,
@@ -28,10 +29,16 @@ public sealed interface Formula
    * The results of an expression's terms, in their order, at one instant.
    *
    * @param wholeBuckets whether a histogram's quantile is taken to be anywhere in its bucket
+   * @param given what was found for its lookups, or nothing if they are to be unknown
    */
-  record Inputs(List<Vector> terms, long instantUs, WorkMeter meter, boolean wholeBuckets) {
+  record Inputs(
+      List<Vector> terms,
+      List<Vector> given,
+      long instantUs,
+      WorkMeter meter,
+      boolean wholeBuckets) {
     public Inputs(List<Vector> terms, long instantUs, WorkMeter meter) {
-      this(terms, instantUs, meter, false);
+      this(terms, List.of(), instantUs, meter, false);
     }
 
     public Inputs(List<Vector> terms, long instantUs) {
@@ -124,6 +131,22 @@ public sealed interface Formula
     @Override
     public Vector compute(Inputs inputs) {
       return inputs.terms().get(term);
+    }
+
+    @Override
+    public List<Formula> operands() {
+      return List.of();
+    }
+  }
+
+  /** What was found for the expression's lookup with this index, such as a window over answers. */
+  record Given(int index, List<String> labels) implements Formula {
+    @Override
+    public Vector compute(Inputs inputs) {
+      if (index < inputs.given().size()) {
+        return inputs.given().get(index);
+      }
+      return labels.isEmpty() ? Vector.of(Sample.possible(null)) : Found.ANYTHING;
     }
 
     @Override

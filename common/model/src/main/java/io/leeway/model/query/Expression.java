@@ -2,6 +2,7 @@ package io.leeway.model.query;
 
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.Found;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.formula.Join;
 import io.leeway.model.formula.Leaders;
@@ -33,6 +34,9 @@ public final class Expression {
   private final List<String> by;
   private final boolean isOfGroup;
   private final Map<Term, Pick> picks;
+  private final List<Lookup> lookups;
+  private final List<Found> found;
+  private final long foundAtUs;
 
   /* These follow from the formula, and are asked for each group at each beat. */
   private final List<Formula> parts;
@@ -55,7 +59,8 @@ public final class Expression {
       Formula formula,
       List<Term> terms,
       List<Use> uses,
-      List<String> by) {
+      List<String> by,
+      List<Lookup> lookups) {
     if (terms.stream().anyMatch(it -> !it.isOfGauge() && Specialiser.of(it, List.of()) == null)) {
       throw syntax.refusal(ServerExpressionCodec.TOO_LARGE);
     }
@@ -66,7 +71,11 @@ public final class Expression {
     this.terms = terms;
     this.uses = uses;
     this.by = by;
-    this.picks = by.isEmpty() ? picksBy(schema.sharedLabel(), terms) : Map.of();
+    this.lookups = lookups;
+    this.found = List.of();
+    this.foundAtUs = 0;
+    this.picks =
+        by.isEmpty() && lookups.isEmpty() ? picksBy(schema.sharedLabel(), terms) : Map.of();
     this.parts = formula.parts().toList();
     this.labelsOfSeries = formula.labels();
     this.hasHistogram = parts.stream().anyMatch(HistogramQuantile.class::isInstance);
@@ -77,7 +86,10 @@ public final class Expression {
             .orElse(0);
   }
 
-  private Expression(Expression whole, List<Term> narrowed) {
+  private Expression(Expression whole, List<Term> narrowed, List<Found> found, long foundAtUs) {
+    this.lookups = whole.lookups;
+    this.found = found;
+    this.foundAtUs = foundAtUs;
     this.isOfGroup = whole.isOfGroup || whole.isGrouped();
     this.syntax = whole.syntax;
     this.schema = whole.schema;
@@ -85,7 +97,7 @@ public final class Expression {
     this.terms = narrowed;
     this.uses = whole.uses;
     this.by = List.of();
-    this.picks = isOfGroup ? Map.of() : picksBy(schema.sharedLabel(), terms);
+    this.picks = isOfGroup || !lookups.isEmpty() ? Map.of() : picksBy(schema.sharedLabel(), terms);
     this.parts = whole.parts;
     this.labelsOfSeries = whole.labelsOfSeries;
     this.hasHistogram = whole.hasHistogram;
@@ -104,6 +116,23 @@ public final class Expression {
   /** Returns the formula over the terms' results, for one group of members. */
   public Formula formula() {
     return formula;
+  }
+
+  /** Returns what its formula is {@linkplain Formula.Given given} besides its terms. */
+  public List<Lookup> lookups() {
+    return lookups;
+  }
+
+  /**
+   * Returns the same expression, with what has been found for each of its lookups at an instant.
+   */
+  public Expression withFound(List<Found> values, long instantUs) {
+    return new Expression(this, terms, values, instantUs);
+  }
+
+  /** Returns a value for each lookup, or none if they were not found for this instant. */
+  public List<Found> foundAt(long instantUs) {
+    return instantUs == foundAtUs ? found : List.of();
   }
 
   /** Returns the formula and all those inside it. */
@@ -211,7 +240,11 @@ public final class Expression {
 
   /** The metrics that it names. */
   public List<String> metrics() {
-    return partsOfKind(Syntax.Series.class).map(Syntax.Series::metric).distinct().toList();
+    return syntax
+        .partsAtAnyTime()
+        .flatMap(part -> Stream.ofNullable(part instanceof Syntax.Series it ? it.metric() : null))
+        .distinct()
+        .toList();
   }
 
   /** The labels that it tests or groups by. */
@@ -258,7 +291,7 @@ public final class Expression {
   /** Returns the same question, asked of all the members that pass some further tests together. */
   public Expression narrowed(List<Matcher> tests) {
     List<Term> narrowed = terms.stream().map(term -> term.narrowed(tests)).toList();
-    return new Expression(this, narrowed);
+    return new Expression(this, narrowed, List.of(), 0);
   }
 
   /**
@@ -276,6 +309,7 @@ public final class Expression {
               .orElseThrow(),
           ungroupable.get(0));
     }
+    Lookup.windowsWithin(lookups).forEach(it -> it.inner().checkLabelsOfSeries(isOnlyOfSeries));
     for (Term term : terms) {
       List<Matcher> tests =
           term.selector().matchers().stream()

@@ -26,11 +26,13 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * expression = operand {operator ["bool"] [matching] operand}
  * matching   = ("on" | "ignoring") labels [("group_left" | "group_right") [labels]]
- * operand    = ["-" | "+"] (number | string | "(" expression ")" | aggregate | call | series)
+ * operand    = ["-" | "+"] (number | string | series | closed [subquery])
+ * closed     = "(" expression ")" | aggregate | call
+ * subquery   = [selector] "[" time ":" [time] "]" ["offset" time] ["as" string] ["in" "full"]
  * aggregate  = name [grouping] "(" [number ","] expression ")" [grouping]
  * grouping   = ("by" | "without") labels
  * call       = name "(" [expression {"," expression}] ")"
- * series     = (name [selector] | selector) ["[" time "]"] ["offset" time]
+ * series     = (name [selector] | selector) ["[" time [":" [time]] "]"] ["offset" time]
  * selector   = "{" [matcher {"," matcher} [","]] "}"
  * matcher    = label ("=" | "!=" | "=~" | "!~") string | string
  * label      = name | string
@@ -127,6 +129,7 @@ final class ExpressionParser {
 
   private Syntax operand() {
     int column = cursor.column();
+    int before = operands;
     if (++operands > MAX_OPERANDS) {
       throw new QuerySyntaxException(column, "a query can have at most " + MAX_OPERANDS + " parts");
     } else if (cursor.takeSymbol("+")) {
@@ -136,7 +139,7 @@ final class ExpressionParser {
     } else if (cursor.takeSymbol("(")) {
       Syntax inner = expression();
       cursor.expectSymbol(")");
-      return refuseSubquery(inner);
+      return maybeSubquery(column, inner, before);
     } else if (cursor.seesNumber()) {
       return new Literal(column, cursor.number("a number"));
     } else if (cursor.seesString()) {
@@ -153,7 +156,7 @@ final class ExpressionParser {
       if (keepsZero && !Shapes.isCondition(reduce.operand())) {
         throw reduce.refusal(name + " is of a condition: write count(...) or vector(0)");
       }
-      return refuseSubquery(keepsZero ? reduce.with(Syntax.Zero.KEPT) : reduce);
+      return maybeSubquery(column, keepsZero ? reduce.with(Syntax.Zero.KEPT) : reduce, before);
     }
     if (name.equals("count_values")) {
       throw new QuerySyntaxException(
@@ -161,7 +164,7 @@ final class ExpressionParser {
           "count_values is not supported: write count by (label) (...), or count(m == VALUE)");
     }
     return cursor.seesSymbol("(")
-        ? refuseSubquery(call(column, name))
+        ? maybeSubquery(column, call(column, name), before)
         : series(column, name, selector());
   }
 
@@ -173,18 +176,33 @@ final class ExpressionParser {
     return new Infix(column, Operator.MULTIPLY, minusOne, operand, Matching.DEFAULT);
   }
 
-  private Syntax refuseSubquery(Syntax operand) {
-    if (cursor.seesSymbol("[")) {
-      throw subqueryRefusal();
+  /** A subquery counts as one part, since what it has inside is a query of its own. */
+  private Syntax maybeSubquery(int column, Syntax inner, int operandsBefore) {
+    if (!cursor.seesSymbol("[") && !cursor.seesSymbol("{")) {
+      return inner;
     }
-    return operand;
+    Selector tests = selector();
+    cursor.expectSymbol("[");
+    Duration window = cursor.duration();
+    if (!cursor.takeSymbol(":")) {
+      throw cursor.expected(
+          "\":\", since a window over an expression is written [5m:] or [5m:30s]");
+    }
+    operands = operandsBefore + 1;
+    return subquery(column, inner, tests, window);
   }
 
-  private QuerySyntaxException subqueryRefusal() {
-    return new QuerySyntaxException(
-        cursor.column(),
-        "subqueries are not supported: put the window on the metric, as in"
-            + " max(max_over_time(m[5m])), or use \"for\" after a condition");
+  /** Reads what follows the colon. */
+  private Syntax subquery(int column, Syntax inner, Selector tests, Duration window) {
+    Duration step = cursor.seesSymbol("]") ? Duration.ZERO : cursor.duration();
+    cursor.expectSymbol("]");
+    Duration offset = offset();
+    String name = cursor.takeKeyword("as") ? cursor.string("a name in quotes") : "";
+    boolean isInFull = cursor.takeKeyword("in");
+    if (isInFull && !cursor.takeKeyword("full")) {
+      throw cursor.expected("\"full\"");
+    }
+    return new Syntax.Subquery(column, inner, tests, window, step, offset, name, isInFull);
   }
 
   private Reduce aggregate(int column, Aggregate aggregate, @Nullable LabelChoice before) {
@@ -225,7 +243,7 @@ final class ExpressionParser {
   }
 
   /** This is how a recording rule's label is written out. It is cheap, so it is one part. */
-  private static boolean setsFixedLabel(List<Syntax> arguments) {
+  static boolean setsFixedLabel(List<Syntax> arguments) {
     List<String> texts =
         arguments.stream()
             .skip(1)
@@ -239,7 +257,7 @@ final class ExpressionParser {
         && texts.get(3).equals(".*");
   }
 
-  private Series seriesNamedByLabel(int column) {
+  private Syntax seriesNamedByLabel(int column) {
     List<Matcher> matchers = new ArrayList<>(selector().matchers());
     for (Matcher matcher : matchers) {
       String metric = matcher.onlyValue();
@@ -252,21 +270,34 @@ final class ExpressionParser {
         column, "write the metric's name before the braces, and one query for each metric");
   }
 
-  private Series series(int column, String metric, Selector selector) {
+  private Syntax series(int column, String metric, Selector selector) {
+    boolean isOfAlerts = metric.equals(Syntax.Alerts.NAME);
+    Syntax present =
+        isOfAlerts
+            ? new Syntax.Alerts(column, selector)
+            : new Series(column, metric, selector, Duration.ZERO, Duration.ZERO);
     Duration window = Duration.ZERO;
     if (cursor.takeSymbol("[")) {
       window = cursor.duration();
       // A subquery of a selector that gives no step reads each sample, as its window does.
-      if (cursor.takeSymbol(":") && !cursor.seesSymbol("]")) {
-        throw subqueryRefusal();
+      if ((cursor.takeSymbol(":") && !cursor.seesSymbol("]")) || isOfAlerts) {
+        return subquery(column, present, new Selector(List.of()), window);
       }
       cursor.expectSymbol("]");
     }
+    Duration offset = offset();
+    if (isOfAlerts && !offset.isZero()) {
+      throw present.refusal("give it a window too, as in last_over_time(ALERTS[1m] offset 1h)");
+    }
+    return isOfAlerts ? present : new Series(column, metric, selector, window, offset);
+  }
+
+  private Duration offset() {
     Duration offset = cursor.takeKeyword("offset") ? cursor.durationOrZero() : Duration.ZERO;
     if (cursor.seesSymbol("@")) {
       throw new QuerySyntaxException(cursor.column(), "a query is about now: use offset, not @");
     }
-    return new Series(column, metric, selector, window, offset);
+    return offset;
   }
 
   /** Null if neither word comes next, with a bracket after it. */

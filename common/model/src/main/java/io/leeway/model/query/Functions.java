@@ -19,6 +19,7 @@ final class Functions {
   private static final Map<String, String> ADVICE =
       Map.ofEntries(
           Map.entry("quantile_over_time", "use histogram_quantile, or max_over_time"),
+          Map.entry("avg_or_zero_over_time", "give it a subquery, as in sum(m)[1h:1m]"),
           Map.entry("timestamp", "a server whose values are old is reported as missing"),
           Map.entry("holt_winters", "use predict_linear or avg_over_time"),
           Map.entry("histogram_count", USE_BUCKETS),

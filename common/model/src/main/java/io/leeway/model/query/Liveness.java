@@ -85,7 +85,8 @@ public final class Liveness {
         down.formula(),
         Stream.concat(down.terms().stream(), Stream.of(targets)).toList(),
         Stream.concat(down.uses().stream(), Stream.of(use)).toList(),
-        down.by());
+        down.by(),
+        down.lookups());
   }
 
   /** Returns whether coordinators make a term's values. A declared metric is left to agents. */

@@ -39,7 +39,11 @@ final class Normalizer {
 
   /** Whether a ranking would give its leaders ranks, if it were the whole expression. */
   static boolean mayRank(Reduce ranking, Schema schema) {
-    return !schema.manner().isAlert() && ranking.by().mode() == LabelChoice.Mode.ONLY;
+    return givesRanks(ranking, schema) && ranking.by().mode() == LabelChoice.Mode.ONLY;
+  }
+
+  private static boolean givesRanks(Reduce ranking, Schema schema) {
+    return !schema.manner().isAlert() && !schema.manner().isOfSteps() && !Subqueries.areIn(ranking);
   }
 
   Syntax normalizeWhole(Syntax syntax) {
@@ -50,7 +54,7 @@ final class Normalizer {
     return syntax instanceof Reduce reduce
             && reduce.aggregate().isRanking()
             && labels != null
-            && !schema.manner().isAlert()
+            && givesRanks(reduce, schema)
         ? reduce.with(LabelChoice.only(labels), inside(reduce.operand()))
         : normalize(syntax);
   }
@@ -62,7 +66,8 @@ final class Normalizer {
       return call(call);
     } else if (isUnaggregated(syntax)) {
       return byItsOwnLabels(syntax);
-    } else if (syntax instanceof Infix infix) {
+    } else if (syntax instanceof Infix written) {
+      Infix infix = Subqueries.areIn(written) ? Subqueries.asMean(written) : written;
       return infix.with(normalize(infix.left()), normalize(infix.right()));
     }
     return syntax;
@@ -116,6 +121,9 @@ final class Normalizer {
   }
 
   private Syntax call(Apply call) {
+    if (Subqueries.isCallOfOne(call) && !Shapes.isCallOf(call, "absent_over_time")) {
+      return call;
+    }
     List<Syntax> arguments = Functions.argumentsOf(call);
     int column = call.column();
     return switch (call.function()) {
@@ -166,6 +174,10 @@ final class Normalizer {
     Map<String, String> labels = new LinkedHashMap<>();
     List<Matcher> matchers =
         argument instanceof Series series ? series.selector().matchers() : List.of();
+    if ((argument instanceof Syntax.Subquery it ? it.inner() : argument)
+        instanceof Syntax.Alerts alerts) {
+      matchers = alerts.selector().matchers();
+    }
     for (Matcher matcher : matchers) {
       String value = matcher.onlyValue();
       if (value == null) {

@@ -3,6 +3,7 @@ package io.leeway.model.query;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.Found;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.reduction.TopK;
 import java.util.List;
@@ -156,6 +157,12 @@ public record Query(
   public Query withoutTolerance() {
     return new Query(
         expression, alert, bound, Tolerance.NONE, everyUs, withoutEstimates, recorded, fallback);
+  }
+
+  /** See {@link Expression#withFound}. */
+  public Query withFound(List<Found> values, long instantUs) {
+    Expression known = expression.withFound(values, instantUs);
+    return new Query(known, alert, bound, tolerance, everyUs, withoutEstimates, recorded, fallback);
   }
 
   public Query withRecorded(List<RecordedName> names) {

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * query     = expression ["for" time] ["keep_firing_for" time] ["or" "silent"] [bound]
- *             [tolerance] [allowed] ["every" time] ["without" "estimates"] [recorded] [schema]
+ *             [tolerance] [allowed] [steps] ["every" time] ["without" "estimates"] [recorded]
+ *             [schema]
+ * steps     = "in" "steps" "of" time
  * recorded  = "recorded" "(" metric [selector] {"," metric [selector]} ")"
  *             ["else" "(" expression ")"]
  * allowed   = "allow" allowance {"," allowance}
@@ -47,6 +49,7 @@ final class QueryParser {
   private static final Bound IRATE_BOUND = new Bound(0, 0.25);
 
   private final int length;
+  private final boolean wasAccepted;
   private final Cursor cursor;
   private final ExpressionParser expressions;
 
@@ -55,6 +58,7 @@ final class QueryParser {
    */
   QueryParser(String text, boolean wasAccepted) {
     this.length = text.length();
+    this.wasAccepted = wasAccepted;
     if (!wasAccepted) {
       checkLength();
     }
@@ -91,6 +95,10 @@ final class QueryParser {
     Bound bound = bound(syntax, isAlert ? boundOfAlert(syntax) : null);
     Tolerance tolerance = cursor.takeKeyword("tolerate") ? tolerance() : Tolerance.NONE;
     Manner manner = manner(isAlert);
+    if (wasAccepted && takeWords("in", "steps") && cursor.takeKeyword("of")) {
+      manner = Manner.ofSteps(1_000 * cursor.duration().toMillis(), manner.allowsPartialWindows());
+      syntax = ZeroCounts.markCompared(written, /* isAlert= */ true);
+    }
     long everyUs = cursor.takeKeyword("every") ? everyUs() : Query.EVERY_BEAT;
     boolean withoutEstimates = takeWords("without", "estimates");
     List<RecordedName> recorded = recorded();
@@ -118,6 +126,11 @@ final class QueryParser {
     Bound bound = bound(syntax, hasIrate ? IRATE_BOUND : QUESTION_BOUND);
     Tolerance tolerance = cursor.takeKeyword("tolerate") ? tolerance() : unlessGiven;
     Manner manner = manner(Shapes.isCondition(syntax));
+    Syntax past = syntax.parts().filter(Syntax.Subquery.class::isInstance).findFirst().orElse(null);
+    if (past != null) {
+      throw past.refusal(
+          "a question has no past to take a subquery of: register it as a query, or record it in a rule");
+    }
     int column = cursor.column();
     if (cursor.takeKeyword("for") || cursor.takeKeyword("every")) {
       throw new QuerySyntaxException(
@@ -148,7 +161,7 @@ final class QueryParser {
     try {
       boolean isOnEachServer = Splitter.isAlertOnEachServer(syntax, schema);
       threshold =
-          isOnEachServer || !Ties.witnessesOf(syntax).isEmpty()
+          isOnEachServer || schema.manner().isOfSteps() || !Ties.witnessesOf(syntax).isEmpty()
               ? null
               : Constants.thresholdOf(syntax);
       expression =
@@ -160,11 +173,12 @@ final class QueryParser {
     } catch (QuerySyntaxException refusal) {
       Syntax series =
           syntax.parts().filter(Syntax.Series.class::isInstance).findFirst().orElse(syntax);
-      if (!wasStored || !(series instanceof Syntax.Series first)) {
+      if (!wasStored || !(series instanceof Syntax.Series || Subqueries.areIn(syntax))) {
         throw refusal;
       }
+      String metric = series instanceof Syntax.Series first ? first.metric() : Liveness.UP;
       threshold = null;
-      expression = Terms.unanswerable(syntax, schema, first.metric());
+      expression = Terms.unanswerable(syntax, schema, metric);
     }
     Alert alert =
         schema.manner().isAlert()
@@ -237,7 +251,7 @@ final class QueryParser {
         throw cursor.expected("\"partial windows\", or in an alert \"no series\"");
       }
     }
-    return new Manner(isAlert, partialWindows, noSeries);
+    return new Manner(isAlert, partialWindows, noSeries, 0);
   }
 
   /** Takes two words, of which the second must follow if the first comes. */
@@ -323,7 +337,8 @@ final class QueryParser {
   }
 
   private static boolean isCount(Syntax syntax) {
-    return syntax instanceof Syntax.Reduce reduce && reduce.aggregate() == Aggregate.COUNT;
+    return Subqueries.isLookup(syntax)
+        || (syntax instanceof Syntax.Reduce reduce && reduce.aggregate() == Aggregate.COUNT);
   }
 
   private Bound amounts(boolean canBeExact) {

@@ -4,26 +4,34 @@ import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Reduce;
 import io.leeway.model.query.Syntax.Series;
+import io.leeway.model.query.Syntax.Subquery;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Operator;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes recording rules into the expressions that read them. Leeway stores no series, so a
- * recorded name stands for its rule's expression, with the reader's tests moved onto its metrics.
+ * recorded name stands for its rule's expression, with the reader's tests moved onto its metrics. A
+ * window over the name becomes a subquery, whose steps are kept under the name and the rule's
+ * labels.
  */
 public final class RecordedRules {
   /** Rules that each read the next several times would otherwise grow without end. */
@@ -31,7 +39,7 @@ public final class RecordedRules {
 
   private static final Set<String> ABSENCES = Set.of("absent", "absent_over_time");
 
-  private record Rule(String expression, SortedMap<String, String> labels) {}
+  private record Rule(String expression, SortedMap<String, String> labels, Duration interval) {}
 
   private final Map<String, List<Rule>> byName = new HashMap<>();
   private final Predicate<String> isExported;
@@ -40,6 +48,9 @@ public final class RecordedRules {
 
   /** Whether the query being written has an undeclared metric, so that id is no server's there. */
   private boolean losesIds;
+
+  /** Whether the query being written has its {@link LongRates} made into windows. */
+  private boolean rewritesRates;
 
   /**
    * Starts with no rules.
@@ -52,25 +63,53 @@ public final class RecordedRules {
     this.isExported = isExported;
   }
 
+  /**
+   * Reads the interval of a group of rules, or the empty text. Throws {@link QuerySyntaxException}.
+   */
+  public static Duration intervalOf(String text) {
+    Duration given =
+        text.isEmpty() || text.equals("0") ? Duration.ZERO : new Cursor(text).durationOrZero();
+    return given.isZero()
+        ? Subqueries.USUAL_STEP
+        : Collections.max(List.of(given, Subqueries.SHORTEST_STEP));
+  }
+
+  /** Returns whether an expression has a long sum of rates of its own. */
+  public boolean hasLongRates(String expression, Duration interval) {
+    Syntax syntax = Syntax.parse(expression);
+    return !LongRates.asWindows(syntax, interval, byName::containsKey).equals(syntax);
+  }
+
   /** Several rules may record series of one name. */
-  public void add(String name, String expression, SortedMap<String, String> labels) {
-    byName.computeIfAbsent(name, first -> new ArrayList<>()).add(new Rule(expression, labels));
+  public void add(
+      String name, String expression, SortedMap<String, String> labels, Duration interval) {
+    byName
+        .computeIfAbsent(name, first -> new ArrayList<>())
+        .add(new Rule(expression, labels, interval));
   }
 
   /**
    * Returns an expression without recorded names, whose series also have some labels. Throws {@link
    * QuerySyntaxException}.
+   *
+   * @param rewritesRates whether long sums of rates are to be windows over answers
    */
-  public Syntax writtenOut(String expression, SortedMap<String, String> labels) {
+  public Syntax writtenOut(
+      String expression,
+      SortedMap<String, String> labels,
+      Duration interval,
+      boolean rewritesRates) {
+    this.rewritesRates = rewritesRates;
     losesIds = false;
-    Syntax written = writtenOut(expression);
+    Rule rule = new Rule(expression, labels, interval);
+    Syntax written = writtenOut(rule);
     losesIds =
         Shapes.namedLabels(written).contains(Schema.ID)
             && namesReadBy(expression).stream().anyMatch(byName::containsKey)
             && written
                 .parts()
                 .anyMatch(it -> it instanceof Series one && !isDeclared.test(one.metric()));
-    return withLabels(losesIds ? writtenOut(expression) : written, labels);
+    return withLabels(losesIds ? writtenOut(rule) : written, labels);
   }
 
   /** Returns the names that an expression reads, by itself or through recording rules. */
@@ -94,7 +133,7 @@ public final class RecordedRules {
   /** The visitor returns whether to go on into the rules that a selector reads. */
   private void visitReaders(String expression, Predicate<Series> visitor) {
     try {
-      for (Syntax part : Syntax.parse(expression).parts().toList()) {
+      for (Syntax part : Syntax.parse(expression).partsAtAnyTime().toList()) {
         if (part instanceof Series reader && visitor.test(reader)) {
           byName
               .getOrDefault(reader.metric(), List.of())
@@ -106,20 +145,54 @@ public final class RecordedRules {
     }
   }
 
-  private Syntax writtenOut(String expression) {
+  private Syntax writtenOut(Rule rule) {
+    Syntax syntax = Syntax.parse(rule.expression());
+    if (rewritesRates) {
+      syntax = LongRates.asWindows(syntax, rule.interval(), byName::containsKey);
+    }
+    return keepingIds(writtenOut(syntax, rule.interval()), rule.expression());
+  }
+
+  private Syntax writtenOut(Syntax syntax, Duration interval) {
     IdentityHashMap<Syntax, Syntax> readers = new IdentityHashMap<>();
-    Syntax whole =
-        Syntax.parse(expression)
-            .rewritten(
-                part -> {
-                  if (!(part instanceof Series reader) || !byName.containsKey(reader.metric())) {
-                    return fitted(part, readers);
-                  }
-                  Syntax written = standIn(reader);
-                  readers.put(written, reader);
-                  return written;
-                });
-    return keepingIds(whole, expression);
+    return syntax
+        .rewritten(
+            part ->
+                part instanceof Infix infix
+                        && infix.left().operands().stream().anyMatch(this::readsSteps)
+                    ? Subqueries.asMean(infix)
+                    : part)
+        .rewritten(
+            part -> {
+              if (part instanceof Subquery past) {
+                return writtenOut(past, interval);
+              } else if (part instanceof Apply call) {
+                Syntax window =
+                    call.operands().stream().filter(this::readsSteps).findFirst().orElse(null);
+                return window == null ? fitted(part, readers) : overSteps(call, (Series) window);
+              } else if (!(part instanceof Series reader)
+                  || !byName.containsKey(reader.metric())
+                  || readsSteps(reader)) {
+                return fitted(part, readers);
+              } else {
+                Syntax written = inRulesOf(reader, () -> standIn(reader));
+                readers.put(written, reader);
+                return written;
+              }
+            });
+  }
+
+  /** Prometheus writes ALERTS whenever it evaluates a group of rules. */
+  private Subquery writtenOut(Subquery past, Duration interval) {
+    return new Subquery(
+        past.column(),
+        writtenOut(past.inner(), interval),
+        past.tests(),
+        past.window(),
+        past.step().isZero() && past.inner() instanceof Syntax.Alerts ? interval : past.step(),
+        past.offset(),
+        past.name(),
+        past.isInFull());
   }
 
   /** Keeps id for the server's in what an expression of declared metrics was written out as. */
@@ -212,32 +285,13 @@ public final class RecordedRules {
     return withLabels(new Apply(call.column(), "absent", List.of(present)), labels);
   }
 
-  private Syntax standIn(Series reader) {
+  /** Does some work on the rules that a reader reads, and says so in any refusal. */
+  private <T> T inRulesOf(Series reader, Supplier<T> work) {
     if (!beingWritten.add(reader.metric())) {
       throw reader.refusal(reader.metric() + " is recorded from itself");
     }
     try {
-      List<Syntax> sources =
-          byName.getOrDefault(reader.metric(), List.of()).stream()
-              .flatMap(rule -> Stream.ofNullable(readBy(reader, rule)))
-              .toList();
-      if (sources.isEmpty() && isExported.test(reader.metric())) {
-        return reader;
-      }
-      // Another team's rule of the same name must not change a reader that cannot select it.
-      List<Syntax> selected = sources.stream().filter(source -> !isEmpty(source)).toList();
-      Syntax written =
-          (selected.isEmpty() ? sources : selected)
-              .stream()
-                  .reduce(RecordedRules::either)
-                  .orElseThrow(() -> reader.refusal("no series can pass " + reader.selector()));
-      if (written.parts().count() > MAX_PARTS) {
-        throw reader.refusal("written out, it is too long");
-      }
-      // A window cannot be over both, so the call around it is made twice instead.
-      return reader.window().isZero() && isExported.test(reader.metric())
-          ? either(written, reader)
-          : written;
+      return work.get();
     } catch (QuerySyntaxException e) {
       throw reader.refusal("in the recording rule %s: %s".formatted(reader.metric(), e.problem()));
     } finally {
@@ -245,18 +299,117 @@ public final class RecordedRules {
     }
   }
 
-  /** Returns null if none of the rule's series can pass the reader's tests. */
-  private @Nullable Syntax readBy(Series reader, Rule rule) {
+  /** A window over a name that only stands for a selector is left to the agents. */
+  private boolean readsSteps(Syntax part) {
+    if (!(part instanceof Series reader) || reader.window().isZero()) {
+      return false;
+    }
+    List<Rule> rules = byName.getOrDefault(reader.metric(), List.of());
+    return rules.size() > 1
+        || rules.stream()
+            .anyMatch(
+                rule ->
+                    !rule.labels().isEmpty()
+                        || !(inRulesOf(reader, () -> writtenOut(rule)) instanceof Series));
+  }
+
+  /** Makes a call once for each set of labels that the name is recorded with. */
+  private Syntax overSteps(Apply call, Series reader) {
+    boolean isAbsence = ABSENCES.contains(call.function());
+    Function<Syntax, Syntax> callOf =
+        window ->
+            new Apply(
+                call.column(),
+                isAbsence ? "present_over_time" : call.function(),
+                call.operands().stream().map(it -> it.equals(reader) ? window : it).toList());
+    Map<SortedMap<String, String>, List<Rule>> byLabels = new LinkedHashMap<>();
+    for (Rule rule : byName.getOrDefault(reader.metric(), List.of())) {
+      byLabels.computeIfAbsent(rule.labels(), first -> new ArrayList<>()).add(rule);
+    }
+    List<Syntax> calls = new ArrayList<>();
+    byLabels.forEach(
+        (labels, rules) -> {
+          List<Matcher> tests = testsBesides(labels, reader);
+          if (tests != null) {
+            Syntax steps = inRulesOf(reader, () -> stepsOf(rules, new Selector(tests), reader));
+            calls.add(withLabels(callOf.apply(steps), labels));
+          }
+        });
+    if (isExported.test(reader.metric())) {
+      calls.add(callOf.apply(reader));
+    }
+    Syntax all = calls.stream().reduce(RecordedRules::either).orElseThrow(() -> noSeries(reader));
+    return isAbsence ? absence(new Apply(call.column(), "absent", List.of(all)), reader) : all;
+  }
+
+  private Subquery stepsOf(List<Rule> alike, Selector tests, Series reader) {
+    Syntax recorded =
+        alike.stream()
+            .map(rule -> asVector(writtenOut(rule)))
+            .reduce(RecordedRules::either)
+            .orElseThrow();
+    if (recorded.partsAtAnyTime().count() > MAX_PARTS) {
+      throw reader.refusal("written out, it is too long");
+    }
+    Rule first = alike.get(0);
+    return new Subquery(
+        reader.column(),
+        recorded,
+        tests,
+        reader.window(),
+        first.interval(),
+        reader.offset(),
+        reader.metric() + (first.labels().isEmpty() ? "" : first.labels()),
+        /* isInFull= */ false);
+  }
+
+  private static QuerySyntaxException noSeries(Series reader) {
+    return reader.refusal("no series can pass " + reader.selector());
+  }
+
+  /** Returns the tests that a rule's labels leave open, or null if those fail one. */
+  private static @Nullable List<Matcher> testsBesides(Map<String, String> labels, Series reader) {
     List<Matcher> tests = new ArrayList<>();
     for (Matcher test : reader.selector().matchers()) {
-      String fixed = rule.labels().get(test.label());
+      String fixed = labels.get(test.label());
       if (fixed == null) {
         tests.add(test);
       } else if (!test.accepts(fixed)) {
         return null;
       }
     }
-    Syntax written = asVector(writtenOut(rule.expression()));
+    return tests;
+  }
+
+  private Syntax standIn(Series reader) {
+    List<Syntax> sources =
+        byName.getOrDefault(reader.metric(), List.of()).stream()
+            .flatMap(rule -> Stream.ofNullable(readBy(reader, rule)))
+            .toList();
+    if (sources.isEmpty() && isExported.test(reader.metric())) {
+      return reader;
+    }
+    // Another team's rule of the same name must not change a reader that cannot select it.
+    List<Syntax> selected = sources.stream().filter(source -> !isEmpty(source)).toList();
+    Syntax written =
+        (selected.isEmpty() ? sources : selected)
+            .stream().reduce(RecordedRules::either).orElseThrow(() -> noSeries(reader));
+    if (written.partsAtAnyTime().count() > MAX_PARTS) {
+      throw reader.refusal("written out, it is too long");
+    }
+    // A window cannot be over both, so the call around it is made twice instead.
+    return reader.window().isZero() && isExported.test(reader.metric())
+        ? either(written, reader)
+        : written;
+  }
+
+  /** Returns null if none of the rule's series can pass the reader's tests. */
+  private @Nullable Syntax readBy(Series reader, Rule rule) {
+    List<Matcher> tests = testsBesides(rule.labels(), reader);
+    if (tests == null) {
+      return null;
+    }
+    Syntax written = asVector(writtenOut(rule));
     for (Matcher test : tests) {
       written = written == null ? null : tested(written, test);
     }
@@ -289,9 +442,6 @@ public final class RecordedRules {
 
   /** Gives an expression the reader's window and offset. */
   private static Syntax shifted(Syntax written, Series reader) {
-    if (!reader.window().isZero() && !(written instanceof Series)) {
-      throw reader.refusal("a window over it is a subquery, which is not supported");
-    }
     return written.rewritten(
         part -> {
           boolean readsTime =
@@ -299,6 +449,10 @@ public final class RecordedRules {
                   || Shapes.isCallOf(part, "predict_linear");
           if (readsTime && !reader.offset().isZero()) {
             throw reader.refusal("it reads the time, so it cannot have an offset");
+          } else if (part instanceof Syntax.Alerts && !reader.offset().isZero()) {
+            throw reader.refusal("it reads ALERTS, so an offset needs a window too");
+          } else if (part instanceof Subquery past) {
+            return past.with(past.inner(), past.tests(), past.offset().plus(reader.offset()));
           }
           return part instanceof Series it
               ? new Series(
@@ -315,6 +469,10 @@ public final class RecordedRules {
   private static @Nullable Syntax tested(Syntax syntax, Matcher test) {
     if (Shapes.isScalar(syntax) || syntax instanceof Syntax.Text) {
       return syntax;
+    } else if (Shapes.isCallOf(syntax, "label_replace")
+        && Shapes.replaces(syntax, test.label())
+        && ExpressionParser.setsFixedLabel(syntax.operands())) {
+      return test.accepts(((Syntax.Text) syntax.operands().get(2)).value()) ? syntax : null;
     } else if (syntax instanceof Apply call && mayMake(call, test.label())) {
       throw untestable(syntax, test);
     } else if (dropsLabel(syntax, test.label())
@@ -322,9 +480,16 @@ public final class RecordedRules {
         || (syntax instanceof Apply && syntax.operands().isEmpty())) {
       return test.accepts("") ? syntax : null;
     } else if (syntax instanceof Series it) {
-      Selector both =
-          new Selector(Stream.concat(it.selector().matchers().stream(), Stream.of(test)).toList());
-      return new Series(it.column(), it.metric(), both, it.window(), it.offset());
+      return new Series(
+          it.column(), it.metric(), it.selector().and(test), it.window(), it.offset());
+    } else if (syntax instanceof Syntax.Alerts it) {
+      return new Syntax.Alerts(it.column(), it.selector().and(test));
+    } else if (syntax instanceof Subquery it) {
+      // Readers with different tests share the steps, but all the alerts may be too many groups.
+      return it.name().isEmpty() && it.inner() instanceof Syntax.Alerts all
+          ? it.with(
+              new Syntax.Alerts(all.column(), all.selector().and(test)), it.tests(), it.offset())
+          : it.with(it.inner(), it.tests().and(test), it.offset());
     } else if (syntax instanceof Infix infix) {
       return testedSides(infix, test);
     } else if (syntax instanceof Reduce reduce) {

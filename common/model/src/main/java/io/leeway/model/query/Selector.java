@@ -1,9 +1,11 @@
 package io.leeway.model.query;
 
+import io.leeway.model.formula.Labels;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Which sources are members: those that pass every matcher. The order given does not matter. */
 public record Selector(List<Matcher> matchers) {
@@ -28,6 +30,20 @@ public record Selector(List<Matcher> matchers) {
   /** Reads one that was accepted earlier, whatever the limits on patterns are now. */
   public static Selector parseStored(String text) {
     return new QueryParser(text, true).loneSelector();
+  }
+
+  /** Returns whether a group's labels pass all its tests. */
+  public boolean accepts(Labels labels) {
+    return matchers.stream().allMatch(test -> test.accepts(labels.get(test.label())));
+  }
+
+  /** Returns whether a value passes its tests of one label. */
+  public boolean accepts(String label, String value) {
+    return matchers.stream().allMatch(test -> !test.label().equals(label) || test.accepts(value));
+  }
+
+  Selector and(Matcher test) {
+    return new Selector(Stream.concat(matchers.stream(), Stream.of(test)).toList());
   }
 
   /** Returns, in order, the labels that are tested on the series of a server that lacks them. */

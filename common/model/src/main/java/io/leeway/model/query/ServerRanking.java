@@ -249,8 +249,11 @@ public final class ServerRanking {
   private static Optional<Cause> causeOf(Query alert) {
     Threshold threshold = requireNonNull(alert.alert()).threshold();
     Expression expression = alert.expression();
-    return causeIn(
-        expression.syntax(), threshold == null || threshold.isUpward(), expression.schema());
+    // The servers behind a window are those of its past.
+    return expression.lookups().isEmpty()
+        ? causeIn(
+            expression.syntax(), threshold == null || threshold.isUpward(), expression.schema())
+        : Optional.empty();
   }
 
   private static Optional<Cause> causeIn(Syntax part, boolean isUpward, Schema schema) {
@@ -318,6 +321,7 @@ public final class ServerRanking {
   }
 
   private static boolean mergesServers(Syntax part, Schema schema) {
-    return part instanceof Syntax.Reduce reduce && !schema.keepsServersApart(reduce.by());
+    return Subqueries.isLookup(part)
+        || (part instanceof Syntax.Reduce reduce && !schema.keepsServersApart(reduce.by()));
   }
 }

@@ -55,6 +55,7 @@ final class Shapes {
       return isOfEachClassicHistogram(syntax);
     }
     return !replaces(syntax, Schema.INSTANCE)
+        && !Subqueries.isLookup(syntax)
         && !(syntax instanceof Apply call
             && (FLEET_WIDE.contains(call.function()) || Calendar.has(call.function())));
   }
@@ -179,7 +180,9 @@ final class Shapes {
       return reduce.aggregate().isRanking() ? labelsOf(reduce.operand()) : groupingOf(reduce);
     } else if (syntax instanceof Infix infix) {
       return labelsOfResult(infix);
-    } else if (isCallOf(syntax, PackedLabels.NAME)) {
+    } else if (syntax instanceof Syntax.Subquery subquery) {
+      return labelsOf(subquery.inner());
+    } else if (isCallOf(syntax, PackedLabels.NAME) || syntax instanceof Syntax.Alerts) {
       return null;
     } else if (isCallOf(syntax, "histogram_quantile") && syntax.operands().size() > 1) {
       LabelChoice allButEdge = LabelChoice.allBut(List.of(HistogramQuantile.EDGE));

@@ -51,7 +51,8 @@ final class Splitter {
     this.schema = schema;
     this.root = new Normalizer(schema).normalizeWhole(syntax);
     List<String> named = Shapes.namedLabels(syntax);
-    this.by = separableLabels(named);
+    // A window has all its groups at once, so the terms beside it must too.
+    this.by = Subqueries.areIn(root) ? List.of() : separableLabels(named);
     this.gaugeLabels =
         areAllOfGauges(root)
             ? named.stream().filter(Schema::mayBeOfEither).sorted().toList()
@@ -66,6 +67,7 @@ final class Splitter {
     if (!hasMetric(syntax)) {
       return splitForGroup(syntax, schema, List.of(), List.of());
     } else if (!schema.manner().isAlert()
+        && !schema.manner().isOfSteps()
         && Shapes.isPerServer(unsorted(syntax), schema)
         && Shapes.labelsOf(syntax) == null) {
       Terms terms = Terms.ofSeries(schema);
@@ -168,7 +170,11 @@ final class Splitter {
     } else if (syntax instanceof Infix infix) {
       return arithmetic(infix, need);
     } else if (syntax instanceof Apply call) {
-      return call(call, need);
+      return Subqueries.isCallOfOne(call) ? terms.subqueries().add(call, need) : call(call, need);
+    } else if (syntax instanceof Syntax.Alerts alerts) {
+      return terms.subqueries().add(alerts);
+    } else if (syntax instanceof Syntax.Subquery) {
+      throw syntax.refusal("put a function around the subquery, as in max_over_time(sum(m)[5m:])");
     }
     throw syntax.refusal("expected a metric or a number, but found a string");
   }
@@ -384,6 +390,7 @@ final class Splitter {
     return schema.isDeclared()
         && !schema.manner().allowsNoSeries()
         && hasMetric(normalized)
+        && !Subqueries.areIn(normalized)
         && fleetParts(normalized)
             .filter(Reduce.class::isInstance)
             .map(Reduce.class::cast)
@@ -404,6 +411,8 @@ final class Splitter {
   }
 
   private static boolean hasMetric(Syntax syntax) {
-    return syntax.parts().anyMatch(Syntax.Series.class::isInstance);
+    return syntax
+        .parts()
+        .anyMatch(part -> part instanceof Syntax.Series || Subqueries.isLookup(part));
   }
 }

@@ -34,6 +34,16 @@ public sealed interface Syntax {
     return parts.build();
   }
 
+  /** Returns its parts, and those of its subqueries. */
+  default Stream<Syntax> partsAtAnyTime() {
+    return parts()
+        .flatMap(
+            part ->
+                part instanceof Subquery it
+                    ? Stream.concat(Stream.of(part), it.inner().partsAtAnyTime())
+                    : Stream.of(part));
+  }
+
   /** Nested streams would pass each part through every level above it. */
   private void addPartsTo(Stream.Builder<Syntax> parts) {
     parts.add(this);
@@ -136,6 +146,55 @@ public sealed interface Syntax {
       return Texts.selector(metric, selector.toString())
           + (window.isZero() ? "" : "[" + Texts.duration(window) + "]")
           + (offset.isZero() ? "" : " offset " + Texts.duration(offset));
+    }
+  }
+
+  /** Prometheus's series of the alerts, which coordinators make. */
+  record Alerts(int column, Selector selector) implements Syntax {
+    public static final String NAME = "ALERTS";
+
+    @Override
+    public String toString() {
+      return NAME + selector;
+    }
+  }
+
+  /**
+   * The past values of an expression. That is a query of its own, so it is not among the operands.
+   * A step or an offset that was not given is zero.
+   *
+   * @param tests choose among its groups
+   * @param name what its steps are kept under, so that they outlast a change of the expression
+   * @param isInFull whether it must have filled, even if the query allows partial windows
+   */
+  record Subquery(
+      int column,
+      Syntax inner,
+      Selector tests,
+      Duration window,
+      Duration step,
+      Duration offset,
+      String name,
+      boolean isInFull)
+      implements Syntax {
+    Subquery allowingPart() {
+      return new Subquery(column, inner, tests, window, step, offset, name, false);
+    }
+
+    Subquery with(Syntax otherInner, Selector otherTests, Duration otherOffset) {
+      return new Subquery(
+          column, otherInner, otherTests, window, step, otherOffset, name, isInFull);
+    }
+
+    @Override
+    public String toString() {
+      boolean isClosed = inner instanceof Apply || inner instanceof Reduce;
+      return (isClosed ? inner.toString() : "(" + inner + ")")
+          + tests
+          + "[%s:%s]".formatted(Texts.duration(window), step.isZero() ? "" : Texts.duration(step))
+          + (offset.isZero() ? "" : " offset " + Texts.duration(offset))
+          + (name.isEmpty() ? "" : " as " + Matcher.quoted(name))
+          + (isInFull ? " in full" : "");
     }
   }
 

@@ -44,6 +44,7 @@ final class Terms {
   private final boolean ofGauges;
   private final List<Term> terms = new ArrayList<>();
   private final List<Expression.Use> uses = new ArrayList<>();
+  private final Subqueries subqueries;
 
   /**
    * Starts with no terms.
@@ -56,6 +57,7 @@ final class Terms {
     this.by = by;
     this.gaugeLabels = gaugeLabels;
     this.ofGauges = ofGauges;
+    this.subqueries = new Subqueries(schema);
   }
 
   static Terms ofSeries(Schema schema) {
@@ -86,6 +88,10 @@ final class Terms {
     return terms.expression(syntax, UNKNOWN);
   }
 
+  Subqueries subqueries() {
+    return subqueries;
+  }
+
   List<String> keysAmong(List<String> labels) {
     return labels.stream().filter(label -> !by.contains(label)).toList();
   }
@@ -112,7 +118,8 @@ final class Terms {
   }
 
   Expression expression(Syntax syntax, Formula formula) {
-    return new Expression(syntax, schema, formula, List.copyOf(terms), List.copyOf(uses), by);
+    return new Expression(
+        syntax, schema, formula, List.copyOf(terms), List.copyOf(uses), by, subqueries.lookups());
   }
 
   /** For an aggregate of what agents can evaluate. */

@@ -175,7 +175,8 @@ class FormulaTest {
               for (Vector known : List.of(exact, blurred(exact, List.of(label), random))) {
                 Vector result =
                     quantile.evaluate(
-                        new Formula.Inputs(List.of(known), 0, WorkMeter.unlimited(), true));
+                        new Formula.Inputs(
+                            List.of(known), List.of(), 0, WorkMeter.unlimited(), true));
                 assertAllows(
                     result.get(Labels.NONE), Sample.certain(Range.exactly(truth)), known::toString);
               }

@@ -402,7 +402,7 @@ class HistogramQuantileTest {
   private static Sample quantile(double q, String label, Vector buckets, boolean wholeBuckets) {
     Formula formula = new HistogramQuantile(q, new Formula.Leaf(0, List.of(label)), false);
     Formula.Inputs inputs =
-        new Formula.Inputs(List.of(buckets), 0, WorkMeter.unlimited(), wholeBuckets);
+        new Formula.Inputs(List.of(buckets), List.of(), 0, WorkMeter.unlimited(), wholeBuckets);
     return requireNonNull(formula.evaluate(inputs).get(Labels.NONE));
   }
 

@@ -3,6 +3,7 @@ package io.leeway.model.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordedRulesTest {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+
   private final RecordedRules rules = new RecordedRules(name -> false, name -> false);
 
   @Test
@@ -68,7 +71,7 @@ class RecordedRulesTest {
       delimiter = ';',
       textBlock =
           """
-          sum(a)                              ; rate(r[5m]) ; subquery
+          max_over_time(r[5m])                ; r           ; recorded from itself
           topk(3, a)                          ; r{k="x"}    ; cannot be moved
           label_replace(a, "k", "x", "j", "") ; r{k="x"}    ; cannot be moved
           a or on (i) b                       ; r{k="x"}    ; cannot be moved
@@ -112,6 +115,41 @@ class RecordedRulesTest {
     assertThat(writtenOut("r")).isEqualTo(reads + " or " + writes);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          sum by (k) (a)            ; max_over_time(r{k="x"}[1h] offset 1h) ; max_over_time(sum by (k) (a){k="x"}[1h:1m] offset 1h as "r")
+          sum(a)                    ; max_over_time(r[1h:5m])               ; max_over_time(sum(a)[1h:5m])
+          sum(a)                    ; absent_over_time(r[1h])               ; absent(present_over_time(sum(a)[1h:1m] as "r"))
+          sum(a)                    ; sum_over_time(r[1h]) / count_over_time(r[1h]) ; avg_over_time(sum(a)[1h:1m] as "r") / present_over_time(sum(a)[1h:1m] as "r")
+          sum_over_time(ALERTS[1h]) ; r{alertname="x"}                      ; sum_over_time(ALERTS{alertname="x"}[1h:1m])
+          sum(rate(a[15m]))         ; r                                     ; sum(rate(a[15m]))
+          sum by (k) (rate(a[6h]))  ; r{k="x"}                              ; avg_or_zero_over_time(sum by (k) (rate(a[1m])){k="x"}[6h:1m] in full)
+          sum(increase(a[1h]))      ; r offset 1d                           ; avg_or_zero_over_time(sum(rate(a[1m]))[1h:1m] offset 1d in full) * 3600
+          sum(rate(a[1h])) / sum(rate(b[1h])) ; r ; avg_or_zero_over_time(sum(rate(a[1m]))[1h:1m]) / avg_or_zero_over_time(sum(rate(b[1m]))[1h:1m])
+          sum by (le) (rate(a[1h])) ; r                                     ; sum by (le) (rate(a[1h]))
+          sum by (instance) (rate(a[1h])) ; r                               ; sum by (instance) (rate(a[1h]))
+          """)
+  void whatNoAgentKeepsIsAWindowOverAnswers(String recorded, String reader, String expected) {
+    add("r", recorded, Map.of());
+
+    assertThat(writtenOut(reader)).isEqualTo(Syntax.parse(expected).toString());
+    assertThat(Query.parse(writtenOut(reader) + " within 1").expression().isAnswerable()).isTrue();
+  }
+
+  @Test
+  void aReaderMayTestTheLabelsThatAWindowTookFromTheRuleThatItReads() {
+    add("short", "sum(a)", Map.of("slo", "x"));
+    add("short", "sum(b)", Map.of("slo", "y"));
+    add("month", "avg_over_time(short[30d])", Map.of());
+
+    assertThat(writtenOut("month{slo=\"y\"}"))
+        .isEqualTo(
+            "label_replace(avg_over_time(sum(b)[720h:1m] as \"short{slo=y}\"), \"slo\", \"y\", \"slo\", \".*\")");
+  }
+
   @Test
   @Timeout(20)
   void rulesThatDoubleAtEachStepAreRefused() {
@@ -123,10 +161,10 @@ class RecordedRulesTest {
   }
 
   private void add(String name, String expression, Map<String, String> labels) {
-    rules.add(name, expression, new TreeMap<>(labels));
+    rules.add(name, expression, new TreeMap<>(labels), MINUTE);
   }
 
   private String writtenOut(String reader) {
-    return rules.writtenOut(reader, new TreeMap<>()).toString();
+    return rules.writtenOut(reader, new TreeMap<>(), MINUTE, /* rewritesRates= */ true).toString();
   }
 }

@@ -150,7 +150,7 @@ class SplitterTest {
           """
       quantile without (instance) (0.5, m)        | list those to keep with "by"
       clamp(sum(m), 5, 1)                         | the lower limit first
-      max_over_time(sum(m)[1h:])                  | put the window on the metric
+      deriv(sum(m)[1h:])                          | compare max_over_time with min_over_time
       rate(sum(m))                                | write it inside the aggregate
       sum(m[1m])                                  | a window needs a function
       sum(rate(m))                                | write rate(metric[1m])

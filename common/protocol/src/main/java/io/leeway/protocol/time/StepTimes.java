@@ -20,6 +20,9 @@ public final class StepTimes {
   /** The keys that there is room for are chosen again this often. */
   public static final long REVIEW_US = 10_000_000;
 
+  /** A thread forgets the value of a window that it has not read for this long. */
+  public static final long UNREAD_US = 60_000_000;
+
   public static final long DAY_US = 86_400_000_000L;
 
   private StepTimes() {}

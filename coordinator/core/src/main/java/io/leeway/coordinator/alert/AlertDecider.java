@@ -75,7 +75,11 @@ final class AlertDecider {
     if (!hasHeld() && (value.holds() || row != null) && isReplayed(query)) {
       overTolerated.replayGaps(unseen, value.labels());
     }
-    if (!hasHeld() && value.holds() && !isReplayed(query) && !Gap.isSeenByOneAgent(query)) {
+    if (!hasHeld()
+        && value.holds()
+        && !isReplayed(query)
+        && !Gap.isSeenByOneAgent(query)
+        && !readsThePast(query)) {
       overTolerated.loseGaps();
     }
     if (value.holds() && mayHoldBySilence(query, value)) {
@@ -204,8 +208,14 @@ final class AlertDecider {
     Alert alert = requireNonNull(query.alert());
     return alert.forUs() >= AnswerTimes.UNBROKEN_WAIT_US
         && !alert.countsSilence()
+        && !readsThePast(query)
         && !Gap.isSeenByOneAgent(query)
         && query.expression().terms().stream().noneMatch(Liveness::isOfLeases);
+  }
+
+  /** No agent can tell what a window over answers was, so its wait pauses over unseen beats. */
+  private static boolean readsThePast(Query query) {
+    return !query.expression().lookups().isEmpty();
   }
 
   /** Some server is always missing, so without a tolerance only a whole zone is too many. */

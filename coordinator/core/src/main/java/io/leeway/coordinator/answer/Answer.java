@@ -233,6 +233,7 @@ public record Answer(
    */
   public boolean hasSubject(Expression expression) {
     return members() > 0
+        || !expression.lookups().isEmpty()
         || result.alert() == AlertState.FIRING
         || (status() != Status.UNAVAILABLE
             && expression.uses().stream().anyMatch(use -> use.need() == Need.OPTIONAL));

@@ -106,7 +106,14 @@ public final class AnswerAssembler {
     Coverage once = coverageOf(disjoint);
     boolean tolerated = answer.result().coverage().tolerated();
     Coverage coverage =
-        new Coverage(once.members(), once.missing(), tolerated, once.excluded(), once.partial(), 0);
+        new Coverage(
+            once.members(),
+            once.missing(),
+            tolerated,
+            once.excluded(),
+            once.partial(),
+            0,
+            once.gaps());
     return answer(answer.result().withCoverage(coverage), answer.groups(), answer.unlisted());
   }
 
@@ -220,6 +227,9 @@ public final class AnswerAssembler {
     } else if (unlisted.reason() == Reason.CATALOG_UNCONFIRMED
         || (standing.query().alert() != null && hasData(parts))) {
       return unlisted;
+    } else if (coverage.isComplete() && !expression.lookups().isEmpty()) {
+      Reason doubt = unlisted.actOn() == null ? unlisted.reason() : null;
+      return Result.unavailable(doubt == null ? Reason.NO_SERIES : doubt, coverage);
     } else if (coverage.members() == coverage.missing().count()) {
       return Result.unavailable(
           coverage.members() == 0 ? Reason.NO_MEMBERS : coverage.missing().reason(), coverage);

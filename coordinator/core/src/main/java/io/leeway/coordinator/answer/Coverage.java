@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.formula.WindowGaps;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Tolerance;
@@ -18,6 +19,7 @@ import java.util.List;
  *     formula's terms'
  * @param fillingUntilUs by when the missing members' windows will have filled, or 0 if that is not
  *     all that they lack
+ * @param gaps those of the window over answers that lacks most, if it has any such windows
  */
 public record Coverage(
     int members,
@@ -25,11 +27,12 @@ public record Coverage(
     boolean tolerated,
     int excluded,
     int partial,
-    long fillingUntilUs) {
+    long fillingUntilUs,
+    WindowGaps gaps) {
   public static final Coverage NONE = new Coverage(0, MissingMembers.NONE, true, 0);
 
   public Coverage(int members, MissingMembers missing, boolean tolerated, int excluded) {
-    this(members, missing, tolerated, excluded, 0, 0);
+    this(members, missing, tolerated, excluded, 0, 0, WindowGaps.NONE);
   }
 
   static Coverage of(int members, MissingMembers missing, Tolerance tolerance) {
@@ -46,7 +49,9 @@ public record Coverage(
     boolean tolerated = true;
     int excluded = 0;
     int partial = 0;
+    WindowGaps gaps = WindowGaps.NONE;
     for (Coverage group : groups) {
+      gaps = gaps.orWorse(group.gaps);
       members += group.members;
       missing.add(group.missing);
       tolerated &= group.tolerated;
@@ -54,7 +59,7 @@ public record Coverage(
       partial += group.partial;
     }
     return new Coverage(
-        members, MissingMembers.ofDisjoint(missing), tolerated, excluded, partial, 0);
+        members, MissingMembers.ofDisjoint(missing), tolerated, excluded, partial, 0, gaps);
   }
 
   /**
@@ -79,7 +84,13 @@ public record Coverage(
       tolerated &= tolerance.allows(term.missingMembers().count(), term.members());
     }
     return new Coverage(
-        inAny, missing, tolerated, 0, Math.min(partial, inAny - missing.count()), 0);
+        inAny,
+        missing,
+        tolerated,
+        0,
+        Math.min(partial, inAny - missing.count()),
+        0,
+        WindowGaps.NONE);
   }
 
   /**
@@ -87,15 +98,19 @@ public record Coverage(
    */
   Coverage notCounting(Zone zone, BitSet positions) {
     return new Coverage(
-        members, missing.notCounting(zone, positions), tolerated, excluded, partial, 0);
+        members, missing.notCounting(zone, positions), tolerated, excluded, partial, 0, gaps);
   }
 
   Coverage notTolerated() {
-    return new Coverage(members, missing, false, excluded, partial, fillingUntilUs);
+    return new Coverage(members, missing, false, excluded, partial, fillingUntilUs, gaps);
   }
 
   Coverage fillingUntil(long untilUs) {
-    return new Coverage(members, missing, tolerated, excluded, partial, untilUs);
+    return new Coverage(members, missing, tolerated, excluded, partial, untilUs, gaps);
+  }
+
+  Coverage with(WindowGaps other) {
+    return new Coverage(members, missing, tolerated, excluded, partial, fillingUntilUs, other);
   }
 
   /** Returns how many members it has, but for the missing ones that are counted elsewhere. */
@@ -105,5 +120,21 @@ public record Coverage(
 
   public boolean isComplete() {
     return missing.count() == 0;
+  }
+
+  /** Returns whether it lacks neither members now, nor anything of a window's past. */
+  public boolean isWhole() {
+    return isComplete() && !gaps.leaveDoubt();
+  }
+
+  /** Returns why it is not whole. */
+  Reason reason() {
+    Reason ofGaps =
+        switch (gaps.doubt()) {
+          case NONE, INCOMPLETE -> Reason.WINDOW_INCOMPLETE;
+          case FILLING -> Reason.WARMING_UP;
+          case TOO_MANY_GROUPS -> Reason.TOO_MANY_GROUPS;
+        };
+    return isComplete() ? ofGaps : missing.reason();
   }
 }

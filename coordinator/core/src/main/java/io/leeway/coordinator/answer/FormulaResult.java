@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.Found;
 import io.leeway.model.formula.Join;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Ranking;
@@ -12,11 +13,13 @@ import io.leeway.model.formula.SetOperation;
 import io.leeway.model.formula.Standings;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.formula.Vector;
+import io.leeway.model.formula.WindowGaps;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Liveness;
+import io.leeway.model.query.Lookup;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
@@ -55,6 +58,11 @@ final class FormulaResult {
   private final Vector overAll;
   private final Vector overReported;
 
+  /** It differs from {@link #overReported} only where windows lack more steps than is tolerated. */
+  private final Vector overTolerated;
+
+  private final List<Found> found;
+
   /**
    * Whether the terms lack the same ones of the members that they share. If not, {@link
    * #overReported} is the value of no set of servers, and only chooses the groups to list.
@@ -87,11 +95,22 @@ final class FormulaResult {
     this.parts = expression.parts();
     // A part finds its labels by asking the parts inside it.
     meter.charge((long) parts.size() * parts.size() / 2);
-    this.coverage = Coverage.ofTerms(operands, members, query);
-    this.overAll = evaluate(Operand::overAll, false);
-    this.overReported = coverage.isComplete() ? overAll : evaluate(Operand::overReported, false);
+    this.found = expression.foundAt(instantUs);
+    Coverage ofTerms = Coverage.ofTerms(operands, members, query);
+    this.coverage =
+        found.isEmpty()
+            ? ofTerms
+            : ofTerms.with(
+                found.stream().map(Found::gaps).reduce(WindowGaps::orWorse).orElseThrow());
+    this.overAll = evaluate(Operand::overAll, Found::overAll, false);
+    this.overReported =
+        coverage.isWhole() ? overAll : evaluate(Operand::overReported, Found::overReported, false);
+    this.overTolerated =
+        coverage.gaps().leaveDoubt()
+            ? evaluate(Operand::overReported, Found::overTolerated, false)
+            : overReported;
     boolean hasBuckets = expression.hasHistogram() && !expression.isRanking();
-    this.buckets = hasBuckets ? evaluate(Operand::overAll, true) : Vector.EMPTY;
+    this.buckets = hasBuckets ? evaluate(Operand::overAll, Found::overAll, true) : Vector.EMPTY;
   }
 
   Evaluation evaluation() {
@@ -100,10 +119,11 @@ final class FormulaResult {
       Operand operand = operands.get(term);
       withData.set(
           term,
-          operand.members() > 0
-              && (expression.isOfGauges()
-                  || operand.overAll().hasSeries()
-                  || isSilentSide(operand)));
+          (operand.members() > 0
+                  && (expression.isOfGauges()
+                      || operand.overAll().hasSeries()
+                      || isSilentSide(operand)))
+              || (!found.isEmpty() && !isRequired(term) && windowsHaveSeries()));
     }
     if (expression.isOfGauges() || !expression.hasLabels()) {
       return new Evaluation(List.of(valueOf(Labels.NONE)), null, withData);
@@ -124,6 +144,20 @@ final class FormulaResult {
     return new Evaluation(values, rest, withData).decided(values, unlisted, rest);
   }
 
+  private boolean isRequired(int term) {
+    return expression.uses().get(term).need() == Need.REQUIRED;
+  }
+
+  /** Returns whether each window that needs series has some. */
+  private boolean windowsHaveSeries() {
+    return IntStream.range(0, found.size())
+        .noneMatch(
+            index ->
+                expression.lookups().get(index) instanceof Lookup.Window window
+                    && window.needsSeries()
+                    && !found.get(index).overReported().hasSeries());
+  }
+
   /** Coordinators know every silent server, so an alert pages for those beyond its list too. */
   private boolean judgesEveryGroup() {
     return query.alert() != null
@@ -138,16 +172,19 @@ final class FormulaResult {
         && operands.stream().anyMatch(other -> other.overAll().hasSeries());
   }
 
-  private Vector evaluate(Function<Operand, Vector> part, boolean wholeBuckets) {
-    Vector result = expression.formula().evaluate(inputsOf(part, wholeBuckets));
+  private Vector evaluate(
+      Function<Operand, Vector> part, Function<Found, Vector> view, boolean wholeBuckets) {
+    Vector result = expression.formula().evaluate(inputsOf(part, view, wholeBuckets));
     Alert alert = query.alert();
     return alert != null && alert.threshold() != null ? result.withoutNaN() : result;
   }
 
-  private Formula.Inputs inputsOf(Function<Operand, Vector> part, boolean wholeBuckets) {
+  private Formula.Inputs inputsOf(
+      Function<Operand, Vector> part, Function<Found, Vector> view, boolean wholeBuckets) {
     List<Vector> terms = new ArrayList<>(operands.size());
     operands.forEach(operand -> terms.add(part.apply(operand)));
-    return new Formula.Inputs(terms, instantUs, meter, wholeBuckets);
+    List<Vector> given = found.isEmpty() ? List.of() : found.stream().map(view).toList();
+    return new Formula.Inputs(terms, given, instantUs, meter, wholeBuckets);
   }
 
   /**
@@ -233,6 +270,13 @@ final class FormulaResult {
     Sample reported = overReported.get(labels);
     Truth ofReported =
         !termsAgree || (isAnyBlank() && reported == null) ? Truth.UNKNOWN : alert.holdsOf(reported);
+    // A tolerant alert may fire with half of its steps, but needs more of them to be clear.
+    if (coverage.gaps().leaveDoubt()
+        && ofReported != Truth.UNKNOWN
+        && (ofReported == Truth.FALSE || query.tolerance().isNone())
+        && alert.holdsOf(overTolerated.get(labels)) != ofReported) {
+      ofReported = Truth.UNKNOWN;
+    }
     Condition condition = Condition.of(alert.holdsOf(overAll.get(labels)), ofReported, coverage);
     if (result.range() != null) {
       return new Value(labels, result, condition);
@@ -245,7 +289,7 @@ final class FormulaResult {
     if (!isDecidable || condition.overTolerated() == Truth.UNKNOWN) {
       return new Value(labels, result, null);
     }
-    Result open = measure(Range.ALL, null, List.of());
+    Result open = measure(result.coverage(), Range.ALL, null, List.of());
     return new Value(labels, open.withReason(requireNonNull(result.reason())), condition);
   }
 
@@ -258,12 +302,13 @@ final class FormulaResult {
       return true;
     }
     return operands.stream().allMatch(operand -> !operand.isBlank() || isSilentSide(operand))
+        && windowsHaveSeries()
         && ((expression.hasLabels() && expression.formula() instanceof SetOperation)
             || parts.stream()
                 .noneMatch(
                     part ->
                         part instanceof Formula.Leaf leaf
-                            && expression.uses().get(leaf.term()).need() == Need.REQUIRED
+                            && isRequired(leaf.term())
                             && !operands.get(leaf.term()).overAll().hasSeries()));
   }
 
@@ -273,11 +318,44 @@ final class FormulaResult {
     }
     Sample reported = overReported.get(labels);
     Range range = rangeOf(overAll.get(labels));
-    Range ofReported = coverage.isComplete() ? null : rangeOf(reported);
-    if (reported == null || (range == null && ofReported == null)) {
-      return Result.unavailable(whyNoValue(reported), coverage);
+    Coverage own = coverage.gaps().leaveDoubt() ? coverageOf(labels) : coverage;
+    Range ofReported = own.isWhole() ? null : rangeOf(reported);
+    if (own.gaps().leaveDoubt() && ofReported != null && ofReported.isOpen()) {
+      // Too few steps are usable, so the certain interval has stood in for the reported one.
+      own = own.notTolerated();
+      ofReported = null;
     }
-    return measure(range == null ? Range.ALL : range, hasReported() ? ofReported : null, List.of());
+    if (reported == null || (range == null && ofReported == null)) {
+      return Result.unavailable(
+          query.manner().isOfSteps() ? whyNoStep(reported) : whyNoValue(reported), own);
+    }
+    return measure(
+        own, range == null ? Range.ALL : range, termsAgree ? ofReported : null, List.of());
+  }
+
+  /** What windows lack may be of other groups, or make no difference to this one. */
+  private Coverage coverageOf(Labels labels) {
+    Sample certain = overAll.get(labels);
+    Sample reported = overReported.get(labels);
+    Range range = rangeOf(certain);
+    if (range != null && !range.isOpen() && Objects.equals(certain, reported)) {
+      return coverage.with(coverage.gaps().withoutDoubt());
+    }
+    boolean isTolerated =
+        !query.tolerance().isNone() && Objects.equals(reported, overTolerated.get(labels));
+    return isTolerated ? coverage : coverage.notTolerated();
+  }
+
+  /** A step must tell a group that is absent, or 0 / 0, from one that is unknown. */
+  private Reason whyNoStep(@Nullable Sample reported) {
+    if (termsAgree && !isAnyBlank()) {
+      if (reported == null || reported.presence() == Truth.FALSE) {
+        return coverage.missing().whyNoSeries();
+      } else if (reported.isNaN() && reported.presence() == Truth.TRUE) {
+        return Reason.DIVISION_BY_ZERO;
+      }
+    }
+    return coverage.isWhole() ? Reason.TOO_WIDE : coverage.reason();
   }
 
   /** Null unless it certainly has a value. */
@@ -327,11 +405,14 @@ final class FormulaResult {
     }
     if (mayLackLeaders(ranking, ofReported, leaders.length)) {
       // The last place is not among those listed, and an open interval has it probed for.
-      Result open = measure(Range.ALL, hasReported() ? Range.ALL : null, ranked);
+      Result open = measure(coverage, Range.ALL, hasReported() ? Range.ALL : null, ranked);
       return coverage.isComplete() ? open.withReason(Reason.TOO_WIDE) : open;
     }
     return measure(
-        ofAll.cutOff(amongAll), hasReported() ? ofReported.cutOff(leaders) : null, ranked);
+        coverage,
+        ofAll.cutOff(amongAll),
+        hasReported() ? ofReported.cutOff(leaders) : null,
+        ranked);
   }
 
   /** Returns whether a ranking lists fewer than k, although more may have been reported. */
@@ -342,9 +423,9 @@ final class FormulaResult {
     return listed < ranking.k() && ofReported.mayHaveMoreThan(listed);
   }
 
-  private Result measure(Range range, @Nullable Range reported, List<Ranked> ranking) {
-    Result result =
-        new Measurement(coverage, range, reported, peak(), ranking).label(query.bound());
+  private Result measure(
+      Coverage own, Range range, @Nullable Range reported, List<Ranked> ranking) {
+    Result result = new Measurement(own, range, reported, peak(), ranking).label(query.bound());
     if (result.reason() == Reason.VALUE_TOO_LARGE && mergesGroups()) {
       return result.withReason(Reason.AMBIGUOUS_SERIES);
     }
@@ -385,12 +466,15 @@ final class FormulaResult {
   }
 
   private Reason whyNoValue(@Nullable Sample reported) {
-    boolean lacksMembers = operands.stream().anyMatch(operand -> operand.members() == 0);
+    boolean lacksMembers =
+        found.isEmpty() && operands.stream().anyMatch(operand -> operand.members() == 0);
     boolean isUndefined = reported != null && reported.range() == null;
     if (isAnyBlank() || (isUndefined && !coverage.isComplete() && !lacksMembers)) {
       return coverage.missing().reason();
     } else if (lacksMembers) {
       return Reason.NO_MEMBERS;
+    } else if (coverage.gaps().leaveDoubt() && reported != null && !reported.isNaN()) {
+      return coverage.reason();
     } else if (!isUndefined && (reported == null || isShown(reported) == Truth.FALSE)) {
       return coverage.missing().whyNoSeries();
     } else if (coverage.isComplete() && mergesGroups()) {
@@ -405,7 +489,7 @@ final class FormulaResult {
    */
   private boolean mergesGroups() {
     if (mergesGroups == null) {
-      Formula.Inputs inputs = inputsOf(Operand::overReported, false);
+      Formula.Inputs inputs = inputsOf(Operand::overReported, Found::overReported, false);
       mergesGroups =
           parts.stream()
               .anyMatch(
@@ -434,7 +518,7 @@ final class FormulaResult {
   private Value restBesides(Set<Labels> listed) {
     boolean hasAll = expression.formula() instanceof Ranking && !listed.isEmpty();
     List<Sample> others = hasAll ? List.of() : overAll.samplesBesides(listed);
-    List<Sample> reported = hasAll ? List.of() : overReported.samplesBesides(listed);
+    List<Sample> reported = hasAll ? List.of() : overTolerated.samplesBesides(listed);
     boolean isUnknown = isAnyBlank() || !termsAgree;
     Result result =
         Result.ofUnlisted(

@@ -24,7 +24,7 @@ public record Measurement(
    */
   public Result label(Bound bound) {
     boolean withinBound = meets(range, Ranked::range, bound);
-    boolean bounded = withinBound && coverage.isComplete();
+    boolean bounded = withinBound && coverage.isWhole();
     return new Result(
         bounded ? Status.BOUNDED : Status.WIDENED,
         range,
@@ -64,8 +64,8 @@ public record Measurement(
   }
 
   private Reason reason() {
-    if (!coverage.isComplete()) {
-      return coverage.missing().reason();
+    if (!coverage.isWhole()) {
+      return coverage.reason();
     }
     boolean open = range.isOpen() || ranking.stream().anyMatch(ranked -> ranked.range().isOpen());
     return open ? Reason.VALUE_TOO_LARGE : Reason.TOO_WIDE;

@@ -23,6 +23,10 @@ public enum Reason {
    * A member's value is infinite, or a sum has overflowed, so the interval is open on that side.
    */
   VALUE_TOO_LARGE,
+
+  /** A window over answers lacks some of its steps, or some members at them. */
+  WINDOW_INCOMPLETE,
+
   /** A member has just been given the expression, or a window has not filled there yet. */
   WARMING_UP,
 

@@ -143,8 +143,8 @@ public record Result(
    */
   static Result ofUnlisted(Truth anyAtAll, Truth anyReported, Coverage coverage) {
     boolean none = anyAtAll == Truth.FALSE;
-    boolean bounded = none && coverage.isComplete();
-    Reason reason = coverage.isComplete() ? Reason.TOO_MANY_GROUPS : coverage.missing().reason();
+    boolean bounded = none && coverage.isWhole();
+    Reason reason = coverage.isWhole() ? Reason.TOO_MANY_GROUPS : coverage.reason();
     Basis basis = none ? Basis.ALL : Basis.REPORTED;
     return new Result(
         bounded ? Status.BOUNDED : Status.WIDENED,
@@ -192,7 +192,8 @@ public record Result(
                 coverage.tolerated(),
                 excluded,
                 coverage.partial(),
-                0));
+                0,
+                coverage.gaps()));
   }
 
   public Result withCoverage(Coverage other) {
@@ -374,7 +375,7 @@ public record Result(
     if (range == null) {
       return unavailable(Reason.CATALOG_UNCONFIRMED, coverage);
     }
-    Range overReported = coverage.isComplete() ? range : reported;
+    Range overReported = coverage.isWhole() ? range : reported;
     return new Result(
         Status.WIDENED,
         Range.ALL,

@@ -7,6 +7,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.query.StepSource;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
@@ -223,7 +224,8 @@ public final class LatestAnswers {
 
   /**
    * For one instant, an answer is replaced only by one with a better status, a newer revision or
-   * fewer unknowns, or by the first that says who is missing.
+   * fewer unknowns, or by the first that says who is missing. A step is also replaced by a probed
+   * one.
    */
   private static boolean supersedes(Answer answer, Answer last) {
     if (answer.timestampUs() != last.timestampUs()) {
@@ -235,6 +237,9 @@ public final class LatestAnswers {
     boolean namesTheMissing = last.members() == 0 && answer.missing() > 0;
     return answer.revision() > last.revision()
         || answer.doubts() < last.doubts()
-        || namesTheMissing;
+        || namesTheMissing
+        || (StepSource.isId(answer.query())
+            && answer.doubts() == last.doubts()
+            && !answer.equals(last));
   }
 }

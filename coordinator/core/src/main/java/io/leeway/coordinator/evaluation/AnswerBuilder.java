@@ -64,7 +64,10 @@ final class AnswerBuilder {
         isIn &= find(term).isSettled();
         isSharp &= find(term).summary().isSharp();
       }
-      boolean isFinal = answer.status() == Status.BOUNDED && standing.query().alert() == null;
+      boolean isFinal =
+          answer.status() == Status.BOUNDED
+              && standing.query().alert() == null
+              && !batch.isStepOf(standing.query());
       Shortfall shortfall =
           isIn && batch.isConfirmed() && !isFinal ? Shortfall.of(group, batch, meter) : null;
       // No probe narrows sharp evidence, but another instant may do if the clocks were in doubt.

@@ -37,7 +37,7 @@ record Shortfall(Kind kind, double share, boolean isFutile) {
     TOO_WIDE,
     /** Members are missing, but they leave room within the bound, or the query tolerates them. */
     TOO_WIDE_BESIDE_MISSING,
-    /** A value could be on either side of an alert's threshold. */
+    /** A value could be on either side of an alert's threshold, or is to be a step. */
     UNDECIDED
   }
 
@@ -47,7 +47,12 @@ record Shortfall(Kind kind, double share, boolean isFutile) {
   static @Nullable Shortfall of(LiveGroup group, Certifier.Batch batch, WorkMeter meter) {
     Query query = group.query().standing().query();
     Evaluation evaluation = batch.evaluationOf(group.query().standing(), group, meter);
-    Shortfall found = evaluation.isUndecided() ? new Shortfall(Kind.UNDECIDED, 0) : null;
+    // No probe can fetch a past value, so a step is made exact while it is the present.
+    boolean wantsExact =
+        batch.isStepOf(query)
+            && group.terms().stream().anyMatch(term -> !batch.resultOf(term).summary().isSharp());
+    Shortfall found =
+        wantsExact || evaluation.isUndecided() ? new Shortfall(Kind.UNDECIDED, 0) : null;
     for (Result value : evaluation.results()) {
       if (!value.withinBound()) {
         found = either(found, ofValue(value, query.bound(), group, batch));
@@ -92,9 +97,13 @@ record Shortfall(Kind kind, double share, boolean isFutile) {
 
   private static @Nullable Shortfall ofValue(
       Result value, Bound bound, LiveGroup group, Certifier.Batch batch) {
+    if (value.coverage().gaps().leaveDoubt() && value.reported() == null) {
+      // No probe supplies what a window lacks.
+      return null;
+    }
     Kind kind = value.missing() == 0 ? Kind.TOO_WIDE : Kind.TOO_WIDE_BESIDE_MISSING;
     Range whole = value.range();
-    Range reported = value.missing() == 0 ? whole : value.reported();
+    Range reported = value.coverage().isWhole() ? whole : value.reported();
     boolean isWanted = value.coverage().tolerated() && value.actOn() == null;
     if (whole == null || reported == null) {
       return isWanted && mayComeOfFilters(value, group, batch) ? new Shortfall(kind, 0) : null;

@@ -18,6 +18,7 @@ import io.leeway.coordinator.membership.InstantRuns;
 import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.Found;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.profile.ProfileView;
 import io.leeway.model.profile.SoughtSeries;
@@ -70,6 +71,9 @@ public final class Certifier {
     ZoneLists zoneLists();
 
     ProfileView profiles();
+
+    /** Returns what is known at an instant of each of a query's lookups. */
+    List<Found> lookUp(Query query, long instantUs, WorkMeter meter);
   }
 
   /** One value that a query asks for: a group of its members, or all of them. */
@@ -545,7 +549,7 @@ public final class Certifier {
     private Evaluation evaluate(
         StandingQuery standing, Group group, MissingMembers guests, WorkMeter meter) {
       Query query = standing.query();
-      Query asked = group.groupQuery().of(query, group);
+      Query asked = withFound(group.groupQuery().of(query, group), meter);
       if (group.isSharing()) {
         return evaluatePicks(standing, group, meter);
       }
@@ -564,6 +568,20 @@ public final class Certifier {
           members,
           termsAgree(query, group),
           meter);
+    }
+
+    private Query withFound(Query query, WorkMeter meter) {
+      return query.expression().lookups().isEmpty()
+          ? query
+          : query.withFound(view.lookUp(query, instantUs, meter), instantUs);
+    }
+
+    /** Returns whether a query's answer for this instant is kept as a step. */
+    public boolean isStepOf(Query query) {
+      long stepUs = query.manner().stepUs();
+      return stepUs > 0
+          && timetable.isBeat(instantUs)
+          && Math.floorMod(-instantUs, stepUs) < timetable.beatUs();
     }
 
     /** An undescribed run that has the picked value as a label is missing, as a guest. */

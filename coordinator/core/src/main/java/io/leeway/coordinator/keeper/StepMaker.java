@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the step of an answer to a query that is neither an alert nor a ranking. */
 public final class StepMaker {
-  /** These say only that this coordinator could not answer, and another may have. */
+  /** These say only that the query has yet to begin, or that this coordinator could not answer. */
   private static final Set<Reason> OF_COORDINATOR =
       EnumSet.of(
+          Reason.WARMING_UP,
           Reason.ZONE_SILENT,
           Reason.OVER_CAPACITY,
           Reason.TOO_SLOW,
@@ -43,22 +44,27 @@ public final class StepMaker {
       return new Step(List.of(only), Value.ABSENT);
     }
     boolean listsAll =
-        answer.unlisted().others().isEmpty() && (!answer.groups().isEmpty() || isEmpty(whole));
+        answer.unlisted().others().isEmpty()
+            && (!answer.groups().isEmpty() || isEmpty(whole) || isNaN(whole));
     return new Step(
         answer.groups().stream()
             .map(group -> new Group(group.labels(), valueOf(group.result(), knowsMembers)))
             .toList(),
-        listsAll ? absent(whole, knowsMembers) : unknown(whole));
+        listsAll
+            ? absent(whole, knowsMembers, answer.groups().isEmpty() && isNaN(whole))
+            : unknown(whole));
   }
 
   private static Value valueOf(Result result, boolean knowsMembers) {
     Range range = result.range();
     if (range == null) {
-      return isEmpty(result) ? absent(result, knowsMembers) : unknown(result);
+      return isEmpty(result) || isNaN(result)
+          ? absent(result, knowsMembers, isNaN(result))
+          : unknown(result);
     }
     // An answer gives the whole line for a group that may have no value.
     Range certain = knowsMembers && !mayHaveLateZone(result) ? range : Range.ALL;
-    Range reported = result.coverage().isComplete() ? range : result.reported();
+    Range reported = result.coverage().isWhole() ? range : result.reported();
     return new Value(
         certain.equals(Range.ALL) ? Truth.UNKNOWN : Truth.TRUE,
         certain,
@@ -70,8 +76,8 @@ public final class StepMaker {
         /* isNaN= */ false);
   }
 
-  private static Value absent(Result result, boolean knowsMembers) {
-    boolean isCertain = knowsMembers && result.coverage().isComplete() && !mayHaveLateZone(result);
+  private static Value absent(Result result, boolean knowsMembers, boolean isNaN) {
+    boolean isCertain = knowsMembers && result.coverage().isWhole() && !mayHaveLateZone(result);
     return new Value(
         isCertain ? Truth.FALSE : Truth.UNKNOWN,
         Range.ALL,
@@ -80,7 +86,7 @@ public final class StepMaker {
         result.members(),
         result.missing(),
         result.coverage().tolerated(),
-        /* isNaN= */ false);
+        isNaN);
   }
 
   private static Value unknown(Result result) {
@@ -97,6 +103,11 @@ public final class StepMaker {
 
   private static boolean isEmpty(Result result) {
     return result.reason() == Reason.NO_SERIES || result.reason() == Reason.NO_MEMBERS;
+  }
+
+  /** A query of steps gives this reason only to a value that is certainly no number. */
+  private static boolean isNaN(Result result) {
+    return result.reason() == Reason.DIVISION_BY_ZERO;
   }
 
   /** See {@link Answer#withLateZone}, whose interval leaves out that zone's new members. */

@@ -1,7 +1,12 @@
 package io.leeway.coordinator.keeper;
 
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Placement;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.catalog.state.StepSources;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.failure.FailureListener;
@@ -15,6 +20,7 @@ import io.leeway.coordinator.step.Step;
 import io.leeway.coordinator.step.StepKey;
 import io.leeway.coordinator.step.Window;
 import io.leeway.coordinator.thread.Mailbox;
+import io.leeway.coordinator.window.Lookups;
 import io.leeway.protocol.time.StepTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
@@ -97,6 +103,8 @@ public final class Steps {
   private List<Wanted> wanted = List.of();
   private Report report = Report.NONE;
 
+  private List<StepSources.Span> spans = List.of();
+
   /** The way to the keeper, which is started when there is first a window. */
   private @Nullable KeeperThread keeper;
 
@@ -139,7 +147,7 @@ public final class Steps {
   }
 
   /** Replaces the sources and the windows. A source that has no window is not kept. */
-  public void want(List<Source> sources, List<Window<?>> all) {
+  private void want(List<Source> sources, List<Window<?>> all) {
     Map<StepKey, Set<Window<?>>> byKey = new HashMap<>();
     all.forEach(one -> byKey.computeIfAbsent(one.key(), key -> new LinkedHashSet<>()).add(one));
     List<Wanted> present = new ArrayList<>();
@@ -186,6 +194,7 @@ public final class Steps {
 
   /** Must be called only while the catalog is loaded and the clock is trusted. */
   public long poll(TimeFix now) {
+    followCatalog();
     if ((wanted.isEmpty() && isWantedTold) || isTickOpen) {
       return Long.MAX_VALUE;
     } else if (now.monotonicUs() >= tickAtUs) {
@@ -193,6 +202,21 @@ public final class Steps {
       tick(outlookAt(now));
     }
     return tickAtUs;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The catalog gives the same list until a reader changes.
+  private void followCatalog() {
+    Catalog catalog = replica.catalog();
+    if (catalog.stepSources().spans() != spans) {
+      spans = catalog.stepSources().spans();
+      List<Source> sources = new ArrayList<>();
+      for (String id : catalog.stepSources().ids()) {
+        StandingQuery hidden = requireNonNull(catalog.queryOrQuestion(id));
+        StepKey key = new StepKey(id, hidden.query().manner().stepUs());
+        sources.add(new Source(key, id, StepSources.beginningOf(hidden)));
+      }
+      want(sources, spans.stream().<Window<?>>map(Lookups::windowOf).toList());
+    }
   }
 
   private void tick(Outlook outlook) {

@@ -62,14 +62,14 @@ public final class ClusterCounts {
         .filter(peer -> peers.isInTouch(peer.getKey(), now.monotonicUs()))
         .map(Map.Entry::getValue)
         .reduce(own, AnswerCounts::plus)
-        .atMost(catalog.queries().size());
+        .atMost(catalog.countShownQueries());
   }
 
   private AnswerCounts count(Stream<StandingQuery> queries, TimeFix now) {
     long nowUs = now.time().latestUs();
     return AnswerCounts.of(
         queries
-            .filter(query -> !query.isQuestion())
+            .filter(query -> !query.isQuestion() && !query.isOfSteps())
             .map(query -> latestAnswers.current(query, nowUs))
             .flatMap(Stream::ofNullable));
   }

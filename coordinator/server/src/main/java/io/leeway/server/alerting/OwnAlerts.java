@@ -247,6 +247,8 @@ final class OwnAlerts {
           "An exporter or one of its collectors has failed; the agent's log says which. The node exporter also reports absent hardware as a failure, so run it with --no-collector.NAME for that.";
       case WARMING_UP ->
           "The rule's windows have not filled since it was applied, or since agents restarted without their samples. Until they have, watch what it watches by a shorter window.";
+      case WINDOW_INCOMPLETE ->
+          "A window over answers lacks too many steps, and is undecided until they have left it. leeway query get ID says how many.";
       case OVERLOADED ->
           "The coordinators have no time even for all the alerts. Add coordinators, or delete costly alerts.";
       default -> "leeway query missing ID lists the members that an alert lacks, and why.";

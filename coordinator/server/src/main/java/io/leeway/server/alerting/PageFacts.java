@@ -105,6 +105,9 @@ final class PageFacts {
     if (result.missing() > 0) {
       facts.put(MISSING, missingOf(result));
     }
+    if (result.coverage().gaps().missingUs() > 0) {
+      facts.put("not_seen", result.coverage().gaps().describe());
+    }
     return new Facts(facts, numberIn(result.reported() == null ? value : result.reported()));
   }
 

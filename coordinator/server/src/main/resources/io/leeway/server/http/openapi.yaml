@@ -1168,7 +1168,7 @@ components:
       type: string
       description: Why an answer is not bounded.
       enum: [source_late, too_wide, clock_uncertain,
-             division_by_zero, value_too_large, value_unknown, not_enrolled,
+             division_by_zero, value_too_large, window_incomplete, value_unknown, not_enrolled,
              agent_outdated, warming_up, window_too_short, ambiguous_series, over_limit, no_series,
              source_silent, duplicate_source, zone_silent,
              no_members, too_many_groups, over_capacity, too_slow, overloaded, catalog_unconfirmed,
@@ -1200,6 +1200,16 @@ components:
         unheard_zones: {type: array, items: {type: string}, description: "Up to 100 zones that were not heard, and may have new members that it lacks."}
         late: {type: boolean, description: A member reported only after its lease had run out.}
         groups_cut: {type: boolean, description: There may be more groups than it lists.}
+        window:
+          type: object
+          description: Only if the query has a window over answers. It is of the window, and the group, that lack most.
+          required: [length_us, missing_us, incomplete_us, undefined_us, early_us]
+          properties:
+            length_us: {type: integer, format: int64}
+            missing_us: {type: integer, format: int64, description: "The time that has no usable value, and that reported leaves out."}
+            incomplete_us: {type: integer, format: int64, description: The time that counts in reported although some servers were missing.}
+            undefined_us: {type: integer, format: int64, description: "The time in which the value was 0 / 0, which is left out."}
+            early_us: {type: integer, format: int64, description: The time before the window's steps began.}
         missing_sources: {type: array, maxItems: 100, items: {type: string}}
         missing_reasons: {$ref: "#/components/schemas/MissingReasons"}
         reported: {$ref: "#/components/schemas/Reported"}

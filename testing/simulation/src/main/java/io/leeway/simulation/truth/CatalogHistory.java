@@ -13,6 +13,7 @@ import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.StepSource;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -359,6 +360,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
 
   @Override
   public void onApplied(Command command) {
+    catalog().lastCompiled().stream().filter(StepSource::isId).forEach(this::noteQuery);
     if (command instanceof Command.PutQuery put) {
       noteQuery(put.id());
     } else if (command instanceof Command.DeleteQuery delete) {

@@ -62,6 +62,9 @@ final class Facts {
       case "members" -> result.members() == Integer.parseInt(words[1]);
       case "excluded" -> result.coverage().excluded() == Integer.parseInt(words[1]);
       case "partial" -> result.coverage().partial() == Integer.parseInt(words[1]);
+      case "unseen" -> result.coverage().gaps().missingUs() == 1_000_000 * Long.parseLong(words[1]);
+      case "undefined" ->
+          result.coverage().gaps().undefinedUs() == 1_000_000 * Long.parseLong(words[1]);
       case "filled" ->
           (result.coverage().fillingUntilUs() - World.START_US) / 1_000_000
               == Long.parseLong(words[2]);

@@ -12,6 +12,7 @@ import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.formula.WindowGaps;
 import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.number.Range;
 import java.util.List;
@@ -29,7 +30,22 @@ public record AnswerJson(
     @JsonInclude(Include.NON_EMPTY) List<GroupJson> groups,
     @JsonInclude(Include.NON_DEFAULT) boolean groupsCut,
     @JsonInclude(Include.NON_DEFAULT) boolean late,
-    @JsonInclude(Include.NON_EMPTY) List<String> unheardZones) {
+    @JsonInclude(Include.NON_EMPTY) List<String> unheardZones,
+    @Nullable WindowJson window) {
+
+  record WindowJson(
+      long lengthUs, long missingUs, long incompleteUs, long undefinedUs, long earlyUs) {
+    static @Nullable WindowJson of(WindowGaps gaps) {
+      return gaps.lengthUs() == 0
+          ? null
+          : new WindowJson(
+              gaps.lengthUs(),
+              gaps.missingUs(),
+              gaps.incompleteUs(),
+              gaps.undefinedUs(),
+              gaps.earlyUs());
+    }
+  }
 
   record MissingReasonJson(Reason reason, int missing, List<String> missingSources) {
     private static final int MAX_NAMES = 10;
@@ -135,7 +151,8 @@ public record AnswerJson(
             .toList(),
         isCut(answer),
         answer.result().late(),
-        answer.unheardZones().stream().limit(MissingMembers.MAX_NAMES).toList());
+        answer.unheardZones().stream().limit(MissingMembers.MAX_NAMES).toList(),
+        WindowJson.of(answer.result().coverage().gaps()));
   }
 
   /** Whether its list is full and lacks series, even if its one reason is a missing member's. */

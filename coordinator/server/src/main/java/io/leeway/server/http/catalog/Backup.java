@@ -281,7 +281,7 @@ final class Backup {
                   .map(SavedZone::of)
                   .toList(),
               queries.stream()
-                  .filter(query -> !query.isAlertRanking())
+                  .filter(query -> !query.isAlertRanking() && !query.isOfSteps())
                   .map(SavedQuery::of)
                   .toList());
       backup.inventory = expected.stream().map(SavedSource::new).toList();

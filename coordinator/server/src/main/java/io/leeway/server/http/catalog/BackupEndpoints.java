@@ -115,7 +115,9 @@ public final class BackupEndpoints {
         backup.queries().stream()
             .collect(Collectors.toMap(SavedQuery::id, SavedQuery::revision, Math::max));
     for (StandingQuery query : present) {
-      if (!query.isAlertRanking() && saved.getOrDefault(query.id(), 0L) != query.revision()) {
+      if (!query.isAlertRanking()
+          && !query.isOfSteps()
+          && saved.getOrDefault(query.id(), 0L) != query.revision()) {
         throw new ApiException(
             Code.CONFLICT,
             "the query %s here is not the backup's; restore into a new cluster, or delete it first"

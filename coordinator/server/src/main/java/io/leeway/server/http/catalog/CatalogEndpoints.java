@@ -84,7 +84,7 @@ public final class CatalogEndpoints {
   /** The queries, and the things that had a pending write at the same moment. */
   private record Listing(List<StandingQuery> queries, Set<String> pending) {
     static Listing of(CoordinatorApi api) {
-      return new Listing(List.copyOf(api.catalog().queries().values()), pendingOf(api));
+      return new Listing(List.copyOf(api.queries(Set.of())), pendingOf(api));
     }
   }
 

@@ -5,14 +5,21 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
+import io.leeway.model.query.StepSource;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Keeps the news of questions from those who follow the standing queries. */
+/**
+ * Keeps the news of questions, and of the hidden queries of steps, from those who follow the rest.
+ */
 public record QuestionsApart(AnswerListener standing, AnswerListener questions)
     implements AnswerListener {
   @Override
-  public void onAnswers(List<Answer> answers) {
+  public void onAnswers(List<Answer> all) {
+    List<Answer> answers =
+        all.stream().anyMatch(QuestionsApart::isHidden)
+            ? all.stream().filter(answer -> !isHidden(answer)).toList()
+            : all;
     if (answers.stream().noneMatch(QuestionsApart::isOfQuestion)) {
       standing.onAnswers(answers);
     } else {
@@ -28,7 +35,9 @@ public record QuestionsApart(AnswerListener standing, AnswerListener questions)
 
   @Override
   public boolean isWatched(String query) {
-    return standing.isWatched(query) && !StandingQuery.isIdOfQuestion(query);
+    return standing.isWatched(query)
+        && !StandingQuery.isIdOfQuestion(query)
+        && !StepSource.isId(query);
   }
 
   @Override
@@ -48,21 +57,31 @@ public record QuestionsApart(AnswerListener standing, AnswerListener questions)
 
   @Override
   public void onLapsed(String query) {
-    listenerOf(query).onLapsed(query);
+    if (!StepSource.isId(query)) {
+      listenerOf(query).onLapsed(query);
+    }
   }
 
   @Override
   public void onCharged(String query, String owner) {
-    listenerOf(query).onCharged(query, owner);
+    if (!StepSource.isId(query)) {
+      listenerOf(query).onCharged(query, owner);
+    }
   }
 
   @Override
   public void onDeleted(String query) {
-    listenerOf(query).onDeleted(query);
+    if (!StepSource.isId(query)) {
+      listenerOf(query).onDeleted(query);
+    }
   }
 
   private AnswerListener listenerOf(String query) {
     return StandingQuery.isIdOfQuestion(query) ? questions : standing;
+  }
+
+  private static boolean isHidden(Answer answer) {
+    return StepSource.isId(answer.query());
   }
 
   private static boolean isOfQuestion(Answer answer) {

@@ -43,7 +43,8 @@ public final class Heartbeats {
       gateway
           .ask(
               coordinatorApi ->
-                  new Status(coordinatorApi.problem(), coordinatorApi.catalog().queries().size()))
+                  new Status(
+                      coordinatorApi.problem(), coordinatorApi.catalog().countShownQueries()))
           .andThen(done -> awaitingStatus = false)
           .onSuccess(this::handleStatus);
     } else if (workedAtUs != lastWorkedAtUs && repeats++ < MOST_REPEATS) {

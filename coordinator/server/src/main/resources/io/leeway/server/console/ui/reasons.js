@@ -30,6 +30,11 @@ const REASONS = {
     advice:
       "Check that server's input. If the value is real, declare a wider range for the metric.",
   },
+  window_incomplete: {
+    title: "Window incomplete",
+    meaning: "A window over answers lacks some of its steps, or some servers at them.",
+    advice: "Give the query a tolerance, or wait until those steps have left the window.",
+  },
   agent_outdated: {
     title: "Agent outdated",
     meaning: "The agent of some server is of an earlier release, so only its gauges count.",

@@ -2,7 +2,7 @@
 
 import { groupsOf } from "../data/group-timelines.js";
 import { html } from "../ui/dom.js";
-import { counted, fixed, labelsText, middleAndMargin, span } from "../ui/format.js";
+import { counted, duration, fixed, labelsText, middleAndMargin, span } from "../ui/format.js";
 import { badge } from "../ui/parts.js";
 
 export const DRAW_EVERY_MS = 200;
@@ -51,6 +51,19 @@ export function coverageOf({ members, missing, excluded, partial }) {
   ]
     .filter(Boolean)
     .join("; ");
+}
+
+/** What a window over answers lacks, such as "of 1 h: 3 min missing". Empty if that is nothing. */
+export function unseenOf({ window }) {
+  const lacks = [
+    [window?.missing_us, "missing"],
+    [window?.incomplete_us, "without some servers"],
+    [window?.undefined_us, "undefined"],
+    [window?.early_us, "before its first step"],
+  ]
+    .filter(([timeUs]) => timeUs > 0)
+    .map(([timeUs, what]) => `${duration(timeUs)} ${what}`);
+  return lacks.length ? `of ${duration(window.length_us)}: ${lacks.join(", ")}` : "";
 }
 
 /** The middle of a widened interval is not an estimate of anything, so only its ends are given. */

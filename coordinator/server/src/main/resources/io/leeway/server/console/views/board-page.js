@@ -6,7 +6,7 @@ import { counted, span } from "../ui/format.js";
 import { empty, expression, swatch } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 import { linkTo } from "../ui/route.js";
-import { coverageOf, currentAnswer, currentGroups, statusOf, valueOf } from "./answer.js";
+import { coverageOf, currentAnswer, currentGroups, statusOf, unseenOf, valueOf } from "./answer.js";
 import { QueryChart, windowChoice } from "./query-chart.js";
 
 const SUGGESTIONS = 20;
@@ -111,6 +111,7 @@ function caption(answer) {
   return [
     answer.reason && explain(answer.reason).title,
     answer.members > 0 && `From ${coverageOf(answer)}`,
+    unseenOf(answer) !== "" && `Window ${unseenOf(answer)}`,
     leaders.map((leader) => `${leader.source}: ${span(leader)}`).join("; "),
   ]
     .filter(Boolean)

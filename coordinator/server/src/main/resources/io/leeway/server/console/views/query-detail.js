@@ -18,7 +18,7 @@ import { expression, labelWarnings } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 import { linkTo } from "../ui/route.js";
 import { AlertPanel } from "./alert-panel.js";
-import { coverageOf, currentAnswer, currentGroups, statusOf, valueOf } from "./answer.js";
+import { coverageOf, currentAnswer, currentGroups, statusOf, unseenOf, valueOf } from "./answer.js";
 import { drawBandPanel } from "./band-panel.js";
 import { GroupsTable, rankingTable } from "./breakdown.js";
 import { confirm } from "./confirmation.js";
@@ -171,6 +171,7 @@ export function headline(answer, estimate, unit) {
     "peak" in answer && fact("Known peak", brief(answer.peak, 4)),
     answer.bucket && fact("Bucket", withUnit(span(answer.bucket), unit)),
     answer.members > 0 && fact("Coverage", coverageOf(answer)),
+    unseenOf(answer) !== "" && fact("Window", unseenOf(answer)),
     fact("As of", timeOfDay(answer.timestamp_us)),
     estimate && fact("Estimate since", `about ${brief(estimate.value, 4)}`),
   ];

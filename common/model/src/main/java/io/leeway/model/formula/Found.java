@@ -1,0 +1,19 @@
+package io.leeway.model.formula;
+
+import java.util.Map;
+
+/**
+ * What a coordinator has found at one instant for a {@link Formula.Given}.
+ *
+ * @param overAll holds the truth
+ * @param overReported is over the usable steps, in each group that has at least half of them
+ * @param overTolerated is that only in the groups whose other steps the query tolerates. Any other
+ *     group is in both as it is over all
+ */
+public record Found(Vector overAll, Vector overReported, Vector overTolerated, WindowGaps gaps) {
+  static final Vector ANYTHING = new Vector(Map.of(), Sample.possible(null));
+
+  public static Found certain(Vector groups) {
+    return new Found(groups, groups, groups, WindowGaps.NONE);
+  }
+}

@@ -1,0 +1,104 @@
+package io.leeway.model.query;
+
+import io.leeway.model.formula.HistogramQuantile;
+import io.leeway.model.query.Syntax.Apply;
+import io.leeway.model.query.Syntax.Reduce;
+import io.leeway.model.query.Syntax.Series;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Matching;
+import io.leeway.protocol.expression.Operator;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Rewrites a rule's long sums of rates as windows over a short one. An agent's window goes when its
+ * server does, but steps keep what the server gave.
+ */
+final class LongRates {
+  private static final Duration LONGEST_ON_AGENTS = Duration.ofMinutes(15);
+
+  /** A window of fewer steps would lag by too much of its length. */
+  private static final int FEWEST_STEPS = 10;
+
+  private LongRates() {}
+
+  /**
+   * Returns the expression, rewritten if it can be.
+   *
+   * @param interval that of the rule's group. Steps are as long, if that is over a minute
+   */
+  static Syntax asWindows(Syntax syntax, Duration interval, Predicate<String> isRecorded) {
+    Duration step =
+        interval.compareTo(Subqueries.USUAL_STEP) > 0 ? interval : Subqueries.USUAL_STEP;
+    if (syntax.parts().anyMatch(LongRates::needsAgents)) {
+      return syntax;
+    }
+    return syntax.rewritten(
+        part ->
+            part instanceof Reduce sum
+                    && addsServersUp(sum)
+                    && sum.operand() instanceof Apply call
+                    && (call.function().equals("rate") || call.function().equals("increase"))
+                    && call.operands().size() == 1
+                    && call.operands().get(0) instanceof Series series
+                    && !isRecorded.test(series.metric())
+                    && isLong(series.window(), step)
+                ? asWindow(sum, call, series, step)
+                : withPartialShare(part));
+  }
+
+  /**
+   * A long rate that has yet to fill says nothing of what came before, and {@code == 0} would page.
+   * But the share of one in another is as good over the time so far.
+   */
+  private static Syntax withPartialShare(Syntax part) {
+    boolean isShare =
+        part instanceof Syntax.Infix infix
+            && infix.operator() == Operator.DIVIDE
+            && infix.operands().stream().allMatch(Subqueries::areIn)
+            && part.parts().noneMatch(Series.class::isInstance);
+    return isShare
+        ? part.rewritten(one -> one instanceof Syntax.Subquery it ? it.allowingPart() : one)
+        : part;
+  }
+
+  /** Only agents know which buckets each server has, and whether two sums are exactly equal. */
+  private static boolean needsAgents(Syntax part) {
+    return Shapes.isCallOf(part, "histogram_quantile") || !Ties.witnessesOf(part).isEmpty();
+  }
+
+  private static boolean addsServersUp(Reduce sum) {
+    return sum.aggregate() == Aggregate.SUM
+        && sum.by().mode() == LabelChoice.Mode.ONLY
+        && !Schema.GAUGES.keepsServersApart(sum.by())
+        && sum.by().labels().stream().noneMatch(HistogramQuantile::isOfBuckets);
+  }
+
+  private static boolean isLong(Duration window, Duration step) {
+    return window.compareTo(LONGEST_ON_AGENTS) > 0
+        && window.dividedBy(step) >= FEWEST_STEPS
+        && window.toMillis() % step.toMillis() == 0;
+  }
+
+  private static Syntax asWindow(Reduce sum, Apply call, Series series, Duration step) {
+    int column = sum.column();
+    Series recent = new Series(column, series.metric(), series.selector(), step, Duration.ZERO);
+    Syntax steps =
+        new Syntax.Subquery(
+            column,
+            sum.with(sum.by(), new Apply(column, "rate", List.of(recent))),
+            new Selector(List.of()),
+            series.window(),
+            step,
+            series.offset(),
+            "",
+            /* isInFull= */ true);
+    Syntax rate = new Apply(column, Lookup.Function.AVG_OR_ZERO.toString(), List.of(steps));
+    Syntax seconds = new Syntax.Literal(column, BigDecimal.valueOf(series.window().toMillis(), 3));
+    return call.function().equals("rate")
+        ? rate
+        : new Syntax.Infix(column, Operator.MULTIPLY, rate, seconds, Matching.DEFAULT);
+  }
+}

@@ -1,0 +1,62 @@
+package io.leeway.model.query;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** An operand that a coordinator looks up in what it has kept, and asks no server for. */
+public sealed interface Lookup {
+  /** Returns the windows among some lookups, each followed by those that are nested in it. */
+  static Stream<Window> windowsWithin(List<Lookup> lookups) {
+    return lookups.stream()
+        .flatMap(
+            one ->
+                one instanceof Window window
+                    ? Stream.concat(Stream.of(window), windowsWithin(window.inner().lookups()))
+                    : Stream.empty());
+  }
+
+  /** What can be taken of a window's steps. */
+  enum Function {
+    AVG,
+    MIN,
+    MAX,
+    SUM,
+    COUNT,
+    LAST,
+    PRESENT,
+    /** The mean over all the steps, in which a group that is absent counts as 0. */
+    AVG_OR_ZERO;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT) + "_over_time";
+    }
+  }
+
+  /** Prometheus's {@code ALERTS}, which has a series for each page that passes some tests. */
+  record Alerts(Selector tests) implements Lookup {}
+
+  /**
+   * A function of the steps of an expression.
+   *
+   * @param name what the steps are kept under, or empty if it is the expression itself
+   * @param tests choose among the expression's groups
+   * @param mayBePartial whether the time before its steps began is left out, and not unknown
+   * @param needsSeries whether an alert is unknown, and not clear, while the window has no group
+   */
+  record Window(
+      Function function,
+      Expression inner,
+      String name,
+      Selector tests,
+      long lengthUs,
+      long offsetUs,
+      boolean mayBePartial,
+      boolean needsSeries)
+      implements Lookup {
+    public long stepUs() {
+      return inner.schema().manner().stepUs();
+    }
+  }
+}

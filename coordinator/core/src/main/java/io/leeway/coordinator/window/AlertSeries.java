@@ -1,0 +1,79 @@
+package io.leeway.coordinator.window;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Sample;
+import io.leeway.model.formula.Vector;
+import io.leeway.model.query.Selector;
+import io.leeway.model.template.Template;
+import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.number.Range;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Makes Prometheus's {@code ALERTS} from the catalog's pages. It is a fact about Leeway and not
+ * about the fleet, so an alert whose verdict is unknown does not make it unknown.
+ */
+final class AlertSeries {
+  private static final String NAME = "alertname";
+  private static final String STATE = "alertstate";
+  private static final Range ONE = Range.exactly(1);
+  private static final int STEPS_PER_LABEL = 4;
+
+  private AlertSeries() {}
+
+  static Vector of(Selector tests, Catalog catalog, long instantUs, WorkMeter meter) {
+    Map<Labels, Sample> series = new HashMap<>();
+    Sample others = null;
+    for (String id : catalog.pages().queries()) {
+      StandingQuery alert = catalog.queries().get(id);
+      meter.charge(1);
+      if (alert == null || !tests.accepts(NAME, nameOf(alert))) {
+        continue;
+      }
+      for (Page page : catalog.pages().of(id).values()) {
+        // A page that this very instant opens is in some coordinators' catalogs sooner than
+        // others'.
+        boolean hasBegun = page.sinceUs() < instantUs;
+        if (page.group().equals(Page.OVERFLOW)) {
+          others = page.isSent() ? Sample.possible(ONE) : others;
+        } else if (hasBegun && page.phase() != Page.Phase.GONE) {
+          Labels labels = labelsOf(alert, page, meter);
+          if (tests.accepts(labels)) {
+            series.put(labels, Sample.certain(ONE));
+          }
+        }
+      }
+    }
+    return new Vector(series, others);
+  }
+
+  private static String nameOf(StandingQuery alert) {
+    return alert.metadata().labels().getOrDefault(NAME, alert.id());
+  }
+
+  private static Labels labelsOf(StandingQuery alert, Page page, WorkMeter meter) {
+    SortedMap<String, String> labels = new TreeMap<>(page.serverLabels());
+    labels.putAll(page.group());
+    labels.values().removeIf(String::isEmpty);
+    Template.Data data = new Template.Data(Map.copyOf(labels), Double.NaN, "", Map.of(), "");
+    boolean hasTemplates = alert.metadata().isOfRuleFile();
+    alert
+        .metadata()
+        .labels()
+        .forEach(
+            (name, text) -> {
+              meter.charge(Template.hasActions(text) ? text.length() : 0);
+              labels.put(name, hasTemplates ? Template.expand(text, data) : text);
+            });
+    labels.put(NAME, nameOf(alert));
+    labels.put(STATE, page.isActive() ? "firing" : "pending");
+    meter.charge((long) STEPS_PER_LABEL * labels.size());
+    return Labels.of(labels);
+  }
+}

@@ -1,0 +1,94 @@
+package io.leeway.coordinator.window;
+
+import io.leeway.coordinator.step.Folder;
+import io.leeway.coordinator.step.Step;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Tolerance;
+import io.leeway.model.roster.Grouping;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A run of steps, summed up for each group.
+ *
+ * @param others stands for each group that no step of the run lists
+ * @param overflows whether the steps have too many groups among them, so that none is kept
+ */
+record Fold(Map<Labels, Group> groups, Group others, boolean overflows) {
+  private static final Fold OVERFLOWING = new Fold(Map.of(), Group.EMPTY, true);
+
+  /**
+   * One group over the run.
+   *
+   * @param reported is over the usable steps only
+   * @param unusable how many steps lacked more members than is tolerated, or had no reported value
+   * @param incomplete how many of the others leave the truth in doubt
+   * @param undefined how many were 0 / 0
+   */
+  record Group(Run certain, Run reported, int unusable, int incomplete, int undefined) {
+    static final Group EMPTY = new Group(Run.EMPTY, Run.EMPTY, 0, 0, 0);
+
+    static Group of(Step.Value value, Tolerance tolerance) {
+      Run certain = Run.of(value.exists(), value.certain());
+      if (!value.tolerated()
+          || !tolerance.allows(value.missing(), value.members())
+          || value.reportedExists() == Truth.UNKNOWN
+          || (value.reportedExists() == Truth.TRUE && value.reported().isOpen())) {
+        return new Group(certain, Run.EMPTY, 1, 0, 0);
+      }
+      boolean isCertain =
+          value.exists() == value.reportedExists() && value.certain().equals(value.reported());
+      return new Group(
+          certain,
+          isCertain ? certain : Run.of(value.reportedExists(), value.reported()),
+          0,
+          isCertain ? 0 : 1,
+          value.isNaN() ? 1 : 0);
+    }
+
+    Group then(Group later) {
+      Run both = certain.then(later.certain);
+      boolean isCertain = unusable + incomplete + later.unusable + later.incomplete == 0;
+      return new Group(
+          both,
+          isCertain ? both : reported.then(later.reported),
+          unusable + later.unusable,
+          incomplete + later.incomplete,
+          undefined + later.undefined);
+    }
+  }
+
+  /** Folds steps for the readers that have one tolerance. */
+  record ForReaders(Tolerance tolerance) implements Folder<Fold> {
+    @Override
+    public Fold fold(List<Step> steps) {
+      return combine(steps.stream().map(this::ofOne).toList());
+    }
+
+    @Override
+    public Fold combine(List<Fold> runs) {
+      Map<Labels, Group> groups = new HashMap<>();
+      Group others = Group.EMPTY;
+      for (Fold run : runs) {
+        for (Labels labels : run.groups.keySet()) {
+          groups.putIfAbsent(labels, others);
+        }
+        if (run.overflows || groups.size() > Grouping.MAX_GROUPS) {
+          return OVERFLOWING;
+        }
+        groups.replaceAll((labels, past) -> past.then(run.groups.getOrDefault(labels, run.others)));
+        others = others.then(run.others);
+      }
+      return new Fold(groups, others, false);
+    }
+
+    private Fold ofOne(Step step) {
+      Map<Labels, Group> groups = new HashMap<>();
+      step.groups()
+          .forEach(it -> groups.put(Labels.of(it.labels()), Group.of(it.value(), tolerance)));
+      return new Fold(groups, Group.of(step.unlisted(), tolerance), false);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.leeway.coordinator.window;
+
+import io.leeway.coordinator.step.Folded;
+import io.leeway.coordinator.window.Fold.Group;
+import io.leeway.model.formula.Found;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Sample;
+import io.leeway.model.formula.Truth;
+import io.leeway.model.formula.Vector;
+import io.leeway.model.formula.WindowGaps;
+import io.leeway.model.formula.WindowGaps.Doubt;
+import io.leeway.model.query.Lookup;
+import io.leeway.model.query.Tolerance;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Works out a window's value from its steps, and decides which of its gaps are tolerated. */
+final class WindowValue {
+  /** A query that has any tolerance may lack this share of a window's steps. */
+  private static final Tolerance OF_STEPS = Tolerance.parse("5% or 1");
+
+  private final Lookup.Window window;
+  private final Folded<Fold> folded;
+  private final boolean isTolerant;
+  private final Map<Labels, Group> groups = new HashMap<>();
+
+  /** It is null if the window has no labels, and so no other groups. */
+  private final @Nullable Group others;
+
+  private final int length;
+
+  /** The steps from before the beginning that are taken to have had no group. */
+  private final int excused;
+
+  /** The other steps that are not in the fold. */
+  private final int unknown;
+
+  private WindowValue(Lookup.Window window, Tolerance tolerance, Folded<Fold> folded) {
+    this.window = window;
+    this.folded = folded;
+    this.isTolerant = !tolerance.isNone();
+    Fold fold = folded.value();
+    this.length =
+        folded.steps() + folded.gaps() + folded.lost() + folded.unloaded() + folded.early();
+    // A window that has yet to have any step has seen nothing, and must clear no alert.
+    this.excused = window.mayBePartial() && folded.early() < length ? folded.early() : 0;
+    this.unknown = length - excused - (fold.overflows() ? 0 : folded.steps());
+    groups.putAll(fold.groups());
+    if (!window.inner().hasLabels()) {
+      groups.putIfAbsent(Labels.NONE, fold.others());
+    }
+    groups.keySet().removeIf(labels -> !window.tests().accepts(labels));
+    this.others = window.inner().hasLabels() ? fold.others() : null;
+  }
+
+  static Found of(Lookup.Window window, Tolerance tolerance, Folded<Fold> folded) {
+    return new WindowValue(window, tolerance, folded).found();
+  }
+
+  private Found found() {
+    Vector certain = vectorOf(this::certainOf);
+    WindowGaps gaps = gaps();
+    return gaps.leaveDoubt()
+        ? new Found(
+            certain,
+            vectorOf(group -> hasHalf(group) ? reportedOf(group) : certainOf(group)),
+            vectorOf(group -> isTolerated(group) ? reportedOf(group) : certainOf(group)),
+            gaps)
+        : new Found(certain, certain, certain, gaps);
+  }
+
+  private Vector vectorOf(Function<Group, @Nullable Sample> sampleOf) {
+    Map<Labels, Sample> listed = new HashMap<>();
+    groups.forEach(
+        (labels, group) -> listed.compute(labels, (same, none) -> sampleOf.apply(group)));
+    return new Vector(listed, others == null ? null : sampleOf.apply(others));
+  }
+
+  private @Nullable Sample certainOf(Group group) {
+    return group.certain().withUnknown(unknown).valueOf(window.function(), length - excused);
+  }
+
+  /** What is certain is never tolerated away, even if only an unusable step shows it. */
+  private @Nullable Sample reportedOf(Group group) {
+    Sample certain = certainOf(group);
+    Sample reported =
+        group.reported().valueOf(window.function(), length - excused - lackedBy(group));
+    if (reported == null || certain == null) {
+      return Sample.presenceOf(certain) == Truth.TRUE ? certain : null;
+    }
+    boolean isExtreme =
+        window.function() == Lookup.Function.MAX || window.function() == Lookup.Function.MIN;
+    return isExtreme && certain.range() != null && reported.range() != null
+        ? Sample.certain(Run.within(certain.range(), reported.range()))
+        : reported;
+  }
+
+  private int lackedBy(Group group) {
+    return unknown + group.unusable();
+  }
+
+  private boolean hasHalf(Group group) {
+    return folded.early() == excused && 2 * lackedBy(group) <= length - excused;
+  }
+
+  /** Steps that were lost or are yet to be loaded may hold anything that was known at the time. */
+  private boolean isTolerated(Group group) {
+    return isTolerant
+        && unknown == folded.gaps()
+        && hasHalf(group)
+        && OF_STEPS.allows(lackedBy(group), length);
+  }
+
+  private WindowGaps gaps() {
+    int missing = unknown - (folded.early() - excused) + most(Group::unusable);
+    int incomplete = most(Group::incomplete);
+    Doubt doubt = missing + incomplete > 0 ? Doubt.INCOMPLETE : Doubt.NONE;
+    if (folded.value().overflows()) {
+      doubt = Doubt.TOO_MANY_GROUPS;
+    } else if (folded.early() > excused) {
+      doubt = Doubt.FILLING;
+    }
+    long stepUs = window.stepUs();
+    return new WindowGaps(
+        length * stepUs,
+        missing * stepUs,
+        incomplete * stepUs,
+        most(Group::undefined) * stepUs,
+        folded.early() * stepUs,
+        doubt);
+  }
+
+  private int most(ToIntFunction<Group> count) {
+    int ofOthers = others == null ? 0 : count.applyAsInt(others);
+    return groups.values().stream().mapToInt(count).reduce(ofOthers, Math::max);
+  }
+}
