@@ -70,6 +70,7 @@ final class CoordinatorLink {
   private int heartbeatsSent;
   private boolean heartbeatWanted;
   private boolean standsBy;
+  private boolean isOfStandIn;
 
   CoordinatorLink(Link link, String dialled, long nowUs) {
     this.link = link;
@@ -138,13 +139,26 @@ final class CoordinatorLink {
       aliveSinceUs = nowUs;
     }
     heardAtUs = nowUs;
-    waitingSinceUs = route.isFromOwner() && !standsBy ? nowUs : NEVER;
+    waitingSinceUs = (route.isFromOwner() || isOfStandIn) && !standsBy ? nowUs : NEVER;
   }
 
   /** Notes whether the coordinator has just told the relay to stand by, and so will only reply. */
   void setStandingBy(boolean told) {
     standsBy = told;
     onHeard(heardAtUs);
+  }
+
+  /** Notes whether the relay follows its coordinator in place of the zone's owner. */
+  void setOfStandIn(boolean isFollowed) {
+    if (isOfStandIn != isFollowed) {
+      isOfStandIn = isFollowed;
+      waitingSinceUs = state == State.ALIVE ? NEVER : waitingSinceUs;
+    }
+  }
+
+  /** Returns whether its coordinator offers to serve the zone if the owner is lost. */
+  boolean offersToStandIn() {
+    return state == State.ALIVE && route != null && route.isFromStandIn();
   }
 
   /** Moves on to SUSPECT or DEAD if it is time to, and returns whether it did. */

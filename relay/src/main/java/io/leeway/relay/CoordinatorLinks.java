@@ -210,13 +210,22 @@ final class CoordinatorLinks {
     return wanted;
   }
 
-  /** Those that the owner names, or that any coordinator does while it doubts its own route. */
+  /**
+   * Returns those that the owner names, or that any coordinator does while it doubts its own route.
+   * While the owner does not answer, it adds the stand-ins.
+   */
   private List<String> candidates() {
     List<String> candidates = new ArrayList<>();
     for (CoordinatorLink link : links) {
       Route told = link.route();
       if (told != null && (isToOwner(link) || (told.isInDoubt() && !isOutdated(told)))) {
         candidates.addAll(told.candidates());
+      }
+      if (told != null
+          && !told.standIn().isEmpty()
+          && link.state() == State.ALIVE
+          && !isAlive(owner())) {
+        candidates.add(told.standIn());
       }
     }
     return candidates;

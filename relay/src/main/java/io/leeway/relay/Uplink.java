@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * A relay's side of its zone's ownership. It holds links to the owner and to the successor, takes
  * assignments from whichever coordinator the newest route names as owner, and tells the others when
  * it cannot reach that one. A failover is then one frame on a link that is already open.
+ *
+ * <p>A coordinator that is cut off from the catalog cannot become the owner, and offers to stand in
+ * instead. The relay follows a stand-in only from when its owner has failed until it is heard again.
  */
 final class Uplink {
   /** The rest of the relay. */
@@ -83,6 +86,9 @@ final class Uplink {
   private long idleSinceUs;
   private boolean hasClock;
   private Hearing hearing = Hearing.UNKNOWN;
+
+  /** The route's owner has failed to answer, and has not been heard since. */
+  private boolean isOwnerLost;
 
   /** Since when the owner has been answering and the successor has not. */
   private long successorSilentSinceUs;
@@ -147,6 +153,7 @@ final class Uplink {
     }
     if (links.isToOwner(link)) {
       ownerFailedAtUs.clear();
+      isOwnerLost &= link.state() != State.ALIVE;
     }
     if (frame instanceof Heartbeat heartbeat) {
       onHeartbeat(link, heartbeat, nowUs);
@@ -163,7 +170,7 @@ final class Uplink {
       }
     } else if (frame instanceof RequirementAsked asked) {
       from.send(required.replyTo(asked));
-    } else if (link == assignedBy || (mayPrecedeAssignment(frame) && links.isToOwner(link))) {
+    } else if (link == assignedBy || (mayPrecedeAssignment(frame) && mayAssign(link))) {
       listener.onOwnerFrame(frame);
     }
   }
@@ -234,7 +241,7 @@ final class Uplink {
         onFailure(link, nowUs);
       }
       // Only a new link makes an owner begin a new session.
-      if (link.state() == State.DEAD || (abandoned.contains(link) && links.isToOwner(link))) {
+      if (link.state() == State.DEAD || (abandoned.contains(link) && mayAssign(link))) {
         close(link);
       }
     }
@@ -274,8 +281,9 @@ final class Uplink {
     }
     if (!owner.equals(links.owner())) {
       ownerFailedAtUs.clear();
+      isOwnerLost = false;
     }
-    if (!route.isFromOwner()) {
+    if (!route.isFromOwner() && !route.isFromStandIn()) {
       link.setStandingBy(false);
       abandoned.remove(link);
       leave(link);
@@ -303,7 +311,7 @@ final class Uplink {
   }
 
   private void onAssignment(CoordinatorLink link, Assignment next) {
-    if (!links.isToOwner(link)) {
+    if (!mayAssign(link)) {
       abandoned.add(link);
       leave(link);
       return;
@@ -313,6 +321,7 @@ final class Uplink {
       leave(assignedBy);
     }
     abandoned.remove(link);
+    link.setOfStandIn(!links.isToOwner(link));
     link.setStandingBy(!next.active());
     assignedBy = link;
     assignment = next;
@@ -322,7 +331,7 @@ final class Uplink {
   }
 
   private void onReassignment(CoordinatorLink link, Reassignment change) {
-    if (assignment == null || link != assignedBy || !links.isToOwner(link)) {
+    if (assignment == null || link != assignedBy || !mayAssign(link)) {
       abandoned.add(link);
       leave(link);
       return;
@@ -332,11 +341,20 @@ final class Uplink {
     listener.onReassignment(assignment);
   }
 
+  /** Of two stand-ins that cannot hear each other, the relay keeps to the first. */
+  private boolean mayAssign(CoordinatorLink link) {
+    return links.isToOwner(link)
+        || (isOwnerLost
+            && link.offersToStandIn()
+            && (assignedBy == null || assignedBy == link || !assignedBy.offersToStandIn()));
+  }
+
   private void onFailure(CoordinatorLink failed, long nowUs) {
     ownerFailedAtUs.remove(failed);
     if (!links.isToOwner(failed)) {
       return;
     }
+    isOwnerLost = true;
     for (CoordinatorLink other : links.all()) {
       if (other != failed
           && other.hasBeenAliveSince(failed.heardAtUs())
@@ -371,7 +389,7 @@ final class Uplink {
       boolean lost = nowUs - successorSilentSinceUs > LivenessTimes.UNMEASURED.dropAfterUs();
       return lost ? links.successor() : "";
     }
-    return link.heardAtUs() > ownerFailedAtUs.getOrDefault(link, Long.MAX_VALUE)
+    return link.heardAtUs() > ownerFailedAtUs.getOrDefault(link, Long.MAX_VALUE) || (isOwnerLost && link.offersToStandIn())
         ? links.owner()
         : "";
   }
@@ -389,6 +407,7 @@ final class Uplink {
 
   private void leave(CoordinatorLink link) {
     if (link == assignedBy) {
+      link.setOfStandIn(false);
       assignedBy = null;
       listener.onOwnerLost();
     }

@@ -15,6 +15,8 @@ import java.util.List;
  * @param candidates further ones to hold links to: those that are to measure their distance, are
  *     about to take the zone, or may know of a newer route
  * @param coordinators all that there are, to turn to if neither owner nor successor answers
+ * @param standIn serves the zone if the relay loses its owner. It is empty unless the sender is cut
+ *     off from the catalog, which would otherwise name another owner
  */
 public record Route(
     long revision,
@@ -22,12 +24,28 @@ public record Route(
     String owner,
     String successor,
     List<String> candidates,
-    List<String> coordinators)
+    List<String> coordinators,
+    String standIn)
     implements Frame {
   private static final int FEW_COORDINATORS = 5;
 
+  /** Creates one that names no stand-in. */
+  public Route(
+      long revision,
+      String sender,
+      String owner,
+      String successor,
+      List<String> candidates,
+      List<String> coordinators) {
+    this(revision, sender, owner, successor, candidates, coordinators, "");
+  }
+
   public boolean isFromOwner() {
     return sender.equals(owner);
+  }
+
+  public boolean isFromStandIn() {
+    return sender.equals(standIn);
   }
 
   /**
@@ -40,7 +58,7 @@ public record Route(
         coordinators.size() <= FEW_COORDINATORS
             ? coordinators
             : List.of(sender, coordinators.get(Math.floorMod(turn, coordinators.size())));
-    return new Route(revision, sender, owner, successor, others, coordinators);
+    return new Route(revision, sender, owner, successor, others, coordinators, standIn);
   }
 
   /** Only a route {@linkplain #inDoubt in doubt} has its own sender as a candidate. */
@@ -51,16 +69,16 @@ public record Route(
   /** Whether the two differ in nothing but their revisions. */
   public boolean saysTheSameAs(Route other) {
     return other.equals(
-        new Route(other.revision, sender, owner, successor, candidates, coordinators));
+        new Route(other.revision, sender, owner, successor, candidates, coordinators, standIn));
   }
 
   @Override
   public void write(WireWriter out) {
     out.unsigned(revision).text(sender).text(owner).text(successor);
-    out.texts(candidates).texts(coordinators);
+    out.texts(candidates).texts(coordinators).text(standIn);
   }
 
   static Route read(WireReader in) {
-    return new Route(in.unsigned(), in.text(), in.text(), in.text(), in.texts(), in.texts());
+    return new Route(in.unsigned(), in.text(), in.text(), in.text(), in.texts(), in.texts(), in.text());
   }
 }

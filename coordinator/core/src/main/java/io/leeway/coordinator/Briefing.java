@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import java.util.Map;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.load.Shedding;
 import io.leeway.coordinator.round.RoundContext;
@@ -38,7 +39,7 @@ final class Briefing {
   }
 
   /** Tells them of any change, given the present beat. */
-  void update(long beatUs) {
+  void update(long beatUs, Map<Integer, String> standIns) {
     if (evaluators.running().isEmpty()) {
       return;
     }
@@ -63,7 +64,8 @@ final class Briefing {
             inTouchAtUs,
             times,
             sharers,
-            changesOfSharers));
+            changesOfSharers,
+            standIns));
   }
 
   /** Has them do what follows a beat, and renews the waits that their next round begins with. */

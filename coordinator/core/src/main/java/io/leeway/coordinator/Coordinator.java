@@ -162,6 +162,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final CatalogChangeRouter catalogChanges;
   private final CoordinatorApi coordinatorApi;
   private UnrecordedOutliers unrecordedOutliers;
+  private Map<Integer, String> standIns = Map.of();
   private long staffedBeatUs = Long.MIN_VALUE;
   private long maintainedBeatUs = Long.MIN_VALUE;
 
@@ -458,6 +459,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs = Math.min(nextUs, acknowledgements.poll(now.monotonicUs()));
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, relayManager.poll(now, roster));
+    followStandIns();
     nextUs = Math.min(nextUs, plans.poll(now.monotonicUs()));
     long planAtUs = planner.poll(now, replica.catalog().settings(), roster);
     if (planAtUs == Long.MAX_VALUE) {
@@ -488,6 +490,13 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private void tellEveryone(NewNames names) {
     rounds.unwrittenNames().take(names);
     peers.broadcast(names);
+  }
+
+  private void followStandIns() {
+    if (!standIns.equals(relayManager.standIns())) {
+      standIns = relayManager.standIns();
+      sharing.answered().onPlacementChanged();
+    }
   }
 
   private List<Frame> greeting(String peer) {
@@ -533,7 +542,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
       staffedBeatUs = beatUs;
       staffing.onBeat(catalog(), lot -> evaluators.start(lot, replica, greetingsOfAll()));
     }
-    briefing.update(beatUs);
+    briefing.update(beatUs, standIns);
     BitSet takenBack = delegation.update(query -> pages.forget(query.id()));
     if (!takenBack.isEmpty()) {
       rounds.onSubscribed(takenBack);

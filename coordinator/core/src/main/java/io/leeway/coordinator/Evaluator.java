@@ -114,6 +114,7 @@ final class Evaluator implements StateMachine {
    *
    * @param inTouchAtUs the latest beat since which it has not been cut off
    * @param sharers the peers that need feedback
+   * @param standIns who serves zones for owners that are out of reach
    */
   record Outlook(
       boolean trustsClock,
@@ -121,9 +122,10 @@ final class Evaluator implements StateMachine {
       long inTouchAtUs,
       AnswerTimes times,
       Set<String> sharers,
-      int changesOfSharers) {
+      int changesOfSharers,
+      Map<Integer, String> standIns) {
     static final Outlook NONE =
-        new Outlook(false, false, Long.MIN_VALUE, new AnswerTimes(0, 0, 0, 0), Set.of(), 0);
+        new Outlook(false, false, Long.MIN_VALUE, new AnswerTimes(0, 0, 0, 0), Set.of(), 0, Map.of());
   }
 
   private final CoordinatorConfig config;
@@ -293,6 +295,7 @@ final class Evaluator implements StateMachine {
     onWork();
     TimeFix now = wallClock.read();
     registry.setSettings(replica.catalog().settings());
+    replica.catalog().placement().setStandIns(outlook.standIns());
     pages.reconsider(latestAnswers);
     long nextUs = rounds.poll(now);
     pages.flush();

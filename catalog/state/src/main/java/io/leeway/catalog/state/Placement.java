@@ -53,6 +53,9 @@ public final class Placement {
 
   private final Newcomers newcomers = new Newcomers();
 
+  /** By zone number. Only this copy has them: they are not stored, and no command reads them. */
+  private Map<Integer, String> standIns = Map.of();
+
   public Newcomers newcomers() {
     return newcomers;
   }
@@ -91,6 +94,23 @@ public final class Placement {
 
   public boolean owns(String id, int zone) {
     return zone < placements.size() && placements.get(zone).owner().equals(id);
+  }
+
+  /** Names the coordinators that serve some zones for owners that are out of reach. */
+  public void setStandIns(Map<Integer, String> byZone) {
+    standIns = byZone;
+  }
+
+  /** Returns the coordinator that a zone's relays report to, which is its stand-in or its owner. */
+  public @Nullable CoordinatorEntry serverOf(int zone) {
+    String standIn = standIns.isEmpty() ? null : standIns.get(zone);
+    return standIn == null ? ownerOf(zone) : coordinators.get(standIn);
+  }
+
+  /** Returns whether a coordinator is the {@link #serverOf server} of a zone. */
+  public boolean serves(String id, int zone) {
+    String standIn = standIns.isEmpty() ? null : standIns.get(zone);
+    return standIn == null ? owns(id, zone) : standIn.equals(id);
   }
 
   /** The zone must be on the latest roster. */

@@ -65,7 +65,7 @@ public final class ZonePlacement {
   }
 
   /** A coordinator that has not been measured is taken to be as far as the farthest that has. */
-  int distanceMs(String coordinator) {
+  public int distanceMs(String coordinator) {
     Measurement measured = measurements.get(coordinator);
     return measured != null ? measured.roundTripMs() : farthestMs();
   }

@@ -77,7 +77,7 @@ final class GapInquiries {
         continue;
       }
       EncodedExpression judged = subjects.expressionOf(zone.member(zone.positionOf(server)));
-      CoordinatorEntry owner = catalog.placement().ownerOf(zone.number());
+      CoordinatorEntry owner = catalog.placement().serverOf(zone.number());
       if (judged != null && owner != null) {
         long series = StreakRequest.idOf(term.keyOnServerOf(found.series()));
         ask(

@@ -157,7 +157,7 @@ final class ReplayInquiries {
     }
     unsentByZone.forEach(
         (zone, requests) -> {
-          CoordinatorEntry owner = placement.ownerOf(zone);
+          CoordinatorEntry owner = placement.serverOf(zone);
           for (int from = 0; owner != null && from < requests.size(); from += REQUESTS_PER_FRAME) {
             int to = Math.min(requests.size(), from + REQUESTS_PER_FRAME);
             ReplaysAsked asked = new ReplaysAsked(zone, requests.subList(from, to));

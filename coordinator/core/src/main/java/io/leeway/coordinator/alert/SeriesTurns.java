@@ -42,7 +42,7 @@ final class SeriesTurns {
   }
 
   boolean isOwn(Zone zone, Placement placement) {
-    CoordinatorEntry owner = zone.isOfUnenrolled() ? null : placement.ownerOf(zone.number());
+    CoordinatorEntry owner = zone.isOfUnenrolled() ? null : placement.serverOf(zone.number());
     return owner != null && owner.id().equals(self);
   }
 

@@ -93,6 +93,26 @@ public final class Health {
     return clockSound && (catalogCurrent || agreed);
   }
 
+  /**
+   * Returns whether it is fit to work, and can reach neither a quorum nor all the other
+   * coordinators.
+   */
+  public boolean isCutOff() {
+    return mayVouch() && !catalogCurrent && !agreed;
+  }
+
+  /** Returns whether its clock is sound, and its copy has all that it has ever applied. */
+  public boolean mayVouch() {
+    return trustsClock() && peerLog.takesPart(replica.catalog());
+  }
+
+  /** Returns whether this or another coordinator is in touch, and is fit to serve a zone. */
+  public boolean isAtHand(String coordinator, long nowUs) {
+    return coordinator.equals(self)
+        || (peers.isInTouch(coordinator, nowUs)
+            && peerLog.hasLatelyTold(coordinator, replica.catalog().settings().timetable()));
+  }
+
   public boolean mayWrite() {
     return clockSound && catalogCurrent;
   }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.cluster;
 
+import io.leeway.protocol.time.Timetable;
 import static io.leeway.coordinator.cluster.PeerPositions.NEVER;
 import static java.util.Objects.requireNonNull;
 
@@ -85,6 +86,16 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
   LogPosition position(long revision) {
     return new LogPosition(
         history, isLoaded ? copy.index() : 0, isAbandoned ? 0 : revision, 0, 0, 0);
+  }
+
+  /** Returns whether this copy may vouch for anything, by the rules that agreement follows. */
+  boolean takesPart(Catalog catalog) {
+    return isLoaded && !isAbandoned && catalog.placement().coordinator(self) != null;
+  }
+
+  /** Returns whether a peer has told how far it has read, after the last beat or the one before. */
+  boolean hasLatelyTold(String peer, Timetable timetable) {
+    return afterBeats.hasToldSince(peer, toldBeatUs - timetable.beatUs());
   }
 
   /**

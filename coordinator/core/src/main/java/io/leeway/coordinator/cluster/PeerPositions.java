@@ -51,6 +51,11 @@ final class PeerPositions {
     return NEVER;
   }
 
+  boolean hasToldSince(String peer, long moment) {
+    NavigableMap<Long, Long> told = byPeer.get(peer);
+    return told != null && told.lastKey() >= moment;
+  }
+
   void keepOnly(Collection<String> peers) {
     byPeer.keySet().retainAll(peers);
   }

@@ -128,7 +128,7 @@ public final class LastReportStore {
   /** Sends the last tallies of the zones that have fallen silent, and forgets former owners. */
   public void onBeatClosed(long beatUs, Placement placement) {
     bySender.keySet().removeIf(id -> !id.equals(self) && placement.coordinator(id) == null);
-    onBeatClosed(beatUs, zone -> placement.owns(self, zone));
+    onBeatClosed(beatUs, zone -> placement.serves(self, zone));
   }
 
   void onBeatClosed(long beatUs, IntPredicate owns) {

@@ -379,7 +379,7 @@ final class Round {
   }
 
   private boolean owns(int zone) {
-    return context.catalog().placement().owns(context.self(), zone);
+    return context.catalog().placement().serves(context.self(), zone);
   }
 
   /** At a beat every zone sends a digest unasked. One without a relay may yet get one in time. */

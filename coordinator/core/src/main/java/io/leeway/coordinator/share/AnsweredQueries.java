@@ -307,7 +307,7 @@ public final class AnsweredQueries {
 
   private BitSet findWithMembersHere(Roster roster, Placement placement) {
     BitSet zones = new BitSet();
-    roster.zones().forEach(zone -> zones.set(zone.number(), placement.owns(self, zone.number())));
+    roster.zones().forEach(zone -> zones.set(zone.number(), placement.serves(self, zone.number())));
     BitSet found = new BitSet();
     for (LiveQuery query : registry.queries()) {
       found.set(

@@ -245,9 +245,10 @@ final class Homes {
     haveOffersChanged = false;
     owners = new String[Math.max(1, roster.zones().size())];
     for (int zone = 0; zone < owners.length; zone++) {
-      boolean isOwned = zone < roster.zones().size() && placement.ownerOf(zone) != null;
-      owners[zone] = isOwned ? placement.of(roster.zones().get(zone)).owner() : null;
-      owned.set(zone, isOwned ? placement.owns(self, zone) : isFirst);
+      CoordinatorEntry server = zone < roster.zones().size() ? placement.serverOf(zone) : null;
+      boolean isOwned = server != null;
+      owners[zone] = server == null ? null : server.id();
+      owned.set(zone, isOwned ? placement.serves(self, zone) : isFirst);
       String successor = isOwned ? placement.of(roster.zones().get(zone)).successor() : self;
       succeeded.set(zone, successor.equals(self) || !placement.isActive(successor));
     }

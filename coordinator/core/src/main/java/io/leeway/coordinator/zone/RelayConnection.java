@@ -97,6 +97,11 @@ final class RelayConnection {
     return status().unreachable().equals(address) && unreachableSinceUs <= sinceUs;
   }
 
+  /** Returns whether it says that it cannot reach its owner, which must be another coordinator. */
+  boolean hasLostItsOwner() {
+    return !status().unreachable().isEmpty();
+  }
+
   /** Returns whether it has been told of no owner, or says that it cannot reach a coordinator. */
   boolean lacksACoordinator() {
     return route == null || route.owner().isEmpty() || !status().unreachable().isEmpty();

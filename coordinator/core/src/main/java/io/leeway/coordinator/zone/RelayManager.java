@@ -125,6 +125,7 @@ public final class RelayManager {
   private final NavigableMap<Long, Consumer<TimeFix>> unsettledNews = new TreeMap<>();
 
   private final ZoneMover mover;
+  private final StandIns standIns;
   private final SortedMap<String, OwnedZone> ownedZones = new TreeMap<>();
   private final SortedMap<Integer, RelaySession> relaySessions = new TreeMap<>();
 
@@ -164,10 +165,17 @@ public final class RelayManager {
     this.rosterUpdater = rosterUpdater;
     this.listener = listener;
     this.mover = new ZoneMover(self, replica, peers, decisions, connections, listener::wasHeard);
+    this.standIns =
+        new StandIns(self, replica, health, decisions, connections, listener::wasHeard);
   }
 
   public Collection<OwnedZone> ownedZones() {
     return ownedZones.values();
+  }
+
+  /** Returns who serves zones for owners that are out of reach, by zone number. */
+  public Map<Integer, String> standIns() {
+    return standIns.byZone();
   }
 
   /** Of a zone that it owns. */
@@ -419,8 +427,10 @@ public final class RelayManager {
       reviewAtUs = nowUs + LivenessTimes.ZONE_REVIEW_US;
       review(nowUs);
     }
+    unsettled |= standIns.followPeers(nowUs);
     if ((isReviewDue || unsettled || !unsettledZones.isEmpty() || roster != assignedRoster)
         && isInCatalog()) {
+      standIns.update();
       releaseZonesOfOthers();
       List<String> addresses = mover.addresses();
       (unsettled ? connections.zones() : List.copyOf(unsettledZones))
@@ -635,8 +645,7 @@ public final class RelayManager {
     Placement placement = replica.catalog().placement();
     for (Iterator<OwnedZone> owned = ownedZones.values().iterator(); owned.hasNext(); ) {
       OwnedZone ownedZone = owned.next();
-      if (!placement.owns(self, ownedZone.number())) {
-
+      if (!placement.serves(self, ownedZone.number())) {
         relaySessions.remove(ownedZone.number());
         owned.remove();
       }
@@ -644,7 +653,7 @@ public final class RelayManager {
   }
 
   private void place(String name, List<String> addresses, TimeFix now) {
-    Route route = mover.route(name, addresses, now);
+    Route route = mover.route(name, addresses, standIns, now);
     Zone zone = replica.catalog().rosters().zoneNamed(name);
     Route told =
         health.mayBeEvicted(now.monotonicUs())
@@ -654,6 +663,10 @@ public final class RelayManager {
     connections.of(name).forEach(relay -> relay.sendRouteIfNew(told));
     if (zone != null && replica.catalog().placement().owns(self, zone.number())) {
       connections.of(name).forEach(relay -> attach(relay, zone, now.monotonicUs()));
+    } else if (zone != null && replica.catalog().placement().serves(self, zone.number())) {
+      connections.of(name).stream()
+          .filter(RelayConnection::hasLostItsOwner)
+          .forEach(relay -> attach(relay, zone, now.monotonicUs()));
     } else if (zone != null && health.mayWrite()) {
       mover.maybeAdopt(zone, now);
     } else if (health.mayWrite()) {

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.protocol.time.CatalogTimes;
+import java.util.Comparator;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command.Adopt;
@@ -75,7 +77,7 @@ final class ZoneMover {
   }
 
   /** Returns what to tell a zone's relays, given all the coordinators' {@link #addresses}. */
-  Route route(String name, List<String> all, TimeFix now) {
+  Route route(String name, List<String> all, StandIns standIns, TimeFix now) {
     Catalog catalog = replica.catalog();
     Zone zone = catalog.rosters().zoneNamed(name);
     if (zone == null) {
@@ -88,7 +90,8 @@ final class ZoneMover {
         addressOf(placed.owner()),
         addressOf(placed.successor()),
         placed.owner().equals(self) ? candidates(zone, now) : List.of(),
-        all);
+        all,
+        addressOf(standIns.choiceFor(zone)));
   }
 
   /** Once a beat, when zones can move without costing an answer. */
@@ -173,13 +176,33 @@ final class ZoneMover {
   }
 
   private List<String> candidates(Zone zone, TimeFix now) {
-    return Stream.concat(
+    return Stream.of(
             Stream.ofNullable(plan.get(zone.number())),
-            placement().toMeasure(zone, now.time().earliestUs()).stream())
+            placement().toMeasure(zone, now.time().earliestUs()).stream(),
+            nearestIfOwnedFromAfar(zone))
+        .flatMap(ids -> ids)
         .filter(id -> !id.equals(self) && placement().isServing(id))
         .distinct()
         .map(this::addressOf)
         .toList();
+  }
+
+  /**
+   * Load can take both a zone's owner and its successor out of its region. Its relays then keep a
+   * link to the nearest coordinator too, which can stand in without a search if the region is cut
+   * off.
+   */
+  private Stream<String> nearestIfOwnedFromAfar(Zone zone) {
+    ZonePlacement placed = placement().of(zone);
+    int linkedMs =
+        Math.min(placed.distanceMs(placed.owner()), placed.distanceMs(placed.successor()));
+    return linkedMs <= CatalogTimes.DISTANCE_TOLERANCE_MS
+        ? Stream.empty()
+        : placement().coordinators().stream()
+            .map(CoordinatorEntry::id)
+            .min(Comparator.comparingInt(placed::distanceMs))
+            .filter(id -> placed.distanceMs(id) <= CatalogTimes.DISTANCE_TOLERANCE_MS)
+            .stream();
   }
 
   private void recordDistances(TimeFix now) {
