@@ -1,5 +1,8 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.zone.WitnessAsker;
+import io.leeway.coordinator.cluster.Health.Reach;
+import io.leeway.coordinator.membership.NeededZones;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -145,6 +148,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final RecordedOutliers recordedOutliers;
   private final OutlierRegistry outliers;
   private final ZoneLists zoneLists = new ZoneLists();
+  private final NeededZones neededZones = new NeededZones();
   private final LastReportStore lastReports;
   private final Retries retries;
   private final LeaseChangeTimer leaseChangeTimer;
@@ -445,7 +449,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     pages.reconsider(latestAnswers);
-    nextUs = Math.min(nextUs, rounds.poll(now));
+    nextUs = Math.min(nextUs, pollRounds(now));
     pages.flush();
     nextUs = Math.min(nextUs, sharing.poll(now));
     nextUs = Math.min(nextUs, coordinatorApi.questions().poll(now));
@@ -490,6 +494,26 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private void tellEveryone(NewNames names) {
     rounds.unwrittenNames().take(names);
     peers.broadcast(names);
+  }
+
+  /** Polls the rounds, and asks witnesses for those that nothing else confirms in time. */
+  private long pollRounds(TimeFix now) {
+    WitnessAsker witnesses = relayManager.witnesses();
+    if (!health.mayVouch()) {
+      witnesses.forget();
+      return rounds.poll(now);
+    }
+    witnesses.tell(
+        now.monotonicUs(),
+        word -> {
+          peers.broadcast(word);
+          rounds.onWitnessed(word, now);
+        });
+    long nextUs = rounds.poll(now);
+    long patienceUs =
+        health.isCutOff() ? 0 : AnswerTimes.witnessPatienceUs(health.catalogRoundTripUs());
+    return Math.min(
+        nextUs, witnesses.poll(now, rounds.witnessesDueUs(witnesses.askedUs(), patienceUs)));
   }
 
   private void followStandIns() {
@@ -557,6 +581,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
     maintainedBeatUs = beatUs;
 
+    health.onBeatClosed(rounds.reachAt(beatUs));
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
     shedding.onBeatClosed();
     planner.onBeatClosed(beatUs);
@@ -577,7 +602,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     maybeDeclareHeap();
-    if (health.mayAnswer()) {
+    if (health.mayAnswerFor(Reach.SILENT_ZONES)) {
       relayManager.afterDeadline(now.monotonicBefore(beatUs), now);
     }
     if (health.mayWrite()) {
@@ -857,6 +882,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public ZoneLists zoneLists() {
       return zoneLists;
+    }
+
+    @Override
+    public NeededZones neededZones() {
+      return neededZones;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.cluster.Health.Reach;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
@@ -262,6 +263,20 @@ public final class CoordinatorApi {
     return health.mayWrite();
   }
 
+  /**
+   * Returns whether only witnesses can confirm its answers. It cannot then tell that its copy has
+   * every write, so {@link #whenCurrent} would fail.
+   */
+  public boolean isCutOff() {
+    return health.isCutOff();
+  }
+
+  /** Returns whether it is cut off with some zones, for whose queries it has the best answers. */
+  public boolean answersForItsRegion() {
+    CoordinatorEntry entry = catalog().placement().coordinator(id);
+    return isCutOff() && health.mayAnswerFor(Reach.SOME_ZONES) && entry != null && !entry.draining();
+  }
+
   /** How many writes of clients this coordinator has applied. Any thread may call this. */
   public long writeSequence() {
     return replica.writeSequence();
@@ -425,7 +440,7 @@ public final class CoordinatorApi {
     Roster roster = rounds.rosterInFocus(now);
     if (query == null
         || query.isShed()
-        || !health.mayAnswer()
+        || !health.mayAnswerFor(Reach.SOME_ZONES)
         || !refreshBudget.tryTake(costOfRefreshing(query, roster), roster, now.monotonicUs())) {
       return OptionalLong.empty();
     }

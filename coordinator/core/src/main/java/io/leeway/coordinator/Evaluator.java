@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.membership.NeededZones;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -139,6 +140,7 @@ final class Evaluator implements StateMachine {
   private final RecordedOutliers recordedOutliers;
   private final OutlierRegistry outliers;
   private final ZoneLists zoneLists = new ZoneLists();
+  private final NeededZones neededZones = new NeededZones();
   private final LastReportStore lastReports;
   private final TermRegistry registry;
   private final EvaluatorShare share;
@@ -506,6 +508,11 @@ final class Evaluator implements StateMachine {
     @Override
     public ZoneLists zoneLists() {
       return zoneLists;
+    }
+
+    @Override
+    public NeededZones neededZones() {
+      return neededZones;
     }
 
     @Override

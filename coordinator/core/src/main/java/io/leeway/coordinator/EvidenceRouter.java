@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.frame.WitnessedZones;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.evidence.LastTallies;
@@ -33,6 +34,7 @@ record EvidenceRouter(
           RecordedZones.class,
           NewNames.class,
           DarkZones.class,
+          WitnessedZones.class,
           Refresh.class);
 
   static boolean takes(Frame frame) {
@@ -67,6 +69,8 @@ record EvidenceRouter(
       rounds.onListOfRuns(list, now);
     } else if (frame instanceof NewNames names) {
       rounds.unwrittenNames().take(names);
+    } else if (frame instanceof WitnessedZones witnessed) {
+      rounds.onWitnessed(witnessed, now);
     } else if (frame instanceof RecordedZones recorded) {
       outliers.onRecorded(recorded.zones());
     }

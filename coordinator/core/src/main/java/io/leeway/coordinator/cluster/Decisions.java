@@ -55,7 +55,7 @@ public final class Decisions {
       answersAlone = !answersAlone;
       if (answersAlone) {
         LOG.warn(
-            "{} takes no writes, and answers while all the coordinators agree: it cannot reach a quorum of the catalog",
+            "{} takes no writes, and answers while all the coordinators or all the relays agree: it cannot reach a quorum of the catalog",
             self);
       } else {
         note("takes writes again", "the catalog has confirmed one");

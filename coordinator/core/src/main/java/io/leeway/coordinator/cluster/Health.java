@@ -14,9 +14,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says what a coordinator may do. It may answer while its clock is sound and its copy of the
- * catalog is current. To write, it must also reach a quorum.
+ * catalog is current. To write, it must also reach a quorum. One that is cut off may still answer
+ * for the zones whose witnesses it reaches.
  */
 public final class Health {
+  /** The zones whose witnesses have confirmed a beat. */
+  public enum Reach {
+    NONE,
+    /** There are some, but none sent a digest. */
+    SILENT_ZONES,
+    SOME_ZONES,
+    /** All have confirmed it, and all sent digests. */
+    ALL_ZONES
+  }
+
   private final String self;
   private final Clock clock;
   private final CatalogReplica replica;
@@ -30,6 +41,7 @@ public final class Health {
   /** The coordinators have agreed on the log after the last beat by which that is due. */
   private boolean agreed;
 
+  private Reach reach = Reach.NONE;
   private boolean clockSound;
   private boolean checking;
   private int stepsSeen;
@@ -89,8 +101,19 @@ public final class Health {
     return loaded;
   }
 
+  /** Takes what the witnesses have made of the beat that has just closed. */
+  public void onBeatClosed(Reach latest) {
+    reach = latest;
+  }
+
+  /** Returns whether it may answer for the whole fleet. */
   public boolean mayAnswer() {
-    return clockSound && (catalogCurrent || agreed);
+    return mayAnswerFor(Reach.ALL_ZONES);
+  }
+
+  /** Returns whether it may answer for at least so much of the fleet. */
+  public boolean mayAnswerFor(Reach least) {
+    return clockSound && (catalogCurrent || agreed || reach.compareTo(least) >= 0);
   }
 
   /**
@@ -143,8 +166,10 @@ public final class Health {
 
   /** Why it may not answer, or null. */
   public @Nullable String problem() {
-    if (!catalogCurrent && !agreed) {
-      return "it cannot reach a quorum of the catalog";
+    if (!catalogCurrent && !agreed && reach != Reach.ALL_ZONES) {
+      return reach == Reach.SOME_ZONES
+          ? "it is cut off from the catalog and from part of the fleet, and answers only for the rest"
+          : "it cannot reach a quorum of the catalog";
     }
     if (!wallClock.isErrorKnown()) {
       return "its clock's error is unknown: check that chronyd is running and synchronised";

@@ -56,6 +56,7 @@ final class AnswerBuilder {
     }
     boolean settled = true;
     boolean narrowable = false;
+    boolean isConfirmed = batch.isConfirmed(standing);
     for (LiveGroup group : groups) {
       boolean isIn = true;
       boolean isSharp = true;
@@ -69,7 +70,7 @@ final class AnswerBuilder {
               && standing.query().alert() == null
               && !batch.isStepOf(standing.query());
       Shortfall shortfall =
-          isIn && batch.isConfirmed() && !isFinal ? Shortfall.of(group, batch, meter) : null;
+          isIn && isConfirmed && !isFinal ? Shortfall.of(group, batch, meter) : null;
       // No probe narrows sharp evidence, but another instant may do if the clocks were in doubt.
       boolean mayImprove = shortfall != null && (!isSharp || isLostToWidth(answer, shortfall));
       if (shortfall != null && mayImprove) {

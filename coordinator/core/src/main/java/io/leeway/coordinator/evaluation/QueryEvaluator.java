@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.coordinator.frame.WitnessedZones;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.answer.AlertState;
@@ -64,6 +65,9 @@ public final class QueryEvaluator {
   /** The queries whose answers lack nothing but a late zone's list, by their numbers. */
   private final BitSet lackingLists = new BitSet();
 
+  /** The queries that were not confirmed when they were last looked at, by their numbers. */
+  private final BitSet unconfirmed = new BitSet();
+
   private Roster roster;
 
   private long lateReportsAtUs;
@@ -98,8 +102,12 @@ public final class QueryEvaluator {
     lists.follow(beat.lists);
   }
 
-  public boolean isConfirmed() {
-    return certifier.isConfirmed();
+  public boolean isWhollyConfirmed() {
+    return certifier.isWhollyConfirmed();
+  }
+
+  public BitSet witnessedZones() {
+    return certifier.witnessedZones();
   }
 
   /** Confirms the catalog, and if that succeeds calls back with the instant's roster. */
@@ -112,11 +120,32 @@ public final class QueryEvaluator {
     certifier.confirmByPeer(revision, asOfUs, now, confirmed -> onConfirmed(confirmed, done));
   }
 
+  /** Does the same for the queries that need only zones whose witnesses have been asked. */
+  public void confirmByWitnesses(WitnessedZones word, TimeFix now, Consumer<Roster> done) {
+    certifier.confirmByWitnesses(
+        word.zones(),
+        word.revision(),
+        word.askedUs(),
+        now,
+        confirmed -> onConfirmed(confirmed, done));
+  }
+
   private void onConfirmed(Roster confirmed, Consumer<Roster> done) {
-    if (deadline.isEvidenceDue()) {
+    if (deadline.isEvidenceDue() && isWhollyConfirmed()) {
       reconsiderAll();
     }
+    for (int number : unconfirmed.stream().toArray()) {
+      LiveQuery query = registry.withNumber(number);
+      if (query != null && isConfirmed(query)) {
+        unconfirmed.clear(number);
+        reconsider(query);
+      }
+    }
     done.accept(confirmed);
+  }
+
+  private boolean isConfirmed(LiveQuery query) {
+    return certifier.isConfirmed(query.standing());
   }
 
   /** The evidence has been moved to another roster. */
@@ -291,7 +320,7 @@ public final class QueryEvaluator {
         deadline.isEvidenceDue() || !queries.isBeat()
             ? !queue.isEmpty()
             : queue.hasAnyBesides(registry.shed());
-    boolean hasTurn = mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && isAnyDue;
+    boolean hasTurn = mayAnswer && (certifier.isAnyConfirmed() || deadline.isEvidenceDue()) && isAnyDue;
     if (hasTurn) {
       conclude(pacing);
     }
@@ -361,7 +390,7 @@ public final class QueryEvaluator {
     Map<LiveTerm, TermResult> results = builder.termResults();
     results.forEach((term, result) -> tuner.isolate(term, () -> tuner.remember(term, result)));
 
-    if (isConfirmed()) {
+    if (certifier.isAnyConfirmed()) {
       results.forEach(
           (term, result) -> tuner.isolate(term, () -> narrow(term, result, builder, pacing)));
     }
@@ -415,6 +444,12 @@ public final class QueryEvaluator {
       giveUp(query, Reason.OVERLOADED);
       return;
     }
+    if (!isConfirmed(query)) {
+      unconfirmed.set(query.number());
+      if (!deadline.isEvidenceDue()) {
+        return;
+      }
+    }
     boolean mayWait = deadline.isOverdue() && !isBadNews(query) && !staysUnconfirmed(query);
     if (awaitsTheCatalog(query)
         || isNewToAPeer(query)
@@ -432,9 +467,9 @@ public final class QueryEvaluator {
       return;
     }
     Optional<List<LiveGroup>> groups = query.groupsIn(roster);
-    if (groups.isEmpty() || isIsolated()) {
+    if (groups.isEmpty() || isIsolated(query)) {
       Reason ifConfirmed = groups.isEmpty() ? whyNoGroups(query) : Reason.ZONE_SILENT;
-      Reason reason = isConfirmed() ? ifConfirmed : Reason.CATALOG_UNCONFIRMED;
+      Reason reason = isConfirmed(query) ? ifConfirmed : Reason.CATALOG_UNCONFIRMED;
       List<String> unheard =
           reason == Reason.ZONE_SILENT
               ? lists.lackingIn(roster).namesFor(query, context.catalog())
@@ -476,7 +511,7 @@ public final class QueryEvaluator {
         queue.markTooWide(query.number());
       } else if (bounded) {
         queue.markFinished(query.number());
-      } else if (draft.settled() && isConfirmed()) {
+      } else if (draft.settled() && isConfirmed(query)) {
         // No probe can be on its way, so the end of a wait would give the same answer again.
         queue.markSettled(query.number());
       }
@@ -503,7 +538,7 @@ public final class QueryEvaluator {
       LiveQuery query, AnswerBuilder.Draft draft, UnheardZones unheard) {
     Answer answer = draft.answer();
     if (answer.groups().isEmpty()
-        || !isConfirmed()
+        || !isConfirmed(query)
         || !unheard.isAnyLateFor(query, context.catalog())) {
       return draft;
     }
@@ -530,7 +565,7 @@ public final class QueryEvaluator {
   }
 
   private boolean waits(LiveQuery query) {
-    return !isConfirmed()
+    return !isConfirmed(query)
         || lists.holds(query, roster, context.catalog())
         || !isWorthDrafting(query);
   }
@@ -540,8 +575,8 @@ public final class QueryEvaluator {
    * still hears its own region's relays gives what their servers report. The catalog alone is not
    * enough after a start, since only the others know who has been heard beyond its roster.
    */
-  private boolean isIsolated() {
-    if (!isConfirmed()) {
+  private boolean isIsolated(LiveQuery query) {
+    if (!isConfirmed(query)) {
       return context.isCutOffSince(instantUs);
     }
     // With no relay to wait for, the answer is given before any peer's next heartbeat has come.
@@ -586,7 +621,7 @@ public final class QueryEvaluator {
   /** Only a first loss is told unconfirmed. A zone that stays dark is no reason for open ends. */
   private boolean awaitsTheCatalog(LiveQuery query) {
     return deadline.isOverdue()
-        && !isConfirmed()
+        && !isConfirmed(query)
         && !staysUnconfirmed(query)
         && !(latestAnswers.hadAllMembers(query.standing()) && isBadNews(query));
   }
@@ -596,7 +631,7 @@ public final class QueryEvaluator {
    * then spare its clients nothing, and that answer would expire at the far ones.
    */
   private boolean staysUnconfirmed(LiveQuery query) {
-    return !isConfirmed() && latestAnswers.wasUnconfirmed(query.standing());
+    return !isConfirmed(query) && latestAnswers.wasUnconfirmed(query.standing());
   }
 
   /**

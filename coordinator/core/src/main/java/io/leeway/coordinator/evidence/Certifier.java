@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.coordinator.membership.NeededZones;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.Catalog;
@@ -56,6 +57,9 @@ import org.jspecify.annotations.Nullable;
  * promises anything of the true value only once the catalog has been confirmed after the instant,
  * and under the roster that the catalog gives for it. Other code decides when to ask, and which
  * answers to hold back.
+ *
+ * <p>A quorum or all the coordinators confirm every query. Witnesses confirm only the queries that
+ * need no other zones than theirs.
  */
 public final class Certifier {
   /** The catalog, as this coordinator's replica has it. */
@@ -69,6 +73,8 @@ public final class Certifier {
     void whenCurrent(Consumer<Boolean> done);
 
     ZoneLists zoneLists();
+
+    NeededZones neededZones();
 
     ProfileView profiles();
 
@@ -115,8 +121,11 @@ public final class Certifier {
   private final CommonRanges commonRanges;
   private final RosterScanner scanner;
 
-  /** Null until the catalog has been confirmed. */
+  /** Null until the catalog has been confirmed, if only for some zones. */
   private @Nullable Roster roster;
+
+  private boolean isWhollyConfirmed;
+  private final BitSet witnessed = new BitSet();
 
   private Timetable timetable;
 
@@ -153,17 +162,53 @@ public final class Certifier {
    * by a time that may be later.
    */
   public void confirmByPeer(long revision, long asOfUs, TimeFix now, Consumer<Roster> done) {
-    Catalog catalog = view.catalog();
-    long nowUs = now.time().latestUs();
-    if (catalog.revision() >= revision
-        && (catalog.knowsRosterAt(instantUs, nowUs)
-            || catalog.knowsRosterAt(Math.max(instantUs, asOfUs), nowUs))) {
+    if (hasReached(revision, asOfUs, now)) {
       onReply(/* current= */ true, done);
     }
   }
 
-  public boolean isConfirmed() {
+  /**
+   * Takes a revision of the same history that holds all that some zones' witnesses required, when
+   * they were asked. It calls back with the instant's roster if that confirms the zones.
+   */
+  public void confirmByWitnesses(
+      BitSet zones, long revision, long askedUs, TimeFix now, Consumer<Roster> done) {
+    if (askedUs >= instantUs && !isWhollyConfirmed && hasReached(revision, askedUs, now)) {
+      Roster confirmed = takeRoster();
+      if (confirmed != null) {
+        witnessed.or(zones);
+        done.accept(confirmed);
+      }
+    }
+  }
+
+  private boolean hasReached(long revision, long asOfUs, TimeFix now) {
+    Catalog catalog = view.catalog();
+    long nowUs = now.time().latestUs();
+    return catalog.revision() >= revision
+        && (catalog.knowsRosterAt(instantUs, nowUs)
+            || catalog.knowsRosterAt(Math.max(instantUs, asOfUs), nowUs));
+  }
+
+  public boolean isWhollyConfirmed() {
+    return isWhollyConfirmed;
+  }
+
+  /** Returns whether some query may be confirmed. */
+  public boolean isAnyConfirmed() {
     return roster != null;
+  }
+
+  public boolean isConfirmed(StandingQuery query) {
+    return isWhollyConfirmed
+        || (roster != null
+            && view.neededZones()
+                .areAllAmong(witnessed, query.query().expression(), view.catalog()));
+  }
+
+  /** Returns the zones whose witnesses have confirmed the catalog. */
+  public BitSet witnessedZones() {
+    return (BitSet) witnessed.clone();
   }
 
   public long expiresUs() {
@@ -198,16 +243,24 @@ public final class Certifier {
   }
 
   private void onReply(boolean current, Consumer<Roster> done) {
-    if (isConfirmed()) {
-      return;
-    }
-    Roster confirmed = view.catalog().rosters().inForceAt(instantUs);
-    if (current && confirmed != null) {
-      roster = confirmed;
-      timetable = view.catalog().settings().timetable();
-
+    Roster confirmed = current && !isWhollyConfirmed ? takeRoster() : null;
+    if (confirmed != null) {
+      isWhollyConfirmed = true;
       done.accept(confirmed);
     }
+  }
+
+  /** Each confirmation may rest on more of the log than the last, and so on another roster. */
+  private @Nullable Roster takeRoster() {
+    Roster confirmed = view.catalog().rosters().inForceAt(instantUs);
+    if (confirmed == null) {
+      return null;
+    } else if (roster == null || roster.version() != confirmed.version()) {
+      roster = confirmed;
+      changesSeen = -1;
+    }
+    timetable = view.catalog().settings().timetable();
+    return roster;
   }
 
   /** Whether the zones that nobody has spoken for may still come. */
@@ -218,7 +271,7 @@ public final class Certifier {
 
   /** Answers that share their terms' results. It must not be kept while partials arrive. */
   public final class Batch {
-    private final boolean confirmed = Certifier.this.isConfirmed();
+    private final boolean hasItsRoster = isAnyConfirmed();
     private final Drafts drafts = Certifier.this.drafts;
     private final UndescribedMembers undescribed;
     private final BitSet relabelled;
@@ -260,8 +313,8 @@ public final class Certifier {
               view.catalog().rosters().expectedAt(timetable.beatAfter(instantUs)), atInstant);
     }
 
-    public boolean isConfirmed() {
-      return confirmed;
+    public boolean isConfirmed(StandingQuery query) {
+      return hasItsRoster && Certifier.this.isConfirmed(query);
     }
 
     /** Returns what the partials show of a query. It reads no page, and no alert's history. */
@@ -303,6 +356,7 @@ public final class Certifier {
       if (!standing.equals(view.catalog().queryOrQuestion(standing.id()))) {
         throw new IllegalArgumentException("the catalog has another revision of " + standing.id());
       }
+      boolean confirmed = isConfirmed(standing);
       if (!confirmed && (groups.isEmpty() || isRosterOutOfDate())) {
         return Assessment.of(
             standing,
@@ -392,7 +446,7 @@ public final class Certifier {
     private Evaluation ownEvaluationOf(StandingQuery standing, Group group, WorkMeter meter) {
       Query query = standing.query();
       Supplier<Evaluation> anew = () -> evaluate(standing, group, MissingMembers.NONE, meter);
-      boolean mayRecur = confirmed && query.expression().isGrouped();
+      boolean mayRecur = hasItsRoster && query.expression().isGrouped();
       return evaluations.computeIfAbsent(
           group, absent -> mayRecur ? drafts.of(query, group, results, meter, anew) : anew.get());
     }

@@ -30,6 +30,7 @@ public final class CoordinatorFrames {
           .with(91, WatchedQueries.class, WatchedQueries::read)
           .with(131, ReportChanges.class, ReportChanges::read)
           .with(132, LastTallies.class, LastTallies::read)
+          .with(234, WitnessedZones.class, WitnessedZones::read)
           .with(240, TimelineFrame.class, TimelineFrame::read)
           .with(241, StepFrame.class, StepFrame::read)
           .with(245, NewNames.class, NewNames::read)

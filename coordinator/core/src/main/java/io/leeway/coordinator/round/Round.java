@@ -1,5 +1,7 @@
 package io.leeway.coordinator.round;
 
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.coordinator.frame.WitnessedZones;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
@@ -51,6 +53,8 @@ import org.jspecify.annotations.Nullable;
  * merges them for {@link QueryEvaluator}. An instant between beats has no deadline.
  */
 final class Round {
+  private static final int MOST_TESTIMONIES = 1_000;
+
   private final long instantUs;
   private final RoundQueries queries;
   private final RoundContext context;
@@ -72,6 +76,12 @@ final class Round {
   private long confirmedRevision = Long.MAX_VALUE;
 
   private long confirmedAsOfUs;
+
+  /** The words of witnesses that this copy of the catalog has yet to bear out. */
+  private final List<WitnessedZones> testimonies = new ArrayList<>();
+
+  /** When the catalog was asked to confirm the instant. */
+  private long begunUs;
 
   Round(
       long instantUs,
@@ -271,6 +281,35 @@ final class Round {
     }
   }
 
+  void onWitnessed(WitnessedZones word) {
+    if (!evaluator.isWhollyConfirmed() && testimonies.size() < MOST_TESTIMONIES) {
+      testimonies.add(word);
+    }
+  }
+
+  BitSet witnessedZones() {
+    return evaluator.witnessedZones();
+  }
+
+  /**
+   * Returns the true time at which witnesses are to be asked, or the greatest if they need not be.
+   * A change of the roster that is not settled is passed over only by a word that is late enough.
+   *
+   * @param askedUs when they were last asked
+   * @param patienceUs how long the other proofs are waited for first
+   */
+  long witnessesDueUs(long askedUs, long patienceUs) {
+    if (!begun || evaluator.isWhollyConfirmed()) {
+      return Long.MAX_VALUE;
+    }
+    long unsettledUs = context.catalog().rosters().unsettledFromUs();
+    long neededUs =
+        unsettledUs > instantUs
+            ? instantUs
+            : Math.max(instantUs, unsettledUs + CatalogTimes.SETTLING_WAIT_US);
+    return askedUs >= neededUs ? Long.MAX_VALUE : Math.max(neededUs, begunUs + patienceUs);
+  }
+
   void onFeedback(Feedback feedback) {
     evaluator.onFeedback(feedback);
   }
@@ -311,6 +350,9 @@ final class Round {
       begin(now);
     }
     evaluator.confirmByPeer(confirmedRevision, confirmedAsOfUs, now, this::onConfirmed);
+    if (!testimonies.isEmpty()) {
+      hearWitnesses(now);
+    }
     if (nowUs >= own.dueAtUs()) {
       publishChanges(nowUs);
     }
@@ -332,6 +374,18 @@ final class Round {
                 || zoneTimeouts.isWaiting()
                 || context.isStillAnsweredElsewhere(instantUs));
     return Math.min(nextUs, Math.min(zoneTimeouts.checkAtUs(), deadline.nextStageAtUs(now, times)));
+  }
+
+  private void hearWitnesses(TimeFix now) {
+    for (WitnessedZones word : List.copyOf(testimonies)) {
+      BitSet news = (BitSet) word.zones().clone();
+      news.andNot(witnessedZones());
+      if (news.isEmpty() || evaluator.isWhollyConfirmed()) {
+        testimonies.remove(word);
+      } else {
+        evaluator.confirmByWitnesses(word, now, this::moveTo);
+      }
+    }
   }
 
   private void publishChanges(long nowUs) {
@@ -410,6 +464,7 @@ final class Round {
   private void begin(TimeFix now) {
     long nowUs = now.monotonicUs();
     begun = true;
+    begunUs = now.time().earliestUs();
     // Most are drafted when partials account for their members, but some may have none.
     evaluator.reconsiderAll();
     // If the clock is wrong the instant may not have come, and a confirmation would prove nothing.
@@ -434,6 +489,10 @@ final class Round {
 
   private void onConfirmed(Roster latest) {
     context.onConfirmed(instantUs);
+    moveTo(latest);
+  }
+
+  private void moveTo(Roster latest) {
     if (latest.version() != roster().version()) {
       registry.admit(latest);
       LocalAggregator before = own;

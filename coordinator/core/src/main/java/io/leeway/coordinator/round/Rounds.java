@@ -1,5 +1,8 @@
 package io.leeway.coordinator.round;
 
+import static java.util.stream.Collectors.partitioningBy;
+import io.leeway.coordinator.cluster.Health.Reach;
+import io.leeway.coordinator.frame.WitnessedZones;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
@@ -144,6 +147,40 @@ public final class Rounds {
     if (round != null) {
       round.onConfirmedByPeer(confirmation.revision(), asOfUs);
     }
+  }
+
+  /** A time that has not come yet shows a wrong clock, and would vouch for all those before it. */
+  public void onWitnessed(WitnessedZones word, TimeFix now) {
+    if (word.askedUs() <= now.time().latestUs()) {
+      open(timetable().beatAtOrBefore(word.askedUs()), now);
+      rounds.headMap(word.askedUs(), true).values().forEach(round -> round.onWitnessed(word));
+    }
+  }
+
+  /** As {@link Round#witnessesDueUs}, for the first of all the instants. */
+  public long witnessesDueUs(long askedUs, long patienceUs) {
+    long dueUs = Long.MAX_VALUE;
+    for (Round round : rounds.values()) {
+      dueUs = Math.min(dueUs, round.witnessesDueUs(askedUs, patienceUs));
+    }
+    return dueUs;
+  }
+
+  /** Returns how much of the fleet can be answered for at a beat by the word of witnesses. */
+  public Reach reachAt(long beatUs) {
+    Round round = rounds.get(beatUs);
+    BitSet witnessed = round == null ? new BitSet() : round.witnessedZones();
+    if (round == null || witnessed.isEmpty()) {
+      return Reach.NONE;
+    }
+    Map<Boolean, List<Zone>> byAnswered =
+        round.roster().zones().stream()
+            .filter(zone -> !zone.isOfUnenrolled())
+            .collect(partitioningBy(zone -> witnessed.get(zone.number()) && round.hasHeard(zone)));
+    if (byAnswered.getOrDefault(true, List.of()).isEmpty()) {
+      return Reach.SILENT_ZONES;
+    }
+    return byAnswered.getOrDefault(false, List.of()).isEmpty() ? Reach.ALL_ZONES : Reach.SOME_ZONES;
   }
 
   public void onFeedback(Feedback feedback) {

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.coordinator.cluster.Health.Reach;
+import io.leeway.link.RequirementTold;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -126,6 +128,7 @@ public final class RelayManager {
 
   private final ZoneMover mover;
   private final StandIns standIns;
+  private final WitnessAsker witnesses;
   private final SortedMap<String, OwnedZone> ownedZones = new TreeMap<>();
   private final SortedMap<Integer, RelaySession> relaySessions = new TreeMap<>();
 
@@ -165,12 +168,17 @@ public final class RelayManager {
     this.rosterUpdater = rosterUpdater;
     this.listener = listener;
     this.mover = new ZoneMover(self, replica, peers, decisions, connections, listener::wasHeard);
+    this.witnesses = new WitnessAsker(replica, connections);
     this.standIns =
         new StandIns(self, replica, health, decisions, connections, listener::wasHeard);
   }
 
   public Collection<OwnedZone> ownedZones() {
     return ownedZones.values();
+  }
+
+  public WitnessAsker witnesses() {
+    return witnesses;
   }
 
   /** Returns who serves zones for owners that are out of reach, by zone number. */
@@ -261,6 +269,8 @@ public final class RelayManager {
       requirements.onTaken(connection, taken);
     } else if (frame instanceof RelayKeys keys) {
       connection.onKeys(keys.expiries());
+    } else if (frame instanceof RequirementTold reply) {
+      witnesses.onReply(connection, reply);
     } else if (frame instanceof InputFailures failures) {
       connection.onFailingInputs(failures.sources());
     } else {
@@ -487,6 +497,7 @@ public final class RelayManager {
     others.forEach(this::hangUp);
     if (connections.of(hello.zone()).size() < MAX_RELAYS_PER_ZONE) {
       connections.add(arrival);
+      witnesses.ask(arrival);
     } else {
       arrival.link().close();
     }
@@ -509,7 +520,10 @@ public final class RelayManager {
       OwnedZone ownedZone, RelayConnection from, List<RunClaim> claims, TimeFix now) {
     ownedZone
         .amender()
-        .onClaims(claims, replica.catalog(), health.mayAnswer() && !health.mayWrite());
+        .onClaims(
+            claims,
+            replica.catalog(),
+            health.mayAnswerFor(Reach.SILENT_ZONES) && !health.mayWrite());
     if (mayPropose(ownedZone) && recordPins(ownedZone)) {
       from.link().send(rosterUpdater.answer(latest(ownedZone), claims, now));
       rosterUpdater.propose(latest(ownedZone), claims, now);

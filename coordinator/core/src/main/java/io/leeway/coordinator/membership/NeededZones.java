@@ -1,0 +1,67 @@
+package io.leeway.coordinator.membership;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.query.Expression;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the zones whose witnesses can confirm a query. It needs each zone whose pins allow it a
+ * member. Every query needs a zone that has a record which its pins do not allow, as one may after
+ * they are narrowed.
+ */
+public final class NeededZones {
+  /** The version of a zone, and the pins, that its records were last compared with. */
+  private record Compared(Zone zone, Pins pins) {}
+
+  private final ZonePins zonePins = new ZonePins();
+  private final Map<Integer, Compared> compared = new HashMap<>();
+  private final BitSet enrolled = new BitSet();
+  private final BitSet beyondTheirPins = new BitSet();
+  private @Nullable Roster roster;
+  private @Nullable Map<String, Pins> pins;
+
+  /** Returns whether the pins allow a query some zone, and all that it needs are among these. */
+  public boolean areAllAmong(BitSet zones, Expression expression, Catalog catalog) {
+    follow(catalog);
+    BitSet needed = (BitSet) enrolled.clone();
+    needed.andNot(new PinnedOutZones(expression, zonePins).in(catalog));
+    if (needed.isEmpty()) {
+      return false;
+    }
+    needed.or(beyondTheirPins);
+    needed.andNot(zones);
+    return needed.isEmpty();
+  }
+
+  /** Returns whether a zone has a record that its pins do not allow. */
+  public static boolean isBeyondItsPins(Zone zone, Pins pins) {
+    return !zone.members().stream().allMatch(pins::allows);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The catalog replaces what it changes.
+  private void follow(Catalog catalog) {
+    Roster latest = catalog.rosters().latest();
+    if (latest == roster && catalog.fleet().runs().pins() == pins) {
+      return;
+    }
+    roster = latest;
+    pins = catalog.fleet().runs().pins();
+    enrolled.clear();
+    for (Zone zone : latest.zones()) {
+      enrolled.set(zone.number(), !zone.isOfUnenrolled());
+      Pins ofZone = catalog.fleet().runs().pinsOf(zone.name());
+      Compared last = compared.put(zone.number(), new Compared(zone, ofZone));
+      if (last == null || last.zone() != zone || !last.pins().equals(ofZone)) {
+        beyondTheirPins.set(zone.number(), isBeyondItsPins(zone, ofZone));
+      }
+    }
+    compared.keySet().removeIf(zone -> zone >= latest.zones().size());
+    beyondTheirPins.and(enrolled);
+  }
+}

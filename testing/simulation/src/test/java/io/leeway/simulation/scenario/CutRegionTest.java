@@ -1,0 +1,227 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.Page;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.frame.WitnessedZones;
+import io.leeway.link.RequirementAsked;
+import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.Wiretap;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The sites a and b are a region, which is cut off from the catalog and from c and d. */
+class CutRegionTest {
+  private final PinnedSites sites = new PinnedSites();
+  private final ScenarioCluster scene = sites.scene;
+  private final List<CoordinatorHost> hosts = List.copyOf(scene.world.coordinators());
+
+  /** Over all the cases, the region's zones are owned from inside and from outside. */
+  @ParameterizedTest
+  @CsvSource({"0,0", "0,900000", "1,300000", "1,1500000", "2,600000", "2,790000", "2,810000"})
+  void eachSideAnswersForItsOwnServersWithinFiveSeconds(int inside, long beginsAfterUs) {
+    scene.run(beginsAfterUs);
+    CoordinatorHost local = hosts.get(inside);
+    Runnable heal = sites.cutOff(local);
+    scene.run(5 * SECOND_US);
+    assertThat(scene.read(local, "region").status()).isEqualTo(Status.BOUNDED);
+    assertThat(local.coordinatorApi().answersForItsRegion()).isTrue();
+    assertThat(local.isHealthy()).isFalse();
+
+    List<Told> during = scene.run(10 * BEAT_US);
+    assertBounded("region", during, local, 10);
+    assertBounded("a", during, local, 10);
+    assertBounded("c", during, hosts.get((inside + 1) % 3), 10);
+    assertThat(answersTo("all", during)).noneMatch(answer -> answer.status() == Status.BOUNDED);
+    assertThat(answersTo("all", by(local, during)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED);
+
+    heal.run();
+    scene.run(10 * SECOND_US - BEAT_US);
+    List<Told> after = scene.run(3 * BEAT_US);
+    hosts.forEach(host -> assertBounded("all", after, host, 3));
+    assertThat(hosts).allMatch(CoordinatorHost::isHealthy);
+  }
+
+  @Test
+  void aZoneThatIsOwnedFromInsideMissesNoBeat() {
+    CoordinatorHost local = scene.ownerOf("a");
+    sites.cutOff(local);
+    assertBounded("a", scene.run(6 * BEAT_US), local, 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void twoCoordinatorsShareTheRegionAndOneGoesOnAlone(int outside) {
+    CoordinatorHost one = hosts.get((outside + 1) % 3);
+    CoordinatorHost other = hosts.get((outside + 2) % 3);
+    sites.cutOff(one, other);
+    scene.run(5 * SECOND_US);
+    List<Told> both = scene.run(4 * BEAT_US);
+    assertBounded("region", both, one, 4);
+    assertBounded("region", both, other, 4);
+
+    one.kill();
+    scene.run(5 * SECOND_US);
+    assertBounded("region", scene.run(4 * BEAT_US), other, 4);
+
+    one.start();
+    List<Told> restarted = scene.run(4 * BEAT_US);
+    assertBounded("region", restarted, other, 4);
+    assertThat(by(one, restarted)).noneMatch(told -> told.answer().status() == Status.BOUNDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void theWholeFleetIsAnsweredWithoutTheCatalogAndOneCoordinator(int dead) {
+    scene.world.log().impair((host, way) -> true, Conditions.CUT);
+    hosts.get(dead).kill();
+    scene.run(5 * SECOND_US);
+    List<Told> told = scene.run(5 * BEAT_US);
+    for (CoordinatorHost host : List.of(hosts.get((dead + 1) % 3), hosts.get((dead + 2) % 3))) {
+      assertBounded("all", told, host, 5);
+      assertThat(host.isHealthy()).isTrue();
+    }
+  }
+
+  @Test
+  void instantsBetweenBeatsAreAnsweredToo() {
+    scene.put("often", "sum(load{site=\"a\"}) within 5% every 600ms");
+    scene.run(2 * BEAT_US);
+    sites.cutOff(hosts.get(0));
+    scene.run(3 * BEAT_US + SECOND_US / 2);
+    assertBounded("often", scene.run(3 * BEAT_US), hosts.get(0), 12);
+  }
+
+  @Test
+  void evaluatorsAnswerTheRegionsQueriesOfSeries() {
+    PinnedSites threaded = new PinnedSites(world -> world.setEvaluators(() -> 2));
+    threaded.addSeriesServer("a3", "a");
+    threaded.scene.put("series", "sum(abs(load{site=\"a\"})) within 5%");
+    threaded.scene.run(6 * BEAT_US);
+    CoordinatorHost local = threaded.scene.world.coordinators().get(0);
+    assertThat(local.evaluators()).isNotEmpty();
+    threaded.cutOff(local);
+    threaded.scene.run(5 * SECOND_US);
+    assertBounded("series", threaded.scene.run(4 * BEAT_US), local, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anAlertPagesInsideAndItsPageEndsAfterHealing(int inside) {
+    scene.put("Hot", "max(load{site=\"a\"}) > 500");
+    sites.addServer("a3", "a");
+    scene.run(4 * BEAT_US);
+    CoordinatorHost local = hosts.get(inside);
+    Runnable heal = sites.cutOff(local);
+    scene.run(5 * SECOND_US);
+    scene.set("a3", 900);
+    scene.run(2 * BEAT_US);
+    assertThat(local.coordinatorApi().rowlessPagesOf("Hot")).singleElement().matches(Page::isActive);
+
+    scene.set("a3", 100);
+    heal.run();
+    scene.run(10 * SECOND_US);
+    assertThat(local.coordinatorApi().rowlessPagesOf("Hot")).isEmpty();
+    assertThat(scene.catalog().pages().of("Hot").values()).noneMatch(Page::isActive);
+    assertThat(scene.catalog().pages().ends().all()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aServerThatStartsInsideCountsAndOneThatDiesIsNamed(int inside) {
+    CoordinatorHost local = hosts.get(inside);
+    Runnable heal = sites.cutOff(local);
+    scene.run(5 * SECOND_US);
+    sites.addServer("a3", "a");
+    scene.run(4 * BEAT_US);
+    assertThat(scene.read(local, "a").status()).isEqualTo(Status.BOUNDED);
+    assertThat(scene.read(local, "a").members()).isEqualTo(3);
+
+    scene.scrap("b1");
+    scene.run(3 * SECOND_US);
+    assertThat(scene.read(local, "b").missingSources()).containsExactly("b1");
+
+    heal.run();
+    scene.run(10 * SECOND_US - BEAT_US);
+    List<Told> after = scene.run(3 * BEAT_US);
+    hosts.forEach(host -> assertBounded("a", after, host, 3));
+  }
+
+  @Test
+  void aZoneThatLosesAWitnessCostsOnlyTheQueriesThatNeedIt() {
+    CoordinatorHost local = scene.ownerOf("a");
+    sites.cutOff(local);
+    scene.run(3 * BEAT_US);
+    scene.world.relaysOf("b").get(0).kill();
+    scene.run(BEAT_US);
+    List<Told> told = by(local, scene.run(3 * BEAT_US));
+    assertBounded("a", told, local, 3);
+    assertThat(answersTo("region", told))
+        .isNotEmpty()
+        .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED);
+  }
+
+  /** Its pins no longer show that the record of c1 is not one of site a. */
+  @Test
+  void aRecordBeyondItsZonesPinsMakesEveryQueryNeedTheZone() {
+    scene.submit(new FleetChange.PinZone("c", PinnedSites.pinsOf("elsewhere")));
+    scene.run(2 * BEAT_US);
+    CoordinatorHost local = scene.ownerOf("a");
+    sites.cutOff(local);
+    scene.run(3 * BEAT_US);
+    assertThat(scene.read(local, "a").reason()).isEqualTo(Reason.CATALOG_UNCONFIRMED);
+  }
+
+  @Test
+  void noWitnessIsAskedWhileTheCatalogOrAllTheCoordinatorsAnswer() {
+    List<MessageCodec.Message> sent = new ArrayList<>();
+    scene
+        .world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, MessageCodec.Message message) {
+                sent.add(message);
+              }
+            });
+    scene.run(3 * BEAT_US);
+    Runnable restore = scene.world.log().impair((host, way) -> true, Conditions.CUT);
+    scene.run(3 * BEAT_US);
+    restore.run();
+    hosts.get(0).kill();
+    scene.run(3 * BEAT_US);
+    assertThat(sent)
+        .isNotEmpty()
+        .noneMatch(one -> one instanceof RequirementAsked || one instanceof WitnessedZones);
+  }
+
+  private static List<Told> by(Host host, List<Told> told) {
+    return told.stream().filter(one -> one.by() == host).toList();
+  }
+
+  private static void assertBounded(String query, List<Told> told, Host host, int instants) {
+    assertThat(answersTo(query, by(host, told)))
+        .as("%s at %s", query, host)
+        .extracting(Answer::status)
+        .hasSize(instants)
+        .containsOnly(Status.BOUNDED);
+  }
+}
