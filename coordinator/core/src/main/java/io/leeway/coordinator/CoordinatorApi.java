@@ -264,17 +264,12 @@ public final class CoordinatorApi {
   }
 
   /**
-   * Returns whether only witnesses can confirm its answers. It cannot then tell that its copy has
-   * every write, so {@link #whenCurrent} would fail.
+   * Returns whether it answers by the word of witnesses alone, for some zones or for all. It cannot
+   * tell that its copy has every write, so {@link #whenCurrent} would fail.
    */
-  public boolean isCutOff() {
-    return health.isCutOff();
-  }
-
-  /** Returns whether it is cut off with some zones, for whose queries it has the best answers. */
   public boolean answersForItsRegion() {
     CoordinatorEntry entry = catalog().placement().coordinator(id);
-    return isCutOff() && health.mayAnswerFor(Reach.SOME_ZONES) && entry != null && !entry.draining();
+    return health.isCutOff() && health.mayAnswerFor(Reach.SOME_ZONES) && entry != null && !entry.draining();
   }
 
   /** How many writes of clients this coordinator has applied. Any thread may call this. */

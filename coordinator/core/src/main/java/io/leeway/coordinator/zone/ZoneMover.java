@@ -201,7 +201,7 @@ final class ZoneMover {
         : placement().coordinators().stream()
             .map(CoordinatorEntry::id)
             .min(Comparator.comparingInt(placed::distanceMs))
-            .filter(id -> placed.distanceMs(id) <= CatalogTimes.DISTANCE_TOLERANCE_MS)
+            .filter(id -> placed.distanceMs(id) + CatalogTimes.DISTANCE_TOLERANCE_MS < linkedMs)
             .stream();
   }
 

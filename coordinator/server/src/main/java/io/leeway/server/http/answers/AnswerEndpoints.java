@@ -112,12 +112,53 @@ public final class AnswerEndpoints {
         throw ApiException.badRequest("a stale answer is in no order, so leave out after_us");
       }
       return lastKnown(id).map(answer -> reply(request, answer));
+    } else if (gateway.wasRegional()) {
+      return fromRegion(id, fresh, afterUs).map(answer -> reply(request, answer));
     }
     return gateway
         .requireQuery(id)
         .compose(exists -> fresh ? fresh(id, afterUs.orElse(0)) : inOrder(id, afterUs))
         .compose(answer -> afterUs.isPresent() ? Future.succeededFuture(answer) : recorded(answer))
         .map(answer -> reply(request, answer));
+  }
+
+  /**
+   * A coordinator that is cut off cannot learn what others have been asked, so a reader that does
+   * not say what it has seen gets the next beat. Nor can it tell that a query does not exist.
+   */
+  private Future<Answer> fromRegion(String id, boolean fresh, OptionalLong afterUs) {
+    return gateway
+        .snapshot(Set.of(id))
+        .map(last -> last.answers().stream().findAny().map(this::ofRegion).orElseThrow(() -> cutOff()))
+        .compose(
+            last -> {
+              if (afterUs.isEmpty()) {
+                return answerToNextBeat(id);
+              }
+              return fresh ? fresh(id, afterUs.getAsLong()) : inOrder(id, afterUs);
+            })
+        .map(this::ofRegion);
+  }
+
+  private Answer ofRegion(Answer answer) {
+    if (!isOfRegion(answer)) {
+      throw cutOff();
+    }
+    return answer;
+  }
+
+  /** Returns whether no coordinator beyond the cut could give a better answer. */
+  private boolean isOfRegion(Answer answer) {
+    return gateway.wasRegional()
+        && Snapshot.wasPublished(answer)
+        && answer.reason() != Reason.CATALOG_UNCONFIRMED
+        && (answer.mayBeActedOn() || answer.reason() != Reason.ZONE_SILENT);
+  }
+
+  private static ApiException cutOff() {
+    return ApiException.unavailable(
+        "it is cut off from the catalog, and answers only the queries that select its own region's"
+            + " servers; a watch, or a read with stale=true, gives what it knows");
   }
 
   private Future<Answer> current(String id) {
@@ -137,10 +178,14 @@ public final class AnswerEndpoints {
     return gateway.visit((api, reply) -> api.recordRead(answer, reply));
   }
 
-  private Future<Answer> nextBeat(String id) {
+  private Future<Answer> answerToNextBeat(String id) {
     return gateway
         .ask(api -> api.catalog().settings().timetable())
-        .compose(timetable -> freshReads.next(id, timetable.beatAfter(gateway.nowUs()), timetable))
+        .compose(timetable -> freshReads.next(id, timetable.beatAfter(gateway.nowUs()), timetable));
+  }
+
+  private Future<Answer> nextBeat(String id) {
+    return answerToNextBeat(id)
         .compose(
             answer ->
                 record(answer)
@@ -216,12 +261,12 @@ public final class AnswerEndpoints {
   }
 
   /** An unhealthy coordinator refuses the request, so that the client tries another. */
-  private static Answer usable(String id, Snapshot snapshot) {
+  private Answer usable(String id, Snapshot snapshot) {
     if (snapshot.answers().isEmpty()) {
       throw ApiException.noSuchQuery(id);
     }
     Answer answer = snapshot.answers().get(0);
-    if (snapshot.problem() != null && answer.status() != Status.BOUNDED) {
+    if (snapshot.problem() != null && answer.status() != Status.BOUNDED && !isOfRegion(answer)) {
       throw ApiException.unavailable(snapshot.problem());
     }
     return answer;

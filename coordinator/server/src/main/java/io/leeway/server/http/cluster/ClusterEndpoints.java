@@ -231,9 +231,10 @@ public final class ClusterEndpoints {
     return gateway.ask(CoordinatorApi::nowUs).map(Reply.json(Map.of("status", "alive")));
   }
 
+  /** A balancer inside a region that is cut off has no better coordinator to turn to. */
   private Future<Reply> readiness() {
     return gateway
-        .ask(coordinatorApi -> Optional.ofNullable(coordinatorApi.problem()))
+        .ask(api -> Optional.ofNullable(api.answersForItsRegion() ? null : api.problem()))
         .map(
             problem -> {
               if (problem.isPresent()) {

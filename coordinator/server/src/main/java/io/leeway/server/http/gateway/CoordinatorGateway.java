@@ -85,6 +85,7 @@ public final class CoordinatorGateway {
   private final long startedAtUs;
   private long answeredFromUs;
   private volatile boolean wasAtFault;
+  private volatile boolean wasRegional;
 
   public CoordinatorGateway(
       CoordinatorApi coordinatorApi,
@@ -174,6 +175,11 @@ public final class CoordinatorGateway {
    */
   public boolean wasAtFault() {
     return wasAtFault;
+  }
+
+  /** Returns {@link CoordinatorApi#answersForItsRegion}, as of the last visit. */
+  public boolean wasRegional() {
+    return wasRegional;
   }
 
   /**
@@ -491,6 +497,7 @@ public final class CoordinatorGateway {
         () -> {
           clock.set(frontCoordinatorApi.nowUs());
           wasAtFault = frontCoordinatorApi.fault() != null;
+          wasRegional = frontCoordinatorApi.answersForItsRegion();
           errand.accept(
               frontCoordinatorApi, value -> apiLoop.execute(() -> result.complete(value)));
         });
