@@ -1,5 +1,7 @@
 package io.leeway.server.alerting;
 
+import java.util.Collection;
+import java.util.ArrayList;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.Page;
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * @param rankings the queries that {@link ServerRankings} has registered, by their own ids
  * @param unheardZones the names of the zones of which the last beat had no digest
  * @param resting for each alert that lacks data, its terms' holders that are in maintenance
+ * @param firingInRegion null unless it {@linkplain CoordinatorApi#answersForItsRegion answers for
+ *     its region}. These are then the alerts with only the pages that nobody else can have ended
  */
 public record AlertSnapshot(
     String coordinator,
@@ -52,7 +56,8 @@ public record AlertSnapshot(
     Roster roster,
     Set<String> unheardZones,
     List<ClusterLabels> clusterLabels,
-    Map<String, List<RestingHolders>> resting) {
+    Map<String, List<RestingHolders>> resting,
+    @Nullable List<Entry> firingInRegion) {
 
   /** A query, its latest answer and its active pages, with or without their rows. */
   public record Entry(StandingQuery query, Answer answer, List<Page> pages) {
@@ -97,7 +102,26 @@ public record AlertSnapshot(
         catalog.rosters().latest(),
         api.unheardZones(),
         catalog.pages().clusterLabels(),
-        restingHoldersOf(alerts, catalog));
+        restingHoldersOf(alerts, catalog),
+        api.answersForItsRegion() ? firingAmong(alerts.values(), catalog.pages()) : null);
+  }
+
+  /** A row may have ended beyond the cut, so its page counts only while its group fires here. */
+  private static List<Entry> firingAmong(Collection<Entry> alerts, Pages rows) {
+    List<Entry> firing = new ArrayList<>();
+    for (Entry alert : alerts) {
+      if (!alert.pages().isEmpty()) {
+        Map<Labels, Result> results = alert.results();
+        List<Page> pages = new ArrayList<>(alert.pages());
+        pages.removeIf(
+            page ->
+                rows.rowOf(alert.query().id(), page.group()).isSent()
+                    && Stream.ofNullable(results.get(page.labels()))
+                        .noneMatch(result -> result.alert() == AlertState.FIRING));
+        firing.add(new Entry(alert.query(), alert.answer(), pages));
+      }
+    }
+    return firing;
   }
 
   private static List<Page> pagesOf(String query, CoordinatorApi api) {

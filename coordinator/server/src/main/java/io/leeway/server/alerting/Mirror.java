@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
@@ -116,7 +117,8 @@ final class Mirror {
   /**
    * Returns all that is to be posted but the catalog's ends, the longest due first.
    *
-   * @param isConfirmed whether the rows are known to be current. No page is posted otherwise
+   * @param isConfirmed whether the rows are known to be current. Otherwise only the pages that fire
+   *     in a region that is cut off are posted
    */
   List<AlertmanagerAlert> due(AlertSnapshot snapshot, boolean isConfirmed) {
     Instant now = snapshot.now();
@@ -125,12 +127,14 @@ final class Mirror {
     Map<Map<String, String>, AlertmanagerAlert> wanted = LabelOrder.newMap();
     ownAlerts.after(snapshot).forEach(alert -> wanted.put(alert.labels(), alert));
     Map<Map<String, String>, Instant> closing = LabelOrder.newMap();
-    if (isConfirmed) {
-      snapshot.alerts().values().stream()
-          .filter(alert -> !alert.pages().isEmpty())
-          .flatMap(alert -> pagesOf(alert, snapshot, closing))
-          .forEach(page -> wanted.put(page.labels(), page));
-    }
+    Collection<AlertSnapshot.Entry> paging =
+        isConfirmed
+            ? snapshot.alerts().values()
+            : requireNonNullElse(snapshot.firingInRegion(), List.of());
+    paging.stream()
+        .filter(alert -> !alert.pages().isEmpty())
+        .flatMap(alert -> pagesOf(alert, snapshot, closing))
+        .forEach(page -> wanted.put(page.labels(), page));
     List<AlertmanagerAlert> due = new ArrayList<>(wanted.values());
     due.removeIf(alert -> isUpToDate(alert, closing.containsKey(alert.labels()), now));
     due.removeIf(alert -> awaitsItsEnd(alert, closing.get(alert.labels()), now));

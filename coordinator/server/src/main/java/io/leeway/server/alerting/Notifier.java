@@ -126,7 +126,7 @@ final class Notifier implements AutoCloseable {
     boolean isAnyDue = !mirror.due(seen, true).isEmpty();
     if (isAnyDue) {
       triedAt = seen.now();
-      isInReach = sendActive(coordinator);
+      isInReach = sendActive(coordinator, seen.firingInRegion() != null);
     } else if (problem != null || Mirror.isOld(triedAt, seen.now())) {
       // An empty list shows a wrong address before a page depends on it.
       triedAt = seen.now();
@@ -161,11 +161,15 @@ final class Notifier implements AutoCloseable {
     }
   }
 
-  /** Returns whether Alertmanager replied to every post. */
-  private boolean sendActive(CoordinatorAccess coordinator)
+  /**
+   * Returns whether Alertmanager replied to every post.
+   *
+   * @param isCutOff whether to spare the seconds that a confirmation would take to fail
+   */
+  private boolean sendActive(CoordinatorAccess coordinator, boolean isCutOff)
       throws ExecutionException, InterruptedException {
     BooleanSupplier sinceConfirmation = lifetimeFromNow();
-    boolean isConfirmed = coordinator.confirmCatalog();
+    boolean isConfirmed = !isCutOff && coordinator.confirmCatalog();
     BooleanSupplier isCurrent = isConfirmed ? sinceConfirmation : lifetimeFromNow();
     AlertSnapshot snapshot = coordinator.snapshotOfAllPages();
     if (!postWhileCurrent(mirror.due(snapshot, isConfirmed), isCurrent, snapshot.now())) {

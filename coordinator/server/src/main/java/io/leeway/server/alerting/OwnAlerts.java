@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import static java.util.stream.Collectors.groupingBy;
 import static io.leeway.server.alerting.AlertmanagerAlert.NAME_LABEL;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -32,6 +33,7 @@ final class OwnAlerts {
   private static final String ZONE_SILENT = "LeewayZoneSilent";
   private static final String CANNOT_DECIDE = "LeewayCoordinatorCannotDecide";
   private static final String NO_QUORUM = "LeewayCatalogUnreachable";
+  private static final String REGION = "region";
   private static final String SEVERITY = "severity";
   private static final String SUMMARY = "summary";
   private static final int MAX_QUERIES_NAMED = 50;
@@ -72,10 +74,7 @@ final class OwnAlerts {
     followTrouble(snapshot);
     followZones(snapshot);
     overlooked.follow(snapshot);
-    List<AlertmanagerAlert> alerts = new ArrayList<>();
-    darkZones.values().stream()
-        .filter(dark -> isOverdue(dark.since(), now))
-        .forEach(dark -> alerts.add(ofZone(dark.zone(), now)));
+    List<AlertmanagerAlert> alerts = ofDarkZones(snapshot);
     Map<Reason, List<Entry>> overdue =
         followAlerts(snapshot, !alerts.isEmpty() && snapshot.problem() == null);
     withoutCatalogSince =
@@ -83,10 +82,13 @@ final class OwnAlerts {
     withoutQuorumSince = snapshot.mayWrite() ? null : requireNonNullElse(withoutQuorumSince, now);
     if (trouble == null) {
       if (withoutQuorumSince != null && isOverdue(withoutQuorumSince, now)) {
-        alerts.add(ofCatalog(now));
+        alerts.add(ofCatalog(snapshot));
       }
       overdue.forEach((cause, entries) -> alerts.add(ofCause(cause, entries, now)));
       return alerts;
+    } else if (snapshot.firingInRegion() != null) {
+      // All the region's coordinators raise the same one, which stands for all beyond the cut.
+      return isOverdue(trouble.since(), now) ? List.of(ofCatalog(snapshot)) : List.of();
     }
     boolean knowsNothing = withoutCatalogSince != null && isOverdue(withoutCatalogSince, now);
     return (overdue.isEmpty() || !isOverdue(trouble.since(), now)) && !knowsNothing
@@ -195,14 +197,66 @@ final class OwnAlerts {
     return due.plus(unknownAfter).isBefore(now);
   }
 
-  private AlertmanagerAlert ofCatalog(Instant now) {
+  /** Returns one for each zone that is overdue, but only one for a region of which none is heard. */
+  private List<AlertmanagerAlert> ofDarkZones(AlertSnapshot snapshot) {
+    Instant now = snapshot.now();
+    List<Zone> overdue =
+        darkZones.values().stream()
+            .filter(dark -> isOverdue(dark.since(), now))
+            .map(Dark::zone)
+            .toList();
+    List<AlertmanagerAlert> alerts = new ArrayList<>();
+    if (overdue.isEmpty()) {
+      return alerts;
+    }
+    Map<String, List<Zone>> byRegion =
+        snapshot.roster().zones().stream()
+            .filter(zone -> !zone.isOfUnenrolled())
+            .collect(groupingBy(OwnAlerts::regionOf));
+    overdue.stream()
+        .collect(groupingBy(OwnAlerts::regionOf))
+        .forEach(
+            (region, dark) -> {
+              List<Zone> all = byRegion.getOrDefault(region, List.of());
+              if (!region.isEmpty()
+                  && all.size() > 1
+                  && all.stream().map(Zone::name).allMatch(snapshot.unheardZones()::contains)) {
+                alerts.add(ofRegion(region, all, now));
+              } else {
+                dark.forEach(zone -> alerts.add(ofZone(zone, now)));
+              }
+            });
+    return alerts;
+  }
+
+  /** Returns the region that all of a zone's servers have, or empty. */
+  private static String regionOf(Zone zone) {
+    Set<String> regions = zone.byValueOf(REGION).keySet();
+    return regions.size() == 1 ? regions.iterator().next() : "";
+  }
+
+  private AlertmanagerAlert ofRegion(String region, List<Zone> zones, Instant now) {
+    return messages.own(
+        Map.of(NAME_LABEL, ZONE_SILENT, SEVERITY, "critical", REGION, region),
+        Map.of(
+            SUMMARY,
+            "Nothing is heard here of the region %s, which has %d servers in %d zones"
+                .formatted(region, zones.stream().mapToInt(Zone::size).sum(), zones.size())),
+        now,
+        now.plus(VALIDITY));
+  }
+
+  private AlertmanagerAlert ofCatalog(AlertSnapshot snapshot) {
+    Instant now = snapshot.now();
     return messages.own(
         Map.of(NAME_LABEL, NO_QUORUM, SEVERITY, "critical"),
         Map.of(
             SUMMARY,
-            "The catalog has no quorum. Answers go on only while every coordinator runs, and no page ends",
+            snapshot.problem() == null
+                ? "The catalog has no quorum. Answers go on, but no page ends"
+                : "A region is cut off from the catalog. Only its own queries are answered there, and no page ends",
             "description",
-            "Start the catalog's members, which leeway status lists. Restart no coordinator until then."),
+            "Start or reconnect the catalog's members, which leeway status lists. Restart no coordinator or relay until then."),
         now,
         now.plus(VALIDITY));
   }

@@ -131,7 +131,8 @@ class ActiveAlertsTest {
         Roster.EMPTY,
         Set.of(),
         List.of(),
-        Map.of());
+        Map.of(),
+        null);
   }
 
   private static Answer answer(long timestampUs, AlertState ams, AlertState fra) {

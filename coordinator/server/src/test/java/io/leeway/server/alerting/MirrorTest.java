@@ -46,6 +46,7 @@ class MirrorTest {
   private List<Page> pages = List.of(page(Map.of()));
   private List<PageEnds.End> ends = List.of();
   private @Nullable String problem;
+  private @Nullable List<AlertSnapshot.Entry> firingInRegion;
   private boolean isAnswered = true;
   private boolean isShared;
   private int second = 110;
@@ -63,6 +64,19 @@ class MirrorTest {
     assertThat(post(Fate.TAKEN))
         .extracting(AlertmanagerAlert::startsAt)
         .containsExactly(Instant.ofEpochSecond(100));
+  }
+
+  @Test
+  void aRegionThatIsCutOffPostsOnlyThePagesThatFireThereAndEndsNone() {
+    problem = "it is cut off";
+    firingInRegion = List.of(Snapshots.entry(query, result, pages));
+    List<AlertmanagerAlert> due = mirror.due(snapshot(), false);
+    assertThat(due).extracting(AlertmanagerAlert::query).containsExactly("Hot");
+
+    mirror.onPosted(due, Fate.TAKEN, snapshot().now());
+    firingInRegion = List.of();
+    second += 20;
+    assertThat(mirror.due(snapshot(), false)).isEmpty();
   }
 
   @Test
@@ -614,6 +628,7 @@ class MirrorTest {
         Roster.EMPTY,
         Set.of(),
         clusterLabels,
-        Map.of());
+        Map.of(),
+        firingInRegion);
   }
 }

@@ -355,10 +355,11 @@ class OwnAlertsTest {
               false,
               Map.of(),
               List.of(),
-              Roster.EMPTY,
-              Set.of(SILENT.zone().name()),
+              roster,
+              unheardZones,
               List.of(),
-              alerts.keySet().stream().collect(Collectors.toMap(id -> id, id -> resting)));
+              alerts.keySet().stream().collect(Collectors.toMap(id -> id, id -> resting)),
+              isCutOff ? List.of() : null);
       ownAlerts.after(snapshot).forEach(alert -> raised.add(alert.labels()));
     }
     return raised;

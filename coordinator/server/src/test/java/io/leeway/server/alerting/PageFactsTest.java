@@ -48,7 +48,8 @@ class PageFactsTest {
             Roster.EMPTY,
             Set.of(),
             List.of(),
-            Map.of());
+            Map.of(),
+            null);
 
     PageFacts.Facts facts = new PageFacts(alert, snapshot).of(page, PageFacts.Facts.NONE);
 

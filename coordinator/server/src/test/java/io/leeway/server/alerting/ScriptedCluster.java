@@ -273,7 +273,8 @@ final class ScriptedCluster {
               Roster.EMPTY,
               Set.of(),
               List.of(),
-              Map.of());
+              Map.of(),
+              null);
       post(mirror.due(snapshot, true), now);
       List<PageEnds.End> due = mirror.dueEnds(snapshot);
       if (!due.isEmpty()) {
