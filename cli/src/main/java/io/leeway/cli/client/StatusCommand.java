@@ -75,6 +75,7 @@ public final class StatusCommand implements Callable<Integer> {
                     coordinators(status),
                     ProcessTables.restarts(listed(status.processes())),
                     ProcessTables.expiries(status.processes()),
+                    regions(status),
                     zones(status),
                     outOfRange(status))
                 .filter(table -> !table.isEmpty())
@@ -240,6 +241,19 @@ public final class StatusCommand implements Callable<Integer> {
       return coordinator.zones() > 0 ? "draining" : "drained";
     }
     return coordinator.active() ? "active" : "inactive";
+  }
+
+  private static Table regions(ClusterStatus status) {
+    Table table = new Table("REGION", "ZONES", "COORDINATORS", "IF CUT OFF");
+    for (ClusterStatus.Region region :
+        Objects.requireNonNullElse(status.regions(), List.<ClusterStatus.Region>of())) {
+      table.row(
+          region.name(),
+          region.zones(),
+          region.coordinators().isEmpty() ? "-" : String.join(", ", region.coordinators()),
+          region.lacks().isEmpty() ? "answers alone" : "lacks " + String.join("; ", region.lacks()));
+    }
+    return table;
   }
 
   private static Table outOfRange(ClusterStatus status) {

@@ -37,7 +37,8 @@ public record ClusterStatus(
     List<Coordinator> coordinators,
     List<Zone> zones,
     List<ProcessStatus> processes,
-    List<OutOfRange> outOfRange) {
+    List<OutOfRange> outOfRange,
+    @Nullable List<Region> regions) {
   /**
    * A catalog member, a coordinator or a relay.
    *
@@ -111,6 +112,14 @@ public record ClusterStatus(
       int zones,
       int sources,
       @Nullable Integer headroomPercent) {}
+
+  /**
+   * A region of a fleet that has several.
+   *
+   * @param coordinators those that are next to one of its zones
+   * @param lacks what it would need in order to answer its own queries if it were cut off
+   */
+  public record Region(String name, int zones, List<String> coordinators, List<String> lacks) {}
 
   /** A zone, with its number of sources and how many of them are silent. */
   public record Zone(String name, @Nullable String owner, int sources, int silent) {}

@@ -64,6 +64,11 @@ public final class ZonePlacement {
         : isOld(last, nowUs) && last.roundTripMs() >= DISTANCE_TOLERANCE_MS;
   }
 
+  /** Returns whether a coordinator has been measured to be as good as in the same place. */
+  public boolean isNextTo(String coordinator) {
+    return measurements.containsKey(coordinator) && distanceMs(coordinator) < DISTANCE_TOLERANCE_MS;
+  }
+
   /** A coordinator that has not been measured is taken to be as far as the farthest that has. */
   public int distanceMs(String coordinator) {
     Measurement measured = measurements.get(coordinator);

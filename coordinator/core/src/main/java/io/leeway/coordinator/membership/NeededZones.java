@@ -39,9 +39,10 @@ public final class NeededZones {
     return needed.isEmpty();
   }
 
-  /** Returns whether a zone has a record that its pins do not allow. */
-  public static boolean isBeyondItsPins(Zone zone, Pins pins) {
-    return !zone.members().stream().allMatch(pins::allows);
+  /** Returns the zones that have a record which their pins do not allow. */
+  public BitSet beyondTheirPins(Catalog catalog) {
+    follow(catalog);
+    return (BitSet) beyondTheirPins.clone();
   }
 
   @SuppressWarnings("ReferenceEquality") // The catalog replaces what it changes.
@@ -58,7 +59,8 @@ public final class NeededZones {
       Pins ofZone = catalog.fleet().runs().pinsOf(zone.name());
       Compared last = compared.put(zone.number(), new Compared(zone, ofZone));
       if (last == null || last.zone() != zone || !last.pins().equals(ofZone)) {
-        beyondTheirPins.set(zone.number(), isBeyondItsPins(zone, ofZone));
+        beyondTheirPins.set(zone.number(), 
+ ofZone.limitAnyLabel() && !zone.members().stream().allMatch(ofZone::allows));
       }
     }
     compared.keySet().removeIf(zone -> zone >= latest.zones().size());

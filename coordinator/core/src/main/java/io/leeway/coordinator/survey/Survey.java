@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param coordinator the one that made the survey
  */
-public record Survey(String coordinator, List<Coordinator> coordinators, List<Zone> zones) {
+public record Survey(String coordinator, List<Coordinator> coordinators, List<Zone> zones, List<Region> regions) {
   /**
    * A coordinator in the catalog.
    *
@@ -36,6 +36,14 @@ public record Survey(String coordinator, List<Coordinator> coordinators, List<Zo
       boolean hasPins,
       List<String> known,
       @Nullable List<RelayReport> connected) {}
+
+  /**
+   * The zones that have one value of the label {@code region}.
+   *
+   * @param coordinators the active ones that are next to one of its zones
+   * @param lacks what it would need in order to answer its own queries if it were cut off
+   */
+  public record Region(String name, int zones, List<String> coordinators, List<String> lacks) {}
 
   /** Returns the names of the inputs that agents have lately been unable to read, by server. */
   public Map<String, List<String>> failingInputs() {

@@ -46,6 +46,7 @@ public final class Surveyor {
   private final Health health;
   private final RelayManager relayManager;
   private final SortedMap<Long, Pending> pending = new TreeMap<>();
+  private final Regions regions = new Regions();
   private long lastId;
   private List<String> deliveryProblems = List.of();
   private List<String> historyTroubles = List.of();
@@ -188,7 +189,8 @@ public final class Surveyor {
                         catalog.fleet().runs().pinsOf(zone.name()).limitAnyLabel(),
                         catalog.knownRelays().of(zone.name()),
                         connected.get(zone.name())))
-            .toList());
+            .toList(),
+        regions.of(zones().toList(), connected, catalog));
   }
 
   private boolean owns(String coordinator, String zoneName) {

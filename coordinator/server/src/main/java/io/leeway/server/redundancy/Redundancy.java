@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  *     being lost, and keys that expire soon
  */
 public record Redundancy(
-    List<ProcessStatus> processes, List<String> problems, List<String> warnings) {
+    List<ProcessStatus> processes, List<String> problems, List<String> warnings, List<Survey.Region> regions) {
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
 
   private static final String NO_CLOCK =
@@ -75,7 +75,7 @@ public record Redundancy(
     warnings.addAll(shortened(withoutClocks(survey)));
     warnings.addAll(shortened(withoutPins(survey)));
     warnings.addAll(shortened(expiring(processes, now, now.plus(EXPIRY_NOTICE), "expires")));
-    return new Redundancy(inViewOf(survey, processes), problems, warnings);
+    return new Redundancy(inViewOf(survey, processes), problems, warnings, survey.regions());
   }
 
   /** A coordinator that is not healthy may not know of every process, or of every zone's owner. */

@@ -1774,7 +1774,7 @@ components:
       properties:
         coordinator: {type: string}
         healthy: {type: boolean, description: "This coordinator is ready, and there are no problems."}
-        ready: {type: boolean, description: "This coordinator is fit to serve clients, as at /readyz."}
+        ready: {type: boolean, description: "This coordinator is fit to serve any client."}
         problem: {type: string, description: Why it is not ready.}
         problems:
           type: array
@@ -1807,6 +1807,17 @@ components:
         now_us: {type: integer, format: int64}
         sources: {type: integer}
         silent_sources: {type: integer}
+        regions:
+          type: array
+          description: Each value of the label `region`, if the fleet has several.
+          items:
+            type: object
+            required: [name, zones, coordinators, lacks]
+            properties:
+              name: {type: string}
+              zones: {type: integer}
+              coordinators: {type: array, items: {type: string}, description: Those within 10 ms of one of its zones.}
+              lacks: {type: array, items: {type: string}, description: "What it would need in order to answer its own queries if it were cut off."}
         out_of_range:
           type: array
           description: The metrics of which some source was last heard outside the declared range.

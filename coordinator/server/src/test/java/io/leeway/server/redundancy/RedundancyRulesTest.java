@@ -157,7 +157,7 @@ class RedundancyRulesTest {
 
   private static Redundancy judge(
       List<MemberHealth> catalog, List<Survey.Coordinator> coordinators, Survey.Zone... zones) {
-    return Redundancy.of(catalog, new Survey("c1", coordinators, List.of(zones)), NOW);
+    return Redundancy.of(catalog, new Survey("c1", coordinators, List.of(zones), List.of()), NOW);
   }
 
   private static String safe(Redundancy found, Role role) {

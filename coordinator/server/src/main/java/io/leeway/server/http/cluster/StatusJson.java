@@ -1,5 +1,6 @@
 package io.leeway.server.http.cluster;
 
+import io.leeway.coordinator.survey.Survey;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.ClusterOverview.CoordinatorStatus;
@@ -46,6 +47,7 @@ record StatusJson(
     LoadJson load,
     List<CoordinatorJson> coordinators,
     List<ZoneJson> zones,
+    List<Survey.Region> regions,
     List<ProcessJson> processes,
     List<OutOfRangeJson> outOfRange) {
   record OutOfRangeJson(String metric, int sources, List<String> examples) {
@@ -142,6 +144,7 @@ record StatusJson(
             .map(status -> describe(status, zones, overview.load()))
             .toList(),
         zones,
+        redundancy.regions(),
         redundancy.processes().stream().map(ProcessJson::of).toList(),
         overview.outOfRange().stream().map(OutOfRangeJson::of).toList());
   }
