@@ -229,6 +229,23 @@ class ClientCommandsTest {
   }
 
   @Test
+  void theStatusSaysWhichRegionsCouldAnswerAlone() {
+    coordinator.reply(
+        "GET /v1/status",
+        200,
+        """
+        {"coordinator":"c1","healthy":true,"ready":true,"problems":[],"warnings":[],"answers":{},
+         "coordinators":[],"zones":[],"out_of_range":[],"processes":[],
+         "regions":[{"name":"eu","zones":2,"coordinators":["c1"],"lacks":[]},
+                    {"name":"us","zones":1,"coordinators":[],"lacks":["this","that"]}]}
+        """);
+
+    assertThat(coordinator.leeway("status").out())
+        .containsPattern("eu +2 +c1 +answers alone")
+        .containsPattern("us +1 +- +lacks this; that");
+  }
+
+  @Test
   void theStatusShowsHeadroomWhatIsShedAndTheBudgetsInUse() {
     coordinator.reply(
         "GET /v1/status",

@@ -44,6 +44,9 @@ class OwnAlertsTest {
   private OwnAlerts ownAlerts =
       new OwnAlerts(new AlertMessages(Map.of(), () -> ""), Duration.ofMinutes(1));
   private List<RestingHolders> resting = List.of();
+  private Roster roster = Roster.EMPTY;
+  private Set<String> unheardZones = Set.of(SILENT.zone().name());
+  private boolean isCutOff;
   private int second;
   private @Nullable String problem;
 
@@ -69,6 +72,42 @@ class OwnAlertsTest {
                 "zone",
                 SILENT.zone().name()));
     assertThat(raisedWhileUnknown(Reason.TOO_WIDE, 120)).isEmpty();
+  }
+
+  @Test
+  void aRegionOfWhichNothingIsHeardIsOneAlertForAllItsZones() {
+    for (String zone : List.of("ams", "fra", "iad", "sjc")) {
+      int number = roster.zones().size();
+      Member server = new Member(zone + 1, new TreeMap<>(Map.of("region", number < 2 ? "eu" : "us")));
+      roster = roster.withZone(number + 1, number, zone, List.of(server), Map.of());
+    }
+    unheardZones = Set.of("ams", "fra", "iad");
+    Map<String, AlertSnapshot.Entry> alerts = new HashMap<>();
+    for (String zone : unheardZones) {
+      Query query = Query.parse("max(load{site=\"%s\"}) > 1".formatted(zone));
+      Zone dark = roster.zones().stream().filter(one -> one.name().equals(zone)).findAny().orElseThrow();
+      alerts.put(
+          zone,
+          Snapshots.entry(
+              new StandingQuery(zone, query, 1, 0, ""),
+              unknownWithout(dark, Reason.ZONE_SILENT),
+              List.of()));
+    }
+
+    assertThat(raisedWhile(alerts, 600))
+        .containsExactlyInAnyOrder(
+            Map.of("alertname", "LeewayZoneSilent", "severity", "critical", "region", "eu"),
+            Map.of("alertname", "LeewayZoneSilent", "severity", "critical", "zone", "iad"));
+  }
+
+  @Test
+  void insideARegionThatIsCutOffTheOnlyAlertIsOfTheCut() {
+    problem = "it is cut off";
+    isCutOff = true;
+
+    assertThat(raisedWhileUnknown(Reason.CATALOG_UNCONFIRMED, 60)).isEmpty();
+    assertThat(raisedWhileUnknown(Reason.CATALOG_UNCONFIRMED, 600))
+        .containsExactly(Map.of("alertname", "LeewayCatalogUnreachable", "severity", "critical"));
   }
 
   @Test

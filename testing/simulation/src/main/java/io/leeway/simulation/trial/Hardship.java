@@ -44,6 +44,9 @@ public enum Hardship {
   UNTRUSTED_ZONES,
   /** There are a hundred more queries, and coordinators have more work than time. */
   OVERLOAD,
+  /** Zones have pins and witnesses, and regions are cut off with some of the coordinators. */
+  CUT_REGIONS,
+
   /** Coordinators have several threads, as they do anyway for one seed in four. */
   MANY_THREADS,
   /** Servers have series, and there are rules on dead hosts, partial windows and kept pages. */

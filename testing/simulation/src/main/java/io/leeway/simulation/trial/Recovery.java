@@ -126,6 +126,11 @@ final class Recovery {
     isCatalogCut = false;
   }
 
+  /** Says whether some coordinator is unable to write its pages. */
+  void setCatalogCut(boolean isCut) {
+    isCatalogCut = isCut;
+  }
+
   /**
    * Reads every query of a recovered cluster, at a coordinator that may have answered only some.
    */
@@ -152,12 +157,12 @@ final class Recovery {
   }
 
   /** Long links get longer, but never past the expiry of the previous beat's answers. */
-  private long lookAfterUs() {
+  long lookAfterUs() {
     long pathUs = 2 * context.scale().longestRoundTripUs();
     return Math.min(LOOK_AFTER_US + pathUs, Timetable.PREVIOUS_EXPIRY_US);
   }
 
-  private Stream<String> complaints(long beatUs) {
+  Stream<String> complaints(long beatUs) {
     if (!writesFinished.getAsBoolean()) {
       return Stream.of("a write is unacknowledged");
     }
@@ -185,7 +190,7 @@ final class Recovery {
         : Stream.of("too few coordinators answer " + query.query() + " well");
   }
 
-  private boolean mustAnswer(CoordinatorHost host, StandingQuery query) {
+  boolean mustAnswer(CoordinatorHost host, StandingQuery query) {
     return context.world().coordinators().size() <= ClusterSize.SMALL.most()
         || (query.query().alert() != null
             && query.query().alert().forUs() > 0
@@ -229,7 +234,7 @@ final class Recovery {
         .map(query -> host + " answers " + query.query() + " with " + coordinatorApi.latest(query));
   }
 
-  private boolean isGood(Answer answer, StandingQuery query, long beatUs) {
+  boolean isGood(Answer answer, StandingQuery query, long beatUs) {
     if (answer.timestampUs() < beatUs || answer.revision() != query.revision()) {
       return false;
     }
