@@ -527,6 +527,14 @@ public final class RelayManager {
     if (mayPropose(ownedZone) && recordPins(ownedZone)) {
       from.link().send(rosterUpdater.answer(latest(ownedZone), claims, now));
       rosterUpdater.propose(latest(ownedZone), claims, now);
+    } else if (health.mayVouch() && !health.mayWrite()) {
+      // A standby tells each new session of runs that it once heard, which would stay missing.
+      List<RunClaim> staying = claims.stream().filter(claim -> !claim.leaving()).toList();
+      List<RunRecords.Ending> endings =
+          rosterUpdater.answer(latest(ownedZone), staying, now).endings();
+      if (!endings.isEmpty()) {
+        from.link().send(new RunRecords(false, List.of(), endings, List.of()));
+      }
     }
   }
 
