@@ -463,7 +463,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs = Math.min(nextUs, acknowledgements.poll(now.monotonicUs()));
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, relayManager.poll(now, roster));
-    followStandIns();
+    followCut();
     nextUs = Math.min(nextUs, plans.poll(now.monotonicUs()));
     long planAtUs = planner.poll(now, replica.catalog().settings(), roster);
     if (planAtUs == Long.MAX_VALUE) {
@@ -516,7 +516,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
         nextUs, witnesses.poll(now, rounds.witnessesDueUs(witnesses.askedUs(), patienceUs)));
   }
 
-  private void followStandIns() {
+  private void followCut() {
+    sharing.answered().setCutOff(health.mayAnswerFor(Reach.SOME_ZONES) && !health.mayAnswer());
     if (!standIns.equals(relayManager.standIns())) {
       standIns = relayManager.standIns();
       sharing.answered().onPlacementChanged();

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.alert;
 
+import java.util.List;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.StandingQuery;
@@ -22,6 +23,9 @@ public final class Alerts {
   private final LatestAnswers delivery;
   private final Map<String, AlertVerdicts> byQuery = new HashMap<>();
 
+  /** The waits of unconfirmed alerts are kept apart, so that no answer ever rests on them. */
+  private final Map<String, AlertVerdicts> byLastKnownRule = new HashMap<>();
+
   public Alerts(CatalogReplica replica, PageKeeper pages, LatestAnswers delivery) {
     this.replica = replica;
     this.pages = pages;
@@ -30,12 +34,19 @@ public final class Alerts {
 
   /** Returns the answer with its verdicts. Each wait counts the instant, offered or not. */
   public Answer decide(Assessment assessment) {
+    if (!byLastKnownRule.isEmpty() && !assessment.parts().isEmpty()) {
+      byLastKnownRule.remove(assessment.standing().id());
+    }
+    return decide(assessment, byQuery);
+  }
+
+  private Answer decide(Assessment assessment, Map<String, AlertVerdicts> pasts) {
     if (assessment.parts().isEmpty()) {
       return assessment.answer(AnswerAssembler.Part::evaluation);
     }
     StandingQuery standing = assessment.standing();
     Catalog catalog = replica.catalog();
-    return byQuery
+    return pasts
         .computeIfAbsent(standing.id(), first -> new AlertVerdicts(standing.query()))
         .decide(assessment, pages.rowsOf(standing.id()), catalog.settings().timetable());
   }
@@ -43,6 +54,15 @@ public final class Alerts {
   /** Delivers an answer, as far as an alert's pages allow it to be told. */
   public void offer(Answer answer) {
     delivery.offer(answer.result().alert() == null ? answer : pages.review(answer));
+  }
+
+  /**
+   * Delivers an unconfirmed answer, which has no verdict. The groups that certainly fire by the last
+   * known rule get pages, since nobody beyond a cut can hear their servers.
+   */
+  public void offerUnconfirmed(Answer answer, Assessment asLastKnown) {
+    pages.pageWithoutRows(answer, decide(asLastKnown, byLastKnownRule));
+    delivery.offer(answer);
   }
 
   /** Delivers an answer that another thread has decided, and has held against its pages. */
@@ -59,7 +79,9 @@ public final class Alerts {
   /** Forgets the past of an alert that has been deleted, or now asks something else. */
   public void onQueryChanged(String id) {
     StandingQuery query = replica.catalog().queryOrQuestion(id);
-    byQuery.computeIfPresent(
-        id, (same, past) -> query != null && past.servesFor(query.query()) ? past : null);
+    for (Map<String, AlertVerdicts> pasts : List.of(byQuery, byLastKnownRule)) {
+      pasts.computeIfPresent(
+          id, (same, past) -> query != null && past.servesFor(query.query()) ? past : null);
+    }
   }
 }

@@ -1,5 +1,10 @@
 package io.leeway.coordinator.alert;
 
+import org.jspecify.annotations.Nullable;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.catalog.state.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.CatalogReplica;
@@ -119,29 +124,11 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     StandingQuery query = replica.catalog().queryOrQuestion(answer.query());
     if (query != null && query.isQuestion()) {
       return answer;
-    } else if (query == null
-        || query.revision() != answer.revision()
-        || answer.timestampUs() < query.sinceUs()) {
+    }
+    Followed followed = query == null ? null : follow(query, answer);
+    if (query == null || followed == null) {
       return undecided(answer);
     }
-    Followed followed = byQuery.get(query.id());
-    if (followed == null || followed.sinceUs != query.sinceUs()) {
-      followed =
-          new Followed(
-              query.sinceUs(),
-              new AlertPages(
-                  query.query(),
-                  lastReports,
-                  turns,
-                  gaps,
-                  sendersOf(query.id()),
-                  new Absentees(absenteesSteps)),
-              answer);
-      byQuery.put(query.id(), followed);
-    } else if (answer.timestampUs() < followed.latest.timestampUs()) {
-      return undecided(answer);
-    }
-    followed.latest = answer;
     if (answer.status() != Status.UNAVAILABLE && answer.reason() != Reason.CATALOG_UNCONFIRMED) {
       followed.pages.restore(query.id(), saved.take(query), replica.catalog().pages());
     }
@@ -171,6 +158,64 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       failures.onFailure("reviewing the alert " + query.id(), e);
       return undecided(answer);
     }
+  }
+
+  /**
+   * Starts the pages of an alert that cannot be confirmed. It writes nothing, so it ends none, and
+   * each gets its row once an answer is confirmed.
+   *
+   * @param asLastKnown the answer that it would have if its rule and the roster had not changed
+   */
+  void pageWithoutRows(Answer unconfirmed, Answer asLastKnown) {
+    Catalog catalog = replica.catalog();
+    StandingQuery query = catalog.queries().get(unconfirmed.query());
+    Followed followed = query == null ? null : follow(query, unconfirmed);
+    if (query == null || followed == null) {
+      return;
+    }
+    due.remove(query.id());
+    Answer certain =
+        asLastKnown.withAlerts(group -> overHeardZones(group.result()), PageKeeper::overHeardZones);
+    long nowUs = latestTimeUs.getAsLong();
+    followed.pages.review(query, followed.firstFirings.withoutHasty(query, certain), catalog, nowUs);
+    followed.pages.rowless().standIn(query, catalog.pages(), nowUs);
+    publishRowless(query.id(), followed);
+  }
+
+  /** A tolerance counts only if every zone of the group is heard. */
+  private static AlertDecision overHeardZones(Result result) {
+    AlertDecision decision = requireNonNull(result.alertDecision());
+    return decision.basis() == Basis.REPORTED
+            && result.coverage().missing().parts().stream()
+                .anyMatch(part -> part.reason() == Reason.ZONE_SILENT)
+        ? AlertDecision.UNKNOWN
+        : decision;
+  }
+
+  /** Takes an answer as the alert's latest. It returns null if the answer is out of date. */
+  private @Nullable Followed follow(StandingQuery query, Answer answer) {
+    if (query.revision() != answer.revision() || answer.timestampUs() < query.sinceUs()) {
+      return null;
+    }
+    Followed followed = byQuery.get(query.id());
+    if (followed == null || followed.sinceUs != query.sinceUs()) {
+      followed =
+          new Followed(
+              query.sinceUs(),
+              new AlertPages(
+                  query.query(),
+                  lastReports,
+                  turns,
+                  gaps,
+                  sendersOf(query.id()),
+                  new Absentees(absenteesSteps)),
+              answer);
+      byQuery.put(query.id(), followed);
+    } else if (answer.timestampUs() < followed.latest.timestampUs()) {
+      return null;
+    }
+    followed.latest = answer;
+    return followed;
   }
 
   /**

@@ -86,6 +86,11 @@ final class AnswerBuilder {
     return new Draft(answer, settled, narrowable);
   }
 
+  /** Gives an alert's unconfirmed answer, and pages for the groups that fire all the same. */
+  void offerWithPages(StandingQuery alert, List<LiveGroup> groups, Answer answer, WorkMeter meter) {
+    alerts.offerUnconfirmed(answer, batch.assessByLastKnownRule(alert, groups, meter));
+  }
+
   /** Of every term that an answer has used. */
   Map<LiveTerm, TermResult> termResults() {
     return termResults;

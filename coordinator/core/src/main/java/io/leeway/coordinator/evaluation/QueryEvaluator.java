@@ -504,6 +504,9 @@ public final class QueryEvaluator {
           && !hasLostTooMany(standing, draft.answer())
           && awaitsAProbe(query, builder, pacing.nowUs())) {
         queue.markHeld(query.number());
+      } else if (mayGive(query, draft) && mayPageUnconfirmed(query, draft.answer())) {
+        builder.offerWithPages(
+            standing, groups.get(), draft.answer(), registry.time().meterFor(standing));
       } else if (mayGive(query, draft)) {
         context.alerts().offer(draft.answer());
       }
@@ -516,6 +519,15 @@ public final class QueryEvaluator {
         queue.markSettled(query.number());
       }
     }
+  }
+
+  /** Returns whether an alert reaches beyond a cut, and has some members that are heard here. */
+  private boolean mayPageUnconfirmed(LiveQuery query, Answer answer) {
+    return answer.reason() == Reason.CATALOG_UNCONFIRMED
+        && query.standing().query().alert() != null
+        && !query.standing().isQuestion()
+        && certifier.isAnyConfirmed()
+        && answer.missing() < answer.members();
   }
 
   /** A late list is awaited until the deadline, and improves the answer if it comes afterwards. */

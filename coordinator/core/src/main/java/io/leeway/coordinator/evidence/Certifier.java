@@ -321,8 +321,17 @@ public final class Certifier {
     public Assessment assess(
         StandingQuery standing, List<? extends Group> groups, WorkMeter meter) {
       return batchFor(standing.query())
-          .assemble(standing, groups, this, meter)
+          .assemble(standing, groups, this, isConfirmed(standing), meter)
           .map(answer -> notCountingIncoming(standing, answer));
+    }
+
+    /**
+     * Returns what they would show of an alert that is not confirmed, if its rule and the roster were
+     * still as this copy has them. That may start a page, and must never be given to a client.
+     */
+    public Assessment assessByLastKnownRule(
+        StandingQuery alert, List<? extends Group> groups, WorkMeter meter) {
+      return batchFor(alert.query()).assemble(alert, groups, this, hasItsRoster, meter);
     }
 
     private Answer notCountingIncoming(StandingQuery standing, Answer answer) {
@@ -352,11 +361,14 @@ public final class Certifier {
 
     /** A server that is moving to a group is missing from it, as {@code withMovers} has it. */
     private Assessment assemble(
-        StandingQuery standing, List<? extends Group> groups, Batch withMovers, WorkMeter meter) {
+        StandingQuery standing,
+        List<? extends Group> groups,
+        Batch withMovers,
+        boolean confirmed,
+        WorkMeter meter) {
       if (!standing.equals(view.catalog().queryOrQuestion(standing.id()))) {
         throw new IllegalArgumentException("the catalog has another revision of " + standing.id());
       }
-      boolean confirmed = isConfirmed(standing);
       if (!confirmed && (groups.isEmpty() || isRosterOutOfDate())) {
         return Assessment.of(
             standing,

@@ -64,6 +64,7 @@ public final class AnsweredQueries {
   private HomeOffer offer = HomeOffer.NONE;
   private boolean reviewDue = true;
   private boolean placementChanged;
+  private boolean isCutOff;
   private long homesRegistryVersion = -1;
   private long homesRosterVersion = -1;
   private long changesOfHomes;
@@ -187,6 +188,15 @@ public final class AnsweredQueries {
     return true;
   }
 
+  /**
+   * Says whether it is cut off with part of the fleet. It then answers every alert that has members
+   * in its zones, since their homes may be beyond the cut.
+   */
+  public void setCutOff(boolean isNow) {
+    reviewDue |= isCutOff != isNow;
+    isCutOff = isNow;
+  }
+
   public void onPlacementChanged() {
     placementChanged = true;
   }
@@ -231,7 +241,7 @@ public final class AnsweredQueries {
       subscription.changeToAll();
     } else if (reviewDue || areAll()) {
       share = findShare(before);
-      if (probesForItself()) {
+      if (probesForItself() || isCutOff) {
         share.or(findWithMembersHere(roster, placement));
       }
       if (areAll() || !share.equals(before) || subscribedVersion != registry.groupChanges()) {
@@ -309,10 +319,11 @@ public final class AnsweredQueries {
     BitSet zones = new BitSet();
     roster.zones().forEach(zone -> zones.set(zone.number(), placement.serves(self, zone.number())));
     BitSet found = new BitSet();
+    boolean onlyAlerts = !probesForItself();
     for (LiveQuery query : registry.queries()) {
       found.set(
           query.number(),
-          query.terms().stream().anyMatch(term -> term.resolveMembers(roster).touches(zones)));
+          (!onlyAlerts || query.standing().query().alert() != null) && query.terms().stream().anyMatch(term -> term.resolveMembers(roster).touches(zones)));
     }
     return found;
   }

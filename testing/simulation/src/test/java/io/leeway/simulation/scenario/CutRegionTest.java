@@ -1,5 +1,18 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.coordinator.CoordinatorApi;
+import java.util.function.Predicate;
+import java.util.OptionalLong;
+import io.leeway.simulation.world.SourceHost;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import static io.leeway.simulation.world.Conditions.CUT;
+import static org.assertj.core.api.Assertions.tuple;
+import java.util.TreeMap;
+import java.util.Map;
+import io.leeway.model.membership.Pins;
+import io.leeway.coordinator.survey.Survey;
+import io.leeway.coordinator.answer.AlertState;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -14,7 +27,6 @@ import io.leeway.coordinator.frame.WitnessedZones;
 import io.leeway.link.RequirementAsked;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
-import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Wiretap;
@@ -90,7 +102,7 @@ class CutRegionTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void theWholeFleetIsAnsweredWithoutTheCatalogAndOneCoordinator(int dead) {
-    scene.world.log().impair((host, way) -> true, Conditions.CUT);
+    scene.world.log().impair((host, way) -> true, CUT);
     hosts.get(dead).kill();
     scene.run(5 * SECOND_US);
     List<Told> told = scene.run(5 * BEAT_US);
@@ -141,6 +153,116 @@ class CutRegionTest {
     assertThat(local.coordinatorApi().rowlessPagesOf("Hot")).isEmpty();
     assertThat(scene.catalog().pages().of("Hot").values()).noneMatch(Page::isActive);
     assertThat(scene.catalog().pages().ends().all()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "max(load) > 500; 3",
+        "max(load) by (site) > 500 for 4s tolerate 1 missing; 3",
+        "load > 500 tolerate 1 missing; 3",
+        "max(load) > 500; 7"
+      })
+  void aRuleOfTheWholeFleetPagesInsideThoughItsAnswerHasNoVerdict(String rule, int coordinators) {
+    while (scene.world.coordinators().size() < coordinators) {
+      scene.addCoordinator();
+    }
+    sites.addServer("a3", "a");
+    scene.put("Hot", rule);
+    scene.run(12 * BEAT_US);
+    CoordinatorHost local =
+        scene.world.coordinators().stream()
+            .filter(host -> coordinators == 3 || !host.coordinatorApi().answers("Hot"))
+            .findFirst()
+            .orElseThrow();
+    Runnable heal = sites.cutOff(local);
+    scene.run(8 * SECOND_US);
+    assertThat(local.coordinatorApi().rowlessPagesOf("Hot")).isEmpty();
+
+    scene.set("a3", 900);
+    assertThat(answersTo("Hot", by(local, scene.run(5 * BEAT_US))))
+        .isNotEmpty()
+        .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED)
+        .allMatch(answer -> answer.result().alert() == AlertState.UNKNOWN);
+    assertThat(local.coordinatorApi().rowlessPagesOf("Hot")).singleElement().matches(Page::isActive);
+
+    scene.set("a3", 100);
+    heal.run();
+    scene.run(12 * SECOND_US);
+    assertThat(local.coordinatorApi().rowlessPagesOf("Hot")).isEmpty();
+    assertThat(scene.catalog().pages().of("Hot").values()).noneMatch(Page::isActive);
+    assertThat(scene.catalog().pages().ends().all()).hasSize(1);
+  }
+
+  /** The four servers beyond the cut are tolerated, and the five inside have under 700 in all. */
+  @Test
+  void noToleranceOverlooksTheZonesBeyondTheCutForARuleOfTheWholeFleet() {
+    sites.addServer("a3", "a");
+    scene.put("Low", "sum(load) < 700 tolerate 4 missing");
+    scene.run(4 * BEAT_US);
+    sites.cutOff(hosts.get(0));
+    scene.run(6 * BEAT_US);
+    assertThat(hosts.get(0).coordinatorApi().rowlessPagesOf("Low")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "leeway_source_up == 0 for 5s",
+        "up == 0 for 5s or silent tolerate 1 missing",
+        "disk > 90 for 5s tolerate 1 missing"
+      })
+  void aRuleOnEachServerOfTheFleetPagesForTheOneInsideAndNoneBeyond(String rule) {
+    ExporterFleet fleet = new ExporterFleet(3);
+    Map<String, SourceHost> servers = new TreeMap<>();
+    for (String id : List.of("a1", "a2", "b1", "b2")) {
+      String site = id.substring(0, 1);
+      fleet.world.addRelay(site, OptionalLong.empty()).start();
+      servers.put(id, fleet.addServer(id, site));
+    }
+    servers.values().forEach(server -> fleet.show(server, pageWithDisk(50)));
+    fleet.put("Trouble", rule);
+    for (String site : List.of("a", "b")) {
+      fleet.submit(new FleetChange.PinZone(site, PinnedSites.pinsOf(site)));
+    }
+    fleet.world.coordinators().forEach(host -> host.request(CoordinatorApi::recordRelays));
+    fleet.runBeats(4);
+
+    CoordinatorHost local = fleet.world.coordinators().get(0);
+    Predicate<Host> isInside = host -> host == local || host.toString().startsWith("a");
+    fleet.world.network().impair((from, to) -> isInside.test(from) != isInside.test(to), CUT);
+    fleet.world.log().impair((host, way) -> host == local, CUT);
+    fleet.runBeats(4);
+    if (rule.startsWith("disk")) {
+      fleet.show(servers.get("a1"), pageWithDisk(99));
+    } else {
+      servers.get("a1").kill();
+    }
+    fleet.runBeats(8);
+
+    assertThat(local.coordinatorApi().rowlessPagesOf("Trouble"))
+        .extracting(page -> page.group().get("instance"))
+        .containsExactly("a1");
+  }
+
+  @Test
+  void theSurveySaysWhatEachRegionLacks() {
+    for (String site : List.of("a", "b", "c", "d")) {
+      scene.submit(new FleetChange.PinZone(site, pinsOfRegion(site.compareTo("c") < 0 ? "x" : "y")));
+    }
+    scene.world.relaysOf("c").get(0).kill();
+    scene.run(4 * BEAT_US);
+    List<Survey> surveys = new ArrayList<>();
+    hosts.get(0).request(api -> api.survey(surveys::add));
+    scene.run(BEAT_US);
+
+    String strays = "pins that allow every enrolled server in zone a and 3 more";
+    assertThat(surveys.get(0).regions())
+        .extracting(Survey.Region::name, Survey.Region::zones, Survey.Region::lacks)
+        .containsExactly(
+            tuple("x", 2, List.of(strays)),
+            tuple("y", 2, List.of(strays, "two relays that are up in zone c")));
   }
 
   @ParameterizedTest
@@ -203,7 +325,7 @@ class CutRegionTest {
               }
             });
     scene.run(3 * BEAT_US);
-    Runnable restore = scene.world.log().impair((host, way) -> true, Conditions.CUT);
+    Runnable restore = scene.world.log().impair((host, way) -> true, CUT);
     scene.run(3 * BEAT_US);
     restore.run();
     hosts.get(0).kill();
@@ -211,6 +333,17 @@ class CutRegionTest {
     assertThat(sent)
         .isNotEmpty()
         .noneMatch(one -> one instanceof RequirementAsked || one instanceof WitnessedZones);
+  }
+
+  private static Scrape pageWithDisk(double percent) {
+    return new Scrape.Builder(name -> true)
+        .add("up", Labels.of("job", "node"), 1)
+        .add("disk", Labels.of("job", "node"), percent)
+        .build();
+  }
+
+  private static Pins pinsOfRegion(String region) {
+    return new Pins(new TreeMap<>(Map.of("region", List.of(region))));
   }
 
   private static List<Told> by(Host host, List<Told> told) {
