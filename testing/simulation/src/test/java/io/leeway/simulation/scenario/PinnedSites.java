@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 final class PinnedSites {
   final ScenarioCluster scene;
   private final Set<Host> inside = new HashSet<>();
+  private final Set<Host> onBothSides = new HashSet<>();
 
   PinnedSites() {
     this(world -> {});
@@ -55,6 +56,20 @@ final class PinnedSites {
     inside.add(scene.startWithSeries(id, site, 100));
   }
 
+  void leaveOutside(Host host) {
+    inside.remove(host);
+  }
+
+  void leaveLinked(Host host) {
+    onBothSides.add(host);
+  }
+
+  private boolean crossesTheCut(Host from, Host to) {
+    return inside.contains(from) != inside.contains(to)
+        && !onBothSides.contains(from)
+        && !onBothSides.contains(to);
+  }
+
   /** Cuts the region off with some coordinators, and returns what heals the cut. */
   Runnable cutOff(CoordinatorHost... coordinators) {
     inside.addAll(List.of(coordinators));
@@ -62,7 +77,7 @@ final class PinnedSites {
         scene
             .world
             .network()
-            .impair((from, to) -> inside.contains(from) != inside.contains(to), Conditions.CUT);
+            .impair(this::crossesTheCut, Conditions.CUT);
     Runnable log = scene.world.log().impair((host, way) -> inside.contains(host), Conditions.CUT);
     return () -> {
       network.run();

@@ -1,5 +1,6 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.simulation.scenario.WritesBeyondARegion;
 import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -448,6 +449,25 @@ layout.apply(
             "coordinator.CoordinatorApi",
             "catalog -> catalog.placement().isEstablished(id)",
             "catalog -> true")),
+    ONE_WITNESS_OF_A_ZONE_IS_ENOUGH(
+        "CurrentRevision|Usable|ThroughARelayOutside",
+        new Patch(
+            "coordinator.zone.WitnessAsker",
+            ".allMatch(relay -> replies",
+            ".anyMatch(relay -> replies")),
+    ONE_OF_THE_ZONES_THAT_A_QUERY_NEEDS_IS_ENOUGH(
+        "CurrentRevision|Usable|ThroughARelayOutside",
+        new Patch(
+            "coordinator.membership.NeededZones",
+            "needed.andNot(zones);",
+            "if (needed.intersects(zones)) return true;")),
+    A_WITNESS_CONFIRMS_A_COPY_THAT_LACKS_ITS_REVISION(
+        "CurrentRevision|Usable|ThroughARelayThatReachesBoth",
+        new Patch(
+            "coordinator.zone.WitnessAsker", "<= catalog.revision());", "< Long.MAX_VALUE);")),
+    NOBODY_STANDS_IN_FOR_AN_OWNER_BEYOND_A_CUT(
+        "UsableRegion",
+        new Patch("coordinator.zone.StandIns", "health.isCutOff()", "false")),
     A_SERVER_THAT_STILL_RUNS_IS_AMENDED_OUT(
         "TrueAmendments",
         new Patch(
@@ -757,6 +777,15 @@ reports[source] = said = new SourceReport(
               entry(
                   Bug.A_COPY_AGREES_WITH_A_PEER_THAT_HAS_READ_FURTHER, new WritesBeyondACut.Far()),
               entry(Bug.A_NEW_COORDINATOR_ACKNOWLEDGES_AT_ONCE, new WritesBeyondACut.Unknown()),
+              entry(
+                  Bug.ONE_WITNESS_OF_A_ZONE_IS_ENOUGH,
+                  new WritesBeyondARegion.ThroughARelayOutside()),
+              entry(
+                  Bug.ONE_OF_THE_ZONES_THAT_A_QUERY_NEEDS_IS_ENOUGH,
+                  new WritesBeyondARegion.ThroughARelayOutside()),
+              entry(
+                  Bug.A_WITNESS_CONFIRMS_A_COPY_THAT_LACKS_ITS_REVISION,
+                  new WritesBeyondARegion.ThroughARelayThatReachesBoth()),
               entry(Bug.ALERTS_ARE_SHED_FIRST, new ShedAlerts()),
               entry(
                   Bug.A_TURN_ENDS_THE_PAGES_OF_SERVERS_THAT_IT_DID_NOT_READ,
@@ -847,6 +876,8 @@ reports[source] = said = new SourceReport(
       return Set.of(Hardship.FROZEN_RELAYS);
     } else if (bug == Bug.AN_EVALUATOR_CONFIRMS_FOR_ITSELF) {
       return Set.of(Hardship.MANY_THREADS);
+    } else if (bug.caughtBy.equals("UsableRegion")) {
+      return Set.of(Hardship.CUT_REGIONS);
     } else if (bug.caughtBy.matches("TrueDeadHosts|TruePartialWindows|KeptPages")) {
       return Set.of(Hardship.CHURN, Hardship.RULES);
     }
