@@ -1,5 +1,6 @@
 package io.leeway.simulation.replay;
 
+import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
@@ -188,6 +189,10 @@ public final class Replay {
     }
     timeline.runUntil(timeline.nowUs() + 2 * SECOND_US);
     world.relays().forEach(Host::start);
+    // A coordinator's host does this, and a zone has no witnesses until then.
+    timeline.every(
+        SECOND_US,
+        () -> world.coordinators().forEach(host -> host.request(CoordinatorApi::recordRelays)));
     timeline.runUntil(timeline.nowUs() + SECOND_US);
     Arrays.stream(deployment.sourcesByPhase())
         .filter(workload.fleet()::isOriginal)
