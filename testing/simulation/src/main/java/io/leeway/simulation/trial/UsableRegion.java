@@ -1,5 +1,6 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Term;
 import io.leeway.protocol.time.Timetable;
@@ -16,6 +17,12 @@ final class UsableRegion {
   private static final long USABLE_WITHIN_US = 5_000_000;
   private static final long NORMAL_WITHIN_US = 10_000_000;
   private static final int BEATS_TO_PROVE_IT = 3;
+
+  /**
+   * A trial's regions are not nearer to their own coordinators than to others, so their relays may
+   * have to try each that is beyond the cut, after the owner and the successor.
+   */
+  private static final long EACH_TRY_US = LivenessTimes.UNMEASURED.relaySuspectsAfterUs();
 
   /** A relay dials a coordinator, and then a session begins and its plans are made. */
   private static final int ROUND_TRIPS = 10;
@@ -37,7 +44,9 @@ final class UsableRegion {
     context.trace().note("a region is cut off");
     Runnable heal = cuts.cutOff(region);
     recovery.setCatalogCut(true);
-    long beatUs = runFor(USABLE_WITHIN_US);
+    int inside = region.hosts().size();
+    int beyond = Math.max(inside, context.world().coordinators().size() - inside);
+    long beatUs = runFor(USABLE_WITHIN_US + EACH_TRY_US * Math.max(0, beyond - 2));
     for (int beat = 0; beat < BEATS_TO_PROVE_IT; beat++) {
       checkSide(region::test, region.zones()::contains, beatUs);
       checkSide(host -> !region.test(host), zone -> !region.zones().contains(zone), beatUs);
