@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * it cannot reach that one. A failover is then one frame on a link that is already open.
  *
  * <p>A coordinator that is cut off from the catalog cannot become the owner, and offers to stand in
- * instead. The relay follows a stand-in only from when its owner has failed until it is heard again.
+ * instead. The relay follows a stand-in only from when its owner has failed until it is heard
+ * again.
  */
 final class Uplink {
   /** The rest of the relay. */
@@ -389,7 +390,8 @@ final class Uplink {
       boolean lost = nowUs - successorSilentSinceUs > LivenessTimes.UNMEASURED.dropAfterUs();
       return lost ? links.successor() : "";
     }
-    return link.heardAtUs() > ownerFailedAtUs.getOrDefault(link, Long.MAX_VALUE) || (isOwnerLost && link.offersToStandIn())
+    return link.heardAtUs() > ownerFailedAtUs.getOrDefault(link, Long.MAX_VALUE)
+            || (isOwnerLost && link.offersToStandIn())
         ? links.owner()
         : "";
   }

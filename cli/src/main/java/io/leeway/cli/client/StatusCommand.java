@@ -251,7 +251,9 @@ public final class StatusCommand implements Callable<Integer> {
           region.name(),
           region.zones(),
           region.coordinators().isEmpty() ? "-" : String.join(", ", region.coordinators()),
-          region.lacks().isEmpty() ? "answers alone" : "lacks " + String.join("; ", region.lacks()));
+          region.lacks().isEmpty()
+              ? "answers alone"
+              : "lacks " + String.join("; ", region.lacks()));
     }
     return table;
   }

@@ -79,6 +79,7 @@ public record Route(
   }
 
   static Route read(WireReader in) {
-    return new Route(in.unsigned(), in.text(), in.text(), in.text(), in.texts(), in.texts(), in.text());
+    return new Route(
+        in.unsigned(), in.text(), in.text(), in.text(), in.texts(), in.texts(), in.text());
   }
 }

@@ -1,12 +1,12 @@
 package io.leeway.coordinator;
 
-import java.util.Map;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.load.Shedding;
 import io.leeway.coordinator.round.RoundContext;
 import io.leeway.coordinator.share.Subscribers;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.cluster.Health.Reach;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
@@ -23,6 +22,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.cluster.Acknowledgements;
 import io.leeway.coordinator.cluster.Health;
+import io.leeway.coordinator.cluster.Health.Reach;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.explain.FilterSurvey;
@@ -269,7 +269,10 @@ public final class CoordinatorApi {
    */
   public boolean answersForItsRegion() {
     CoordinatorEntry entry = catalog().placement().coordinator(id);
-    return health.isCutOff() && health.mayAnswerFor(Reach.SOME_ZONES) && entry != null && !entry.draining();
+    return health.isCutOff()
+        && health.mayAnswerFor(Reach.SOME_ZONES)
+        && entry != null
+        && !entry.draining();
   }
 
   /** How many writes of clients this coordinator has applied. Any thread may call this. */

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.membership.NeededZones;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -30,6 +29,7 @@ import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.load.BusyTime;
+import io.leeway.coordinator.membership.NeededZones;
 import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.probe.SubjectNumbers;
 import io.leeway.coordinator.round.RoundContext;
@@ -126,7 +126,8 @@ final class Evaluator implements StateMachine {
       int changesOfSharers,
       Map<Integer, String> standIns) {
     static final Outlook NONE =
-        new Outlook(false, false, Long.MIN_VALUE, new AnswerTimes(0, 0, 0, 0), Set.of(), 0, Map.of());
+        new Outlook(
+            false, false, Long.MIN_VALUE, new AnswerTimes(0, 0, 0, 0), Set.of(), 0, Map.of());
   }
 
   private final CoordinatorConfig config;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.frame.WitnessedZones;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.evidence.LastTallies;
@@ -11,6 +10,7 @@ import io.leeway.coordinator.frame.ListOfRuns;
 import io.leeway.coordinator.frame.RecordedZones;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.frame.UnservedZones;
+import io.leeway.coordinator.frame.WitnessedZones;
 import io.leeway.coordinator.frame.ZoneAmendment;
 import io.leeway.coordinator.profile.NewNames;
 import io.leeway.coordinator.round.Rounds;

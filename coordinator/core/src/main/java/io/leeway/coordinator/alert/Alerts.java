@@ -1,6 +1,5 @@
 package io.leeway.coordinator.alert;
 
-import java.util.List;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.StandingQuery;
@@ -11,6 +10,7 @@ import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -57,8 +57,8 @@ public final class Alerts {
   }
 
   /**
-   * Delivers an unconfirmed answer, which has no verdict. The groups that certainly fire by the last
-   * known rule get pages, since nobody beyond a cut can hear their servers.
+   * Delivers an unconfirmed answer, which has no verdict. The groups that certainly fire by the
+   * last known rule get pages, since nobody beyond a cut can hear their servers.
    */
   public void offerUnconfirmed(Answer answer, Assessment asLastKnown) {
     pages.pageWithoutRows(answer, decide(asLastKnown, byLastKnownRule));

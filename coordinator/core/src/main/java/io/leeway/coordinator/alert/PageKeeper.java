@@ -1,12 +1,8 @@
 package io.leeway.coordinator.alert;
 
-import org.jspecify.annotations.Nullable;
-import io.leeway.coordinator.answer.Result;
-import io.leeway.coordinator.answer.Reason;
-import io.leeway.coordinator.answer.Basis;
-import io.leeway.catalog.state.Catalog;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
@@ -14,7 +10,9 @@ import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evidence.LastReportStore;
@@ -43,6 +41,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reviews every answer to an alert before clients get it, and writes the rows that follow from it.
@@ -177,7 +176,8 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     Answer certain =
         asLastKnown.withAlerts(group -> overHeardZones(group.result()), PageKeeper::overHeardZones);
     long nowUs = latestTimeUs.getAsLong();
-    followed.pages.review(query, followed.firstFirings.withoutHasty(query, certain), catalog, nowUs);
+    followed.pages.review(
+        query, followed.firstFirings.withoutHasty(query, certain), catalog, nowUs);
     followed.pages.rowless().standIn(query, catalog.pages(), nowUs);
     publishRowless(query.id(), followed);
   }

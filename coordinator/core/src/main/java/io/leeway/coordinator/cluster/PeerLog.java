@@ -1,6 +1,5 @@
 package io.leeway.coordinator.cluster;
 
-import io.leeway.protocol.time.Timetable;
 import static io.leeway.coordinator.cluster.PeerPositions.NEVER;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import io.leeway.coordinator.frame.LogPosition;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

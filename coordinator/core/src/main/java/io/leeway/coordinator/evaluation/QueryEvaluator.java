@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.coordinator.frame.WitnessedZones;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.answer.AlertState;
@@ -14,6 +13,7 @@ import io.leeway.coordinator.evidence.Certifier.AbsentZones;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.frame.WitnessedZones;
 import io.leeway.coordinator.probe.ProbePlanner.Pacing;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -320,7 +320,8 @@ public final class QueryEvaluator {
         deadline.isEvidenceDue() || !queries.isBeat()
             ? !queue.isEmpty()
             : queue.hasAnyBesides(registry.shed());
-    boolean hasTurn = mayAnswer && (certifier.isAnyConfirmed() || deadline.isEvidenceDue()) && isAnyDue;
+    boolean hasTurn =
+        mayAnswer && (certifier.isAnyConfirmed() || deadline.isEvidenceDue()) && isAnyDue;
     if (hasTurn) {
       conclude(pacing);
     }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.coordinator.membership.NeededZones;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.Catalog;
@@ -16,6 +15,7 @@ import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.membership.InstantRuns;
+import io.leeway.coordinator.membership.NeededZones;
 import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.model.formula.Formula;
@@ -326,8 +326,8 @@ public final class Certifier {
     }
 
     /**
-     * Returns what they would show of an alert that is not confirmed, if its rule and the roster were
-     * still as this copy has them. That may start a page, and must never be given to a client.
+     * Returns what they would show of an alert that is not confirmed, if its rule and the roster
+     * were still as this copy has them. That may start a page, and must never be given to a client.
      */
     public Assessment assessByLastKnownRule(
         StandingQuery alert, List<? extends Group> groups, WorkMeter meter) {

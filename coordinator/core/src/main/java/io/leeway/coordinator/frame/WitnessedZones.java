@@ -18,8 +18,7 @@ public record WitnessedZones(long askedUs, long revision, BitSet zones) implemen
   }
 
   static WitnessedZones read(WireReader in) {
-    WitnessedZones frame =
-        new WitnessedZones(in.signed(), in.unsigned(), in.bits());
+    WitnessedZones frame = new WitnessedZones(in.signed(), in.unsigned(), in.bits());
     WireReader.require(frame.zones.length() <= Roster.MAX_ZONES, "an unknown zone");
     return frame;
   }

@@ -59,8 +59,9 @@ public final class NeededZones {
       Pins ofZone = catalog.fleet().runs().pinsOf(zone.name());
       Compared last = compared.put(zone.number(), new Compared(zone, ofZone));
       if (last == null || last.zone() != zone || !last.pins().equals(ofZone)) {
-        beyondTheirPins.set(zone.number(), 
- ofZone.limitAnyLabel() && !zone.members().stream().allMatch(ofZone::allows));
+        beyondTheirPins.set(
+            zone.number(),
+            ofZone.limitAnyLabel() && !zone.members().stream().allMatch(ofZone::allows));
       }
     }
     compared.keySet().removeIf(zone -> zone >= latest.zones().size());

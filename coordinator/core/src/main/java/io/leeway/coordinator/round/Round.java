@@ -1,7 +1,5 @@
 package io.leeway.coordinator.round;
 
-import io.leeway.protocol.time.CatalogTimes;
-import io.leeway.coordinator.frame.WitnessedZones;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
@@ -22,6 +20,7 @@ import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.ListOfRuns;
 import io.leeway.coordinator.frame.UnservedZones;
+import io.leeway.coordinator.frame.WitnessedZones;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -33,6 +32,7 @@ import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.AnswerTimes;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;

@@ -1,11 +1,11 @@
 package io.leeway.coordinator.round;
 
 import static java.util.stream.Collectors.partitioningBy;
-import io.leeway.coordinator.cluster.Health.Reach;
-import io.leeway.coordinator.frame.WitnessedZones;
+
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.cluster.Health.Reach;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.OutlierRegistry;
@@ -19,6 +19,7 @@ import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.ListOfRuns;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.frame.UnservedZones;
+import io.leeway.coordinator.frame.WitnessedZones;
 import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.profile.UnwrittenNames;
 import io.leeway.coordinator.terms.LiveQuery;

@@ -323,7 +323,9 @@ public final class AnsweredQueries {
     for (LiveQuery query : registry.queries()) {
       found.set(
           query.number(),
-          (!onlyAlerts || query.standing().query().alert() != null) && query.terms().stream().anyMatch(term -> term.resolveMembers(roster).touches(zones)));
+          (!onlyAlerts || query.standing().query().alert() != null)
+              && query.terms().stream()
+                  .anyMatch(term -> term.resolveMembers(roster).touches(zones)));
     }
     return found;
   }

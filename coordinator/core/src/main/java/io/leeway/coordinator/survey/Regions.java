@@ -26,7 +26,8 @@ final class Regions {
    *
    * @param connected by zone, the relays that its owner hears
    */
-  List<Survey.Region> of(List<Zone> zones, Map<String, List<RelayReport>> connected, Catalog catalog) {
+  List<Survey.Region> of(
+      List<Zone> zones, Map<String, List<RelayReport>> connected, Catalog catalog) {
     SortedMap<String, List<Zone>> byRegion = new TreeMap<>();
     for (Zone zone : zones) {
       List<String> pinned = pinnedRegionsOf(zone, catalog);
@@ -68,7 +69,8 @@ final class Regions {
             .toList();
     List<String> lacks = new ArrayList<>(lackedByAll);
     if (coordinators.isEmpty()) {
-      lacks.add("a coordinator within %d ms of a zone".formatted(CatalogTimes.DISTANCE_TOLERANCE_MS));
+      lacks.add(
+          "a coordinator within %d ms of a zone".formatted(CatalogTimes.DISTANCE_TOLERANCE_MS));
     }
     note(lacks, zones, zone -> pinnedRegionsOf(zone, catalog).size() > 1, "pins to one region");
     note(lacks, zones, zone -> !hasBothRelays(zone, connected, catalog), "two relays that are up");
@@ -92,7 +94,8 @@ final class Regions {
             .containsAll(known);
   }
 
-  private static void note(List<String> lacks, List<Zone> zones, Predicate<Zone> test, String what) {
+  private static void note(
+      List<String> lacks, List<Zone> zones, Predicate<Zone> test, String what) {
     List<String> names = zones.stream().filter(test).map(Zone::name).toList();
     if (!names.isEmpty()) {
       String others = names.size() == 1 ? "" : " and %d more".formatted(names.size() - 1);

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param coordinator the one that made the survey
  */
-public record Survey(String coordinator, List<Coordinator> coordinators, List<Zone> zones, List<Region> regions) {
+public record Survey(
+    String coordinator, List<Coordinator> coordinators, List<Zone> zones, List<Region> regions) {
   /**
    * A coordinator in the catalog.
    *

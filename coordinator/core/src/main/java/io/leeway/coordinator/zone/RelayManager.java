@@ -1,7 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.coordinator.cluster.Health.Reach;
-import io.leeway.link.RequirementTold;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -14,6 +12,7 @@ import io.leeway.catalog.state.Profiles;
 import io.leeway.coordinator.cluster.Acknowledgements;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Health;
+import io.leeway.coordinator.cluster.Health.Reach;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.RelaySession;
@@ -36,6 +35,7 @@ import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
 import io.leeway.link.RelayKeys;
 import io.leeway.link.Requirement;
+import io.leeway.link.RequirementTold;
 import io.leeway.link.Route;
 import io.leeway.link.RunClaims;
 import io.leeway.link.RunRecords;
@@ -169,8 +169,7 @@ public final class RelayManager {
     this.listener = listener;
     this.mover = new ZoneMover(self, replica, peers, decisions, connections, listener::wasHeard);
     this.witnesses = new WitnessAsker(replica, connections);
-    this.standIns =
-        new StandIns(self, replica, health, decisions, connections, listener::wasHeard);
+    this.standIns = new StandIns(self, replica, health, decisions, connections, listener::wasHeard);
   }
 
   public Collection<OwnedZone> ownedZones() {

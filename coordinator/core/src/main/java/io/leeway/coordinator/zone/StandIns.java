@@ -53,7 +53,9 @@ final class StandIns {
     return byZone;
   }
 
-  /** Returns who should serve a zone whose relays lose their owner, or empty if the catalog says. */
+  /**
+   * Returns who should serve a zone whose relays lose their owner, or empty if the catalog says.
+   */
   String choiceFor(Zone zone) {
     if (atHand.isEmpty()) {
       return "";

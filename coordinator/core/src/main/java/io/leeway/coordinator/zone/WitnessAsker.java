@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 
 /**
  * Asks the connected relays which revision they require, when an instant lacks any other
- * confirmation. A zone is witnessed once this copy of the catalog has reached the replies of all its
- * witnesses.
+ * confirmation. A zone is witnessed once this copy of the catalog has reached the replies of all
+ * its witnesses.
  */
 public final class WitnessAsker {
   /**

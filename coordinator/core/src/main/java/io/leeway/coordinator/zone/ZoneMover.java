@@ -1,7 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.protocol.time.CatalogTimes;
-import java.util.Comparator;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command.Adopt;
@@ -16,8 +14,10 @@ import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.link.Route;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

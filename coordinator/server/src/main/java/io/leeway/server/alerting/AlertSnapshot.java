@@ -1,7 +1,5 @@
 package io.leeway.server.alerting;
 
-import java.util.Collection;
-import java.util.ArrayList;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.Page;
@@ -17,6 +15,8 @@ import io.leeway.model.profile.RestingHolders;
 import io.leeway.model.roster.Roster;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

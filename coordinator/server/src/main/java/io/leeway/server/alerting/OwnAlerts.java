@@ -1,9 +1,9 @@
 package io.leeway.server.alerting;
 
-import static java.util.stream.Collectors.groupingBy;
 import static io.leeway.server.alerting.AlertmanagerAlert.NAME_LABEL;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.groupingBy;
 
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
@@ -197,7 +197,9 @@ final class OwnAlerts {
     return due.plus(unknownAfter).isBefore(now);
   }
 
-  /** Returns one for each zone that is overdue, but only one for a region of which none is heard. */
+  /**
+   * Returns one for each zone that is overdue, but only one for a region of which none is heard.
+   */
   private List<AlertmanagerAlert> ofDarkZones(AlertSnapshot snapshot) {
     Instant now = snapshot.now();
     List<Zone> overdue =

@@ -21,7 +21,10 @@ import java.util.stream.Stream;
  *     being lost, and keys that expire soon
  */
 public record Redundancy(
-    List<ProcessStatus> processes, List<String> problems, List<String> warnings, List<Survey.Region> regions) {
+    List<ProcessStatus> processes,
+    List<String> problems,
+    List<String> warnings,
+    List<Survey.Region> regions) {
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
 
   private static final String NO_CLOCK =

@@ -78,14 +78,16 @@ class OwnAlertsTest {
   void aRegionOfWhichNothingIsHeardIsOneAlertForAllItsZones() {
     for (String zone : List.of("ams", "fra", "iad", "sjc")) {
       int number = roster.zones().size();
-      Member server = new Member(zone + 1, new TreeMap<>(Map.of("region", number < 2 ? "eu" : "us")));
+      Member server =
+          new Member(zone + 1, new TreeMap<>(Map.of("region", number < 2 ? "eu" : "us")));
       roster = roster.withZone(number + 1, number, zone, List.of(server), Map.of());
     }
     unheardZones = Set.of("ams", "fra", "iad");
     Map<String, AlertSnapshot.Entry> alerts = new HashMap<>();
     for (String zone : unheardZones) {
       Query query = Query.parse("max(load{site=\"%s\"}) > 1".formatted(zone));
-      Zone dark = roster.zones().stream().filter(one -> one.name().equals(zone)).findAny().orElseThrow();
+      Zone dark =
+          roster.zones().stream().filter(one -> one.name().equals(zone)).findAny().orElseThrow();
       alerts.put(
           zone,
           Snapshots.entry(

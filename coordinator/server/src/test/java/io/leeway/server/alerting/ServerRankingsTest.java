@@ -111,6 +111,7 @@ class ServerRankingsTest {
             1, 0, "ams", List.of(new Member("a", new TreeMap<>(Map.of("pool", "web"))))),
         Set.of(),
         List.of(),
-        Map.of(), null);
+        Map.of(),
+        null);
   }
 }

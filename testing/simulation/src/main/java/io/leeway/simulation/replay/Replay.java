@@ -1,11 +1,11 @@
 package io.leeway.simulation.replay;
 
-import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Settings;
+import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.metric.Metric;

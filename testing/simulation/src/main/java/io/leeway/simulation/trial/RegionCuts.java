@@ -85,7 +85,8 @@ final class RegionCuts {
     List<Command> pins = new ArrayList<>();
     for (String zone : fleet.zones()) {
       if (context.catalog().rosters().zoneNamed(zone) != null && pinned.add(zone)) {
-        pins.add(new FleetChange.PinZone(zone, new Pins(new TreeMap<>(Map.of("site", List.of(zone))))));
+        pins.add(
+            new FleetChange.PinZone(zone, new Pins(new TreeMap<>(Map.of("site", List.of(zone))))));
       }
     }
     if (!pins.isEmpty()) {

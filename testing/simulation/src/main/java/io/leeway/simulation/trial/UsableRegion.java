@@ -1,8 +1,8 @@
 package io.leeway.simulation.trial;
 
-import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Term;
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.Violation;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Within 5 s of a cut, each side that has a coordinator answers the queries of its own sites as well
- * as before. Within 10 s of healing, the cluster has recovered. Long leases and links get longer.
+ * Within 5 s of a cut, each side that has a coordinator answers the queries of its own sites as
+ * well as before. Within 10 s of healing, the cluster has recovered. Long leases and links get
+ * longer.
  */
 final class UsableRegion {
   private static final long USABLE_WITHIN_US = 5_000_000;
@@ -79,7 +80,8 @@ final class UsableRegion {
     for (StandingQuery query : context.catalog().queries().values()) {
       List<String> sites = fleet.zones().stream().filter(zone -> maySelect(query, zone)).toList();
       if (!sites.isEmpty()
-          && sites.stream().allMatch(zones.and(zone -> context.world().relaysOf(zone).size() > 1))) {
+          && sites.stream()
+              .allMatch(zones.and(zone -> context.world().relaysOf(zone).size() > 1))) {
         hosts.stream()
             .filter(host -> recovery.mustAnswer(host, query))
             .filter(host -> !recovery.isGood(host.coordinatorApi().latest(query), query, beatUs))

@@ -1,37 +1,37 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.coordinator.CoordinatorApi;
-import java.util.function.Predicate;
-import java.util.OptionalLong;
-import io.leeway.simulation.world.SourceHost;
-import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.Scrape;
-import static io.leeway.simulation.world.Conditions.CUT;
-import static org.assertj.core.api.Assertions.tuple;
-import java.util.TreeMap;
-import java.util.Map;
-import io.leeway.model.membership.Pins;
-import io.leeway.coordinator.survey.Survey;
-import io.leeway.coordinator.answer.AlertState;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static io.leeway.simulation.world.Conditions.CUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Page;
+import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.frame.WitnessedZones;
+import io.leeway.coordinator.survey.Survey;
 import io.leeway.link.RequirementAsked;
+import io.leeway.model.membership.Pins;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -145,7 +145,9 @@ class CutRegionTest {
     scene.run(5 * SECOND_US);
     scene.set("a3", 900);
     scene.run(2 * BEAT_US);
-    assertThat(local.coordinatorApi().rowlessPagesOf("Hot")).singleElement().matches(Page::isActive);
+    assertThat(local.coordinatorApi().rowlessPagesOf("Hot"))
+        .singleElement()
+        .matches(Page::isActive);
 
     scene.set("a3", 100);
     heal.run();
@@ -185,7 +187,9 @@ class CutRegionTest {
         .isNotEmpty()
         .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED)
         .allMatch(answer -> answer.result().alert() == AlertState.UNKNOWN);
-    assertThat(local.coordinatorApi().rowlessPagesOf("Hot")).singleElement().matches(Page::isActive);
+    assertThat(local.coordinatorApi().rowlessPagesOf("Hot"))
+        .singleElement()
+        .matches(Page::isActive);
 
     scene.set("a3", 100);
     heal.run();
@@ -249,7 +253,8 @@ class CutRegionTest {
   @Test
   void theSurveySaysWhatEachRegionLacks() {
     for (String site : List.of("a", "b", "c", "d")) {
-      scene.submit(new FleetChange.PinZone(site, pinsOfRegion(site.compareTo("c") < 0 ? "x" : "y")));
+      scene.submit(
+          new FleetChange.PinZone(site, pinsOfRegion(site.compareTo("c") < 0 ? "x" : "y")));
     }
     scene.world.relaysOf("c").get(0).kill();
     scene.run(4 * BEAT_US);

@@ -23,7 +23,6 @@ import java.util.function.Consumer;
 final class PinnedSites {
   final ScenarioCluster scene;
   private final Set<Host> inside = new HashSet<>();
-  private final Set<Host> onBothSides = new HashSet<>();
 
   PinnedSites() {
     this(world -> {});
@@ -60,16 +59,6 @@ final class PinnedSites {
     inside.remove(host);
   }
 
-  void leaveLinked(Host host) {
-    onBothSides.add(host);
-  }
-
-  private boolean crossesTheCut(Host from, Host to) {
-    return inside.contains(from) != inside.contains(to)
-        && !onBothSides.contains(from)
-        && !onBothSides.contains(to);
-  }
-
   /** Cuts the region off with some coordinators, and returns what heals the cut. */
   Runnable cutOff(CoordinatorHost... coordinators) {
     inside.addAll(List.of(coordinators));
@@ -77,7 +66,7 @@ final class PinnedSites {
         scene
             .world
             .network()
-            .impair(this::crossesTheCut, Conditions.CUT);
+            .impair((from, to) -> inside.contains(from) != inside.contains(to), Conditions.CUT);
     Runnable log = scene.world.log().impair((host, way) -> inside.contains(host), Conditions.CUT);
     return () -> {
       network.run();

@@ -1,6 +1,5 @@
 package io.leeway.simulation.trial;
 
-import io.leeway.simulation.scenario.WritesBeyondARegion;
 import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import io.leeway.simulation.scenario.TrueWaits;
 import io.leeway.simulation.scenario.TrueWideIncidents;
 import io.leeway.simulation.scenario.UnlistedOffender;
 import io.leeway.simulation.scenario.WritesBeyondACut;
+import io.leeway.simulation.scenario.WritesBeyondARegion;
 import io.leeway.simulation.trial.Mutant.Patch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -462,12 +462,11 @@ layout.apply(
             "needed.andNot(zones);",
             "if (needed.intersects(zones)) return true;")),
     A_WITNESS_CONFIRMS_A_COPY_THAT_LACKS_ITS_REVISION(
-        "CurrentRevision|Usable|ThroughARelayThatReachesBoth",
+        "CurrentRevision|Usable|JustBeforeTheRelaysAreCut",
         new Patch(
             "coordinator.zone.WitnessAsker", "<= catalog.revision());", "< Long.MAX_VALUE);")),
     NOBODY_STANDS_IN_FOR_AN_OWNER_BEYOND_A_CUT(
-        "UsableRegion",
-        new Patch("coordinator.zone.StandIns", "health.isCutOff()", "false")),
+        "UsableRegion", new Patch("coordinator.zone.StandIns", "health.isCutOff()", "false")),
     A_SERVER_THAT_STILL_RUNS_IS_AMENDED_OUT(
         "TrueAmendments",
         new Patch(
@@ -785,7 +784,7 @@ reports[source] = said = new SourceReport(
                   new WritesBeyondARegion.ThroughARelayOutside()),
               entry(
                   Bug.A_WITNESS_CONFIRMS_A_COPY_THAT_LACKS_ITS_REVISION,
-                  new WritesBeyondARegion.ThroughARelayThatReachesBoth()),
+                  new WritesBeyondARegion.JustBeforeTheRelaysAreCut()),
               entry(Bug.ALERTS_ARE_SHED_FIRST, new ShedAlerts()),
               entry(
                   Bug.A_TURN_ENDS_THE_PAGES_OF_SERVERS_THAT_IT_DID_NOT_READ,

@@ -129,7 +129,9 @@ public final class AnswerEndpoints {
   private Future<Answer> fromRegion(String id, boolean fresh, OptionalLong afterUs) {
     return gateway
         .snapshot(Set.of(id))
-        .map(last -> last.answers().stream().findAny().map(this::ofRegion).orElseThrow(() -> cutOff()))
+        .map(
+            last ->
+                last.answers().stream().findAny().map(this::ofRegion).orElseThrow(() -> cutOff()))
         .compose(
             last -> {
               if (afterUs.isEmpty()) {

@@ -1,6 +1,5 @@
 package io.leeway.server.http.cluster;
 
-import io.leeway.coordinator.survey.Survey;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.ClusterOverview.CoordinatorStatus;
@@ -9,6 +8,7 @@ import io.leeway.coordinator.admission.MemoryUse;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
 import io.leeway.coordinator.load.LoadStatus;
+import io.leeway.coordinator.survey.Survey;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.seal.Expiry;
