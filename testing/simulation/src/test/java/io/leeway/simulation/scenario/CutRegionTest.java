@@ -4,6 +4,7 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static io.leeway.simulation.world.Conditions.CUT;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -239,9 +240,9 @@ class CutRegionTest {
     fleet.world.log().impair((host, way) -> host == local, CUT);
     fleet.runBeats(4);
     if (rule.startsWith("disk")) {
-      fleet.show(servers.get("a1"), pageWithDisk(99));
+      fleet.show(requireNonNull(servers.get("a1")), pageWithDisk(99));
     } else {
-      servers.get("a1").kill();
+      requireNonNull(servers.get("a1")).kill();
     }
     fleet.runBeats(8);
 
