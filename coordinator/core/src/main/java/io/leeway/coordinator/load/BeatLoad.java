@@ -1,12 +1,11 @@
 package io.leeway.coordinator.load;
 
 import io.leeway.coordinator.frame.LoadReport;
-import io.leeway.protocol.time.Timetable;
 
 /**
  * What one beat cost a coordinator.
  *
- * @param busyShare the share of the whole beat for which it had work
+ * @param busyShare the share of the whole beat for which its busiest thread had work
  * @param answeringShare the work that came before its answers, as a share of the time that they
  *     have until the previous ones expire; it may exceed 1
  * @param timelyShare the share of the answers that came within that time; zero if most never came
@@ -16,18 +15,6 @@ record BeatLoad(double busyShare, double answeringShare, double timelyShare) {
   static final double MOST = 0.9;
 
   private static final double SATURATED_SHARE = 0.95;
-
-  /**
-   * Returns the load of the whole coordinator, given for how long its busiest evaluator worked. If
-   * answers were late, they are taken to have waited for both threads in turn.
-   */
-  BeatLoad besides(long evaluatorUs, long beatUs) {
-    double answering = (double) evaluatorUs / Timetable.PREVIOUS_EXPIRY_US;
-    return new BeatLoad(
-        Math.max(busyShare, (double) evaluatorUs / beatUs),
-        isLate() ? answeringShare + answering : Math.max(answeringShare, answering),
-        timelyShare);
-  }
 
   boolean isLate() {
     return timelyShare < MOST;

@@ -6,13 +6,14 @@ import java.util.List;
 
 /** Measures each beat's {@link BeatLoad}. All its times are on the monotonic clock. */
 final class LoadMeter {
-  /** Some answers that were given together, and the busy time by then. */
-  private record Batch(int answers, int late, long busyUs) {}
+  /** Some answers that were given together, the busy time by then, and when that was. */
+  private record Batch(int answers, int late, long busyUs, long atUs) {}
 
   private final BusyTime busy = new BusyTime();
   private final List<Batch> batches = new ArrayList<>();
   private long measuredAtUs;
   private long busyWhenMeasuredUs;
+  private long beatAtUs;
   private long busyAtBeatUs;
   private long lastBusyUs;
 
@@ -39,24 +40,35 @@ final class LoadMeter {
 
   /** Notes the first poll of a beat, which was due when the beat came. */
   void onBeat(long beatAtUs, long nowUs) {
+    this.beatAtUs = beatAtUs;
     busyAtBeatUs = Math.max(busyWhenMeasuredUs, busy.onWork(nowUs) - (nowUs - beatAtUs));
   }
 
   /** Notes some answers, of which {@code late} came after the previous ones had expired. */
   void onAnswers(int answers, int late, long nowUs) {
-    batches.add(new Batch(answers, late, busy.onWork(nowUs)));
+    batches.add(new Batch(answers, late, busy.onWork(nowUs), nowUs));
   }
 
-  /** Ends a measurement, in which so many queries were to be answered, and begins the next. */
-  BeatLoad measure(int expected, long nowUs) {
+  /**
+   * Ends a measurement, and begins the next.
+   *
+   * <p>An answer waits for the coordinator's own thread and then for an evaluator, so their work
+   * adds up. But they overlap, so it never counts for longer than the answers really took.
+   *
+   * @param expected how many queries were to be answered
+   * @param evaluatorUs for how long the busiest evaluator has worked
+   */
+  BeatLoad measure(int expected, long evaluatorUs, long nowUs) {
     long busyUs = busy.onWork(nowUs);
     int given = batches.stream().mapToInt(Batch::answers).sum();
     int late = batches.stream().mapToInt(Batch::late).sum();
     boolean areMostLacking = 2 * given < expected;
-    long answeringUs = (areMostLacking ? busyUs : busyWhenAnswered(given)) - busyAtBeatUs;
+    Batch last = areMostLacking ? new Batch(0, 0, busyUs, nowUs) : batchThatAnswersMostOf(given);
+    long answeringUs = Math.min(last.busyUs() - busyAtBeatUs + evaluatorUs, last.atUs() - beatAtUs);
     BeatLoad load =
         new BeatLoad(
-            (double) (busyUs - busyWhenMeasuredUs) / Math.max(1, nowUs - measuredAtUs),
+            (double) Math.max(busyUs - busyWhenMeasuredUs, evaluatorUs)
+                / Math.max(1, nowUs - measuredAtUs),
             (double) Math.max(0, answeringUs) / Timetable.PREVIOUS_EXPIRY_US,
             areMostLacking ? 0 : 1 - (double) late / Math.max(1, given));
     batches.clear();
@@ -67,14 +79,14 @@ final class LoadMeter {
     return load;
   }
 
-  private long busyWhenAnswered(int given) {
+  private Batch batchThatAnswersMostOf(int given) {
     int counted = 0;
     for (Batch batch : batches) {
       counted += batch.answers();
       if (counted >= BeatLoad.MOST * given) {
-        return batch.busyUs();
+        return batch;
       }
     }
-    return busyAtBeatUs;
+    return new Batch(0, 0, busyAtBeatUs, beatAtUs);
   }
 }

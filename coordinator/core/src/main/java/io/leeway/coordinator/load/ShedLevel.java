@@ -39,6 +39,7 @@ final class ShedLevel {
   private long lastInForce = NO_SHEDDING;
   private int lateBeats;
   private int excusedBeats;
+  private int shortRises;
   private boolean wasOverloaded;
 
   long get() {
@@ -62,6 +63,7 @@ final class ShedLevel {
     wasOverloaded = load.isOverloaded();
     lateBeats = wasOverloaded && excusedBeats == 0 ? lateBeats + 1 : 0;
     excusedBeats = Math.max(0, excusedBeats - 1);
+    shortRises = lateBeats == 0 && level != NO_SHEDDING ? shortRises : 0;
     if (lateBeats == 0 && level != NO_SHEDDING) {
       raise(load, order.get());
     } else if (lateBeats > 0 && lateBeats >= lateBeatsBeforeCutting(inForce, order.get())) {
@@ -87,9 +89,15 @@ final class ShedLevel {
     level = wanted < order.weight() ? wanted : NO_SHEDDING;
   }
 
+  /**
+   * Much of the work is the same whatever is shed. So if the load stays under the target after a
+   * rise that should have reached it, the next goes twice as far, and then three times.
+   */
   private void raise(BeatLoad load, ShedOrder order) {
+    shortRises = load.share() < TARGET_SHARE && !load.isLate() ? shortRises + 1 : 0;
+    double aimed = Math.pow(TARGET_SHARE / load.share(), Math.max(1, Math.min(3, shortRises)));
     double least = !load.isLate() && load.share() < HIGHEST_SHARE ? LEAST_GROWTH : 1;
-    double growth = Math.max(least, Math.min(MOST_GROWTH, TARGET_SHARE / load.share()));
+    double growth = Math.max(least, Math.min(MOST_GROWTH, aimed));
     double wanted = Math.max(level, order.unsheddableWeight()) * growth;
     level = wanted < order.weight() ? (long) wanted : NO_SHEDDING;
   }

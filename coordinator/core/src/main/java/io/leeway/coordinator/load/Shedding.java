@@ -184,10 +184,7 @@ public final class Shedding {
     if (nowUs - meter.measuredAtUs() > timetable.beatUs() + LivenessTimes.LONGEST_TURN_US) {
       level.onPause();
     }
-    BeatLoad load =
-        meter
-            .measure(expectedAnswers, nowUs)
-            .besides(busiestEvaluatorUs.getAsLong(), timetable.beatUs());
+    BeatLoad load = meter.measure(expectedAnswers, busiestEvaluatorUs.getAsLong(), nowUs);
     if (warmBeats == WARM_UP_BEATS) {
       level.onBeat(load, levelInForce, ranks::order);
     } else if (isLoaded) {
