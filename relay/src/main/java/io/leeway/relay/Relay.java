@@ -2,6 +2,8 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.protocol.datagram.BudgetShare;
+import io.leeway.link.FullestAgents;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -99,6 +101,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final ZoneBudget budget;
   private final ReportMemory memory;
   private final FailingInputLog failingInputs = new FailingInputLog();
+  private final FullestAgents fullest = new FullestAgents();
   private final ProfileCollector profiles;
   private final HeardRuns runs;
   private final RunReporter runReporter;
@@ -215,6 +218,8 @@ public final class Relay implements StateMachine, Link.Listener {
       onFragment(from, fragment, salt, assignment, now);
     } else if (datagram instanceof FailingInputs failing && sender != null) {
       failingInputs.onHeard(failing, now.monotonicUs());
+    } else if (datagram instanceof BudgetShare use && sender != null) {
+      fullest.onHeard(use, now.monotonicUs());
     } else if (datagram instanceof ProfilePart part && sender != null) {
       ProfileRequest reply = sender.isCurrent(part.incarnation()) ? profiles.onPart(part) : null;
       if (reply != null) {
@@ -275,6 +280,7 @@ public final class Relay implements StateMachine, Link.Listener {
       nextUs = Math.min(nextUs, provable.poll(nowUs));
     }
     failingInputs.poll(nowUs, uplink::send);
+    fullest.tell(nowUs, uplink::send);
     if (moves != null && session != null) {
       int groups = session.checker().layout().groups();
       ceiling.advance(

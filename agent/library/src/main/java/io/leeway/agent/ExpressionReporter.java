@@ -1,5 +1,7 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.datagram.BudgetShare.Budget;
+import java.util.function.Function;
 import io.leeway.agent.series.ClockSlips;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
@@ -68,6 +70,7 @@ final class ExpressionReporter {
 
   private final Map<Long, Condition> conditions = new LinkedHashMap<>();
   private final ExpressionPieces pieces = new ExpressionPieces();
+  private int reportBytes;
   private Sheet sheet = new Sheet();
   private final List<Long> questionIds = new ArrayList<>(0);
 
@@ -301,7 +304,18 @@ final class ExpressionReporter {
     Readings readings = READINGS.get();
     readings.clear(encoder.keys());
     sheet.read(fromUs, untilUs, readings);
-    return encoder.encode(readings);
+    EncodedReadings encoded = encoder.encode(readings);
+    reportBytes = encoded.size();
+    return encoded;
+  }
+
+  /** Shows the use of each budget, through the meter that is given for it. */
+  void measure(Function<Budget, SeriesStore.Meter> meters) {
+    if (!byId.isEmpty()) {
+      meters.apply(Budget.EXPRESSIONS).accept(byId.size(), EncodedReadings.MAX_EXPRESSIONS);
+      meters.apply(Budget.REPORT_BYTES).accept(reportBytes, EncodedReadings.MAX_BYTES);
+      store.measure(meters.apply(Budget.WINDOW_NUMBERS), meters.apply(Budget.INPUT_SERIES));
+    }
   }
 
   /** Reads the first report of a beat, and remembers of which series each condition held. */

@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.datagram.BudgetShare;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -72,6 +73,7 @@ public final class Source implements StateMachine {
   private final PastReports pastReports;
   private final ProfileAnnouncer announcer;
   private final Set<String> failingInputs = new ConcurrentSkipListSet<>();
+  private long budgetsDueAtUs = Long.MIN_VALUE;
   private long failingInputsDueAtUs = Long.MIN_VALUE;
 
   private final long lookAheadUs;
@@ -360,6 +362,7 @@ public final class Source implements StateMachine {
     }
     long reportAtUs = Math.min(pollBeat(now), pollReportRequest(now));
     nameFailingInputs(now.monotonicUs());
+    tellOfBudgets(now.monotonicUs());
     if (asksOfUnreadInputs) {
       asksOfUnreadInputs = false;
       series.kinships().requests(id(), now.monotonicUs()).forEach(it -> port.send(relay, it));
@@ -649,6 +652,21 @@ public final class Source implements StateMachine {
   private void sendIfAny(@Nullable ProfilePart part) {
     if (part != null) {
       port.send(relay, part);
+    }
+  }
+
+  private void tellOfBudgets(long nowUs) {
+    if (nowUs >= budgetsDueAtUs) {
+      budgetsDueAtUs = nowUs + LivenessTimes.BUDGET_SHARES_US;
+      expressions.measure(budget -> (used, limit) -> tellIfNotable(budget, used, limit));
+    }
+  }
+
+  /** An agent that uses under a quarter of a budget says nothing of it, so most send nothing. */
+  private void tellIfNotable(BudgetShare.Budget budget, long used, long limit) {
+    if (4 * used >= limit) {
+      int most = (int) Math.min(limit, Integer.MAX_VALUE);
+      port.send(relay, new BudgetShare(id(), budget, (int) Math.min(used, most), most));
     }
   }
 

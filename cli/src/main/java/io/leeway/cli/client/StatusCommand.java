@@ -181,7 +181,8 @@ public final class StatusCommand implements Callable<Integer> {
   private static String describe(ClusterStatus.Budget budget) {
     String use =
         String.format(Locale.ROOT, "%s: %,d of %,d", budget.name(), budget.used(), budget.limit());
-    return budget.token().isEmpty() ? use : use + ", by " + budget.token();
+    String user = budget.token() + budget.server();
+    return user.isEmpty() ? use : use + ", by " + user;
   }
 
   private static void addAbsences(Table table, ClusterStatus status) {

@@ -256,11 +256,13 @@ class ClientCommandsTest {
          "zones":[],"out_of_range":[],"processes":[],
          "load":{"headroom_percent":9,"shed":{"questions":1,"unwatched":20,"watched":3,"critical":0},
           "budgets":[{"name":"token_search_steps","token":"ops","used":4000,"limit":5000},
+                     {"name":"agent_expressions","token":"","server":"db7","used":2048,"limit":4096},
                      {"name":"server_expressions","token":"","used":0,"limit":10000}]}}
         """);
 
     assertThat(coordinator.leeway("status").out())
         .contains("9% at the busiest", "17%", "20 unwatched", "4,000 of 5,000, by ops")
+        .contains("2,048 of 4,096, by db7")
         .doesNotContain("server_expressions");
   }
 

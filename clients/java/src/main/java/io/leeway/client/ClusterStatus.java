@@ -1,5 +1,6 @@
 package io.leeway.client;
 
+import java.util.Objects;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -99,8 +100,14 @@ public record ClusterStatus(
    * The use of one limit on queries.
    *
    * @param token for a limit of each token, the one that uses most; otherwise empty
+   * @param server for a limit of each agent, the one that uses most; otherwise empty
    */
-  public record Budget(String name, String token, long used, long limit) {}
+  public record Budget(String name, String token, String server, long used, long limit) {
+    /** An older coordinator names no server. */
+    public Budget {
+      server = Objects.requireNonNullElse(server, "");
+    }
+  }
 
   /** A coordinator, with the number of zones and of sources that it owns. */
   public record Coordinator(

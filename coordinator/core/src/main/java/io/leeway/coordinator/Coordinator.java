@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.protocol.datagram.BudgetShare;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -802,6 +803,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public void onProfiles(Zone zone, HeardProfiles news) {
       profiles.onHeard(zone, news, wallClock.read());
+    }
+
+    @Override
+    public void onBudgetShare(BudgetShare use) {
+      shedding.agents().onOwn(use);
     }
 
     @Override

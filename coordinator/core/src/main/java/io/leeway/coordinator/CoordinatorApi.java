@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import java.util.stream.Stream;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
@@ -581,7 +582,7 @@ public final class CoordinatorApi {
         answers,
         counts.usable(),
         admission.use(),
-        admission.budgets(),
+        Stream.concat(admission.budgets().stream(), shedding.agents().budgets()).toList(),
         shedding.status(),
         coordinatorStatuses,
         zones,

@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.link.BudgetShares;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.cluster.Acknowledgements;
@@ -90,6 +91,8 @@ record PeerFrameRouter(
       estimator.onSubscribed(subscription.added());
     } else if (frame instanceof WatchedQueries watched) {
       shedding.onWatched(peer, watched);
+    } else if (frame instanceof BudgetShares shares) {
+      shedding.agents().onPeers(shares);
     } else if (frame instanceof HomeOffer offer) {
       sharing.answered().onOffer(peer, offer);
     } else if (frame instanceof AnswerCounts counts) {

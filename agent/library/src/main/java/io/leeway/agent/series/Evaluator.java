@@ -220,6 +220,25 @@ final class Evaluator {
     return passed;
   }
 
+  /** Shows the numbers that are held and their limit, unless another thread is evaluating. */
+  void measureCells(SeriesStore.Meter meter) {
+    runIfIdle(() -> meter.accept(Node.cellsOf(graph.nodes()), graph.mostCells()));
+  }
+
+  /** Returns how many series the expressions need of the input of which they need most. */
+  int mostSeriesNeeded() {
+    Set<String> needed = new HashSet<>();
+    requested.demands.forEach(demand -> needed.addAll(demand.metrics()));
+    int most = 0;
+    for (Feed feed : feeds()) {
+      Recording kept = feed.recording();
+      if (kept != null) {
+        most = Math.max(most, needed.stream().mapToInt(it -> kept.seriesOf(it).size()).sum());
+      }
+    }
+    return most;
+  }
+
   /** Notes that the server's id is new, and takes no lock to do so. */
   void onNewId() {
     isIdNew = true;

@@ -55,6 +55,11 @@ public final class SeriesStore {
     }
   }
 
+  /** Takes how much of a limit is used. */
+  public interface Meter {
+    void accept(long used, long limit);
+  }
+
   private final Clock clock;
   private volatile Labels server;
   private final Evaluator evaluator;
@@ -148,6 +153,12 @@ public final class SeriesStore {
   /** Returns an expression for each limit that some are over. Any thread may call. */
   public Map<PassedLimit, ServerExpression> passedLimits() {
     return evaluator.passedLimits();
+  }
+
+  /** Shows how full the windows and the fullest input are. It never waits, and may skip one. */
+  public void measure(Meter windows, Meter series) {
+    evaluator.measureCells(windows);
+    series.accept(evaluator.mostSeriesNeeded(), SeriesLimits.SERIES_PER_INPUT);
   }
 
   /** Lets windows take about so many bytes, if that is more than their usual limit. */

@@ -59,7 +59,7 @@ public record EncodedReadings(
   }
 
   /** The bytes that count towards {@link #MAX_BYTES}. */
-  int size() {
+  public int size() {
     return bytesOfNames() - Long.BYTES * expressions.names().size() + body.length();
   }
 

@@ -90,6 +90,15 @@ public record LivenessTimes(long roundTripUs) {
   /** Agents and relays name their failing inputs this often, while there are any. */
   public static final long FAILING_INPUTS_US = 5_000_000;
 
+  /** An agent tells of its fullest budgets this often. */
+  public static final long BUDGET_SHARES_US = 30_000_000;
+
+  /** Relays and coordinators pass such news on at most this often. */
+  public static final long BUDGET_SHARES_RELAYED_US = 5_000_000;
+
+  /** They forget it after this long, which allows for one lost datagram. */
+  public static final long BUDGET_SHARES_KEPT_US = 5 * BUDGET_SHARES_US / 2;
+
   /** A relay forgets an agent's failing inputs if they have not been named for this long. */
   public static final long FAILING_INPUTS_KEPT_US = 3 * FAILING_INPUTS_US;
 

@@ -87,6 +87,8 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 Arbitraries.bytes().array(byte[].class).map(Bytes::of))
             .as(Fragment::new),
         combine(id, name.list().ofMaxSize(9)).as(FailingInputs::new),
+        combine(id, Arbitraries.of(BudgetShare.Budget.class), Arbitraries.integers().between(1, 99))
+            .as((source, budget, limit) -> new BudgetShare(source, budget, limit / 2, limit)),
         combine(id, name.set().ofMaxSize(9))
             .as((source, names) -> MetricList.of(source, names).get(0)),
         combine(id, signed, unsigned, signed, Arbitraries.bytes().array(byte[].class).ofMaxSize(99))

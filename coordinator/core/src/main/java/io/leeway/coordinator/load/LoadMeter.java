@@ -53,7 +53,7 @@ final class LoadMeter {
    * Ends a measurement, and begins the next.
    *
    * <p>An answer waits for the coordinator's own thread and then for an evaluator, so their work
-   * adds up. But they overlap, so it never counts for longer than the answers really took.
+   * adds up. But they overlap, so the sum never counts for longer than the answers really took.
    *
    * @param expected how many queries were to be answered
    * @param evaluatorUs for how long the busiest evaluator has worked
@@ -69,7 +69,7 @@ final class LoadMeter {
         new BeatLoad(
             (double) Math.max(busyUs - busyWhenMeasuredUs, evaluatorUs)
                 / Math.max(1, nowUs - measuredAtUs),
-            (double) Math.max(0, answeringUs) / Timetable.PREVIOUS_EXPIRY_US,
+            (double) Math.max(evaluatorUs, answeringUs) / Timetable.PREVIOUS_EXPIRY_US,
             areMostLacking ? 0 : 1 - (double) late / Math.max(1, given));
     batches.clear();
     lastBusyUs = busyUs - busyWhenMeasuredUs;

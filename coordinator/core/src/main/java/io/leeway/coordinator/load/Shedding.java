@@ -48,6 +48,7 @@ public final class Shedding {
   private final Ranks ranks;
   private final LoadMeter meter;
   private final SpareTime spare;
+  private final AgentBudgets agents;
   private final ShedLevel level = new ShedLevel();
   private List<ShedOrder.Entry> shed = List.of();
   private LongSupplier busiestEvaluatorUs = () -> 0;
@@ -73,6 +74,7 @@ public final class Shedding {
     this.ranks = new Ranks(registry, peers, answered::isWantedByClients);
     this.meter = new LoadMeter(clock.monotonicUs());
     this.spare = new SpareTime(clock, meter);
+    this.agents = new AgentBudgets(clock);
     pacer.setTime(spare);
   }
 
@@ -89,6 +91,10 @@ public final class Shedding {
         strainedBeats >= LASTING_BEATS,
         peers.headroomPercents(clock.monotonicUs()),
         byRank);
+  }
+
+  public AgentBudgets agents() {
+    return agents;
   }
 
   /** Returns whether any query is shed. */
@@ -122,6 +128,7 @@ public final class Shedding {
   /** Notes that the present beat's answers wait for nothing more. */
   public void onBeatClosed() {
     spare.onBeatClosed();
+    agents.tell(peers::broadcast);
   }
 
   /** Notes that these answers are being given. */

@@ -3,6 +3,8 @@ package io.leeway.coordinator.zone;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
+import io.leeway.protocol.datagram.BudgetShare;
+import io.leeway.link.BudgetShares;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Edit;
@@ -95,6 +97,8 @@ public final class RelayManager {
 
     /** The zone is given in its latest version. */
     void onProfiles(Zone zone, HeardProfiles news);
+
+    void onBudgetShare(BudgetShare use);
 
     void onSeriesTold(int zone, SeriesTold reply);
 
@@ -590,6 +594,10 @@ public final class RelayManager {
       ownedZone.onUnanswering(connection, unanswering, nowUs);
     } else if (frame instanceof HeardProfiles news && ownedZone.isActive(connection)) {
       listener.onProfiles(replica.catalog().rosters().amended(latest(ownedZone)), news);
+    } else if (frame instanceof BudgetShares shares) {
+      shares.fullest().stream()
+          .filter(use -> latest(ownedZone).positionOf(use.source()) >= 0)
+          .forEach(listener::onBudgetShare);
     } else if (frame instanceof KinshipAsked asked) {
       Profiles profiles = replica.catalog().profiles();
       connection.link().send(new KinshipTold(jobs.replyTo(asked.request(), profiles, nowUs)));

@@ -1869,10 +1869,11 @@ components:
               type: array
               items:
                 type: object
-                required: [name, token, used, limit]
+                required: [name, token, server, used, limit]
                 properties:
                   name: {type: string}
                   token: {type: string, description: "For a limit of each token, the one that uses most."}
+                  server: {type: string, description: "For a limit of each agent, the one that uses most."}
                   used: {type: integer, format: int64}
                   limit: {type: integer, format: int64}
         query_memory:

@@ -48,9 +48,11 @@ record LoadJson(int headroomPercent, Shed shed, List<BudgetUse> budgets) {
   }
 
   private static String warningOf(BudgetUse budget) {
+    String ofQueries =
+        budget.token().isEmpty() ? "queries use" : "the token " + budget.token() + " uses";
     return "%s %d%% of the budget %s"
         .formatted(
-            budget.token().isEmpty() ? "queries use" : "the token " + budget.token() + " uses",
+            budget.server().isEmpty() ? ofQueries : "the server " + budget.server() + " uses",
             100 * budget.used() / budget.limit(),
             budget.name());
   }

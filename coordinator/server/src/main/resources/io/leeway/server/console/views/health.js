@@ -73,9 +73,9 @@ export function coordinatorsCard(status) {
 
 /** The time that the coordinators have left, what they shed, and how full each budget is. */
 export function loadCard({ load: { headroom_percent: headroom, shed, budgets } }) {
-  const row = ({ name, token, used, limit }) => [
+  const row = ({ name, token, server, used, limit }) => [
     html("strong", name),
-    token,
+    token || server,
     fixed(used),
     fixed(limit),
     percent(used / limit),
@@ -84,7 +84,7 @@ export function loadCard({ load: { headroom_percent: headroom, shed, budgets } }
   const given = ranks.map(([rank, words]) => `${fixed(shed[rank])} ${words}`).join(", ");
   return card(
     "Load",
-    table(["Budget", "Token that uses most", "#Used", "#Limit", "#Share"], budgets.map(row)),
+    table(["Budget", "Used most by", "#Used", "#Limit", "#Share"], budgets.map(row)),
     `${headroom}% of headroom at the busiest coordinator. Shed: ${given || "nothing"}.`,
   );
 }
