@@ -36,3 +36,27 @@ Each token could also put 32 at each coordinator at every beat, with no headroom
 
 Until a beat's answers are out, puts get only the headroom above 30%. So a flood is served in the second half of each beat, which is otherwise idle.
 The prediction of memory has left the pacer. As the standing queries grow, the time for puts shrinks by itself.
+
+**The first 1,000 puts were exempt,** as before, and on a crowded machine a new cluster went round the cycle for 70 s until it had that many. So the exemption now lapses for 60 beats whenever anything is shed.
+
+## Enrolments
+
+A wave of new servers waits for the same spare time (`EnrolmentPacer`). In the charged simulation, 960 servers that came at once left no answer in time for a beat, and now leave all (`OverloadTest`). Two versions failed first:
+
+- Letting every batch of up to ten pass paced nothing, since a wave begins as a trickle in each zone. Such batches now share 40 servers a beat.
+- A predicted price for the servers on their way was four times too low. The next zone now waits until the last has been applied, which needs no price.
+
+## The level
+
+These are beats of one charged replay before [bug 3941](bugs/bug-3941-a-little-lateness-shed-half.md) was mended, during a surge.
+
+| beat | 101 | 102 | 103 | 104 | 105 | 107 | 109 | 111 | 113 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| answers in time | 95% | 68% | 84% | 87% | 100% | 100% | 100% | 94% | 100% |
+| measured load | 0.79 | 1.84 | 1.65 | 1.63 | 0.68 | 0.71 | 0.65 | 0.78 | 0.63 |
+| share of the weight that was served | all | all | all | all | 0.49 | 0.59 | 0.69 | 0.87 | 0.99 |
+
+So a sixth of the answers, late by a fraction of a beat, cost half of the weight. The load was then nearly the same at every level, and each rise was small.
+
+**A wrong guess.** After a relay's pause, evaluators work three to four times as long. We took that for answers being drafted again at each late partial, and counted the drafts.
+The dearest beat had 3,178, against 3,440 when calm. It is each draft that is dearer after a gap, and that is not mended.

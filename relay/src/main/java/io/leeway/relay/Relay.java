@@ -2,11 +2,10 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.protocol.datagram.BudgetShare;
-import io.leeway.link.FullestAgents;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
+import io.leeway.link.FullestAgents;
 import io.leeway.link.GaugeRequest;
 import io.leeway.link.KinshipTold;
 import io.leeway.link.Link;
@@ -31,6 +30,7 @@ import io.leeway.model.membership.RunId;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
+import io.leeway.protocol.datagram.BudgetShare;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.FailingInputs;

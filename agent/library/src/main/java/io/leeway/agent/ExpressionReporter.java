@@ -1,13 +1,12 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.datagram.BudgetShare.Budget;
-import java.util.function.Function;
 import io.leeway.agent.series.ClockSlips;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.SeriesStore.Reader;
 import io.leeway.agent.series.Sheet;
 import io.leeway.agent.series.Streaks;
+import io.leeway.protocol.datagram.BudgetShare.Budget;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.protocol.datagram.ForgottenValues;
@@ -37,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.WeakHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the server expressions that relays have ordered, and reads them for reports. */

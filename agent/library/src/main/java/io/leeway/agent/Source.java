@@ -1,8 +1,8 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.datagram.BudgetShare;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.protocol.datagram.BudgetShare;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;

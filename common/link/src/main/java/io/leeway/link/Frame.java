@@ -37,7 +37,7 @@ public interface Frame extends MessageCodec.Message {
         .with(19, Moves.class, Moves::read)
         .with(45, RelayKeys.class, RelayKeys::read)
         .with(49, InputFailures.class, InputFailures::read)
-        .with(230, BudgetShares.class, BudgetShares::read)
+        .with(226, BudgetShares.class, BudgetShares::read)
         .with(46, GaugeRequest.class, GaugeRequest::read)
         .with(47, GaugeStatistics.class, GaugeStatistics::read)
         .with(48, RunRecords.class, RunRecords::read)

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.protocol.datagram.BudgetShare;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -90,6 +89,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.datagram.BudgetShare;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.PlanningTimes;
@@ -128,6 +128,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final Decisions decisions;
   private final Failover failover;
   private final SilenceRetirer silenceRetirer;
+  private final RosterUpdater rosterUpdater;
   private final RelayManager relayManager;
   private final Workers workers;
   private final DigestBatch digests;
@@ -228,6 +229,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.failover = new Failover(announcement, replica, peers, health, decisions);
     this.silenceRetirer = new SilenceRetirer(config.id(), replica, decisions);
     this.profiles = new ProfileKeeper(config.id(), replica, this::tellEveryone);
+    this.rosterUpdater =
+        new RosterUpdater(
+            replica, acknowledgements::isPending, wiring::mayEnrol, clock.monotonicUs());
     this.relayManager =
         new RelayManager(
             config.id(),
@@ -237,7 +241,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             health,
             decisions,
             acknowledgements,
-            new RosterUpdater(replica, acknowledgements::isPending, clock.monotonicUs()),
+            rosterUpdater,
             wiring);
     this.digests = new DigestBatch(relayManager, workers, wallClock, wiring::onProgress);
     this.busyHeartbeats =
@@ -586,6 +590,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     health.onBeatClosed(rounds.reachAt(beatUs));
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
     shedding.onBeatClosed();
+    rosterUpdater.submitWaiting();
     planner.onBeatClosed(beatUs);
     lastReports.onBeatClosed(beatUs, replica.catalog().placement());
     lastReports.catchUp(peers::send);
@@ -803,6 +808,10 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public void onProfiles(Zone zone, HeardProfiles news) {
       profiles.onHeard(zone, news, wallClock.read());
+    }
+
+    boolean mayEnrol(int runs, int onTheirWay) {
+      return shedding.enrolments().admit(runs, onTheirWay);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import java.util.stream.Stream;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
@@ -62,6 +61,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that clients and operators can ask of a coordinator. Use it on the coordinator's thread. */

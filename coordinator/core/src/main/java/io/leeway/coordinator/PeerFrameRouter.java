@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.link.BudgetShares;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.cluster.Acknowledgements;
@@ -30,6 +29,7 @@ import io.leeway.coordinator.load.Shedding;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.survey.Surveyor;
+import io.leeway.link.BudgetShares;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.ReplaysAsked;
 import io.leeway.link.evidence.ReplaysTold;

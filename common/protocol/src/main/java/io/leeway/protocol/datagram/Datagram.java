@@ -52,7 +52,7 @@ public sealed interface Datagram extends MessageCodec.Message
           .with(31, Streak.class, Streak::read)
           .with(32, ReplayRequest.class, ReplayRequest::read)
           .with(33, ReplayPiece.class, ReplayPiece::read)
-          .with(230, BudgetShare.class, BudgetShare::read)
+          .with(226, BudgetShare.class, BudgetShare::read)
           .with(250, KinshipRequest.class, KinshipRequest::read)
           .with(251, KinshipReply.class, KinshipReply::read);
 

@@ -23,6 +23,9 @@ public final class PutPacer {
   /** A cluster with fewer queries is not paced, since a new one is slow until it is compiled. */
   private static final int FEW_QUERIES = 1_000;
 
+  /** But any cluster is paced for so many beats after it has had to shed. */
+  private static final int BEATS_OF_CAUTION = 60;
+
   /** Tells whether the coordinators have time for more work. */
   public interface Time {
     /** Returns zero if there is time now for so many puts, and otherwise how long to wait. */
@@ -38,6 +41,7 @@ public final class PutPacer {
   private Set<String> shedOwners = Set.of();
   private Set<String> criticalShedOwners = Set.of();
   private int putsInFlight;
+  private int cautiousBeats;
 
   public PutPacer(QueryBudget budget) {
     this.budget = budget;
@@ -51,6 +55,7 @@ public final class PutPacer {
   public void onBeat(Set<String> shedOwners, Set<String> criticalShedOwners) {
     this.shedOwners = shedOwners;
     this.criticalShedOwners = criticalShedOwners;
+    cautiousBeats = shedOwners.isEmpty() ? Math.max(0, cautiousBeats - 1) : BEATS_OF_CAUTION;
     usedByOwner.replaceAll((owner, used) -> used - PUTS_AT_EACH_BEAT);
     usedByOwner.values().removeIf(used -> used <= 0);
   }
@@ -61,7 +66,7 @@ public final class PutPacer {
       return Outcome.busy(
           "the coordinators are overloaded, and are shedding queries like this one; delete some, or add coordinators",
           LivenessTimes.OVERLOADED_RETRY_US);
-    } else if (budget.registeredQueries() < FEW_QUERIES
+    } else if ((budget.registeredQueries() < FEW_QUERIES && cautiousBeats == 0)
         || usedByOwner.getOrDefault(owner, 0) < PUTS_IN_A_BURST) {
       return null;
     }

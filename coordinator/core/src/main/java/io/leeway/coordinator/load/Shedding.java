@@ -49,6 +49,7 @@ public final class Shedding {
   private final LoadMeter meter;
   private final SpareTime spare;
   private final AgentBudgets agents;
+  private final EnrolmentPacer enrolments;
   private final ShedLevel level = new ShedLevel();
   private List<ShedOrder.Entry> shed = List.of();
   private LongSupplier busiestEvaluatorUs = () -> 0;
@@ -75,6 +76,7 @@ public final class Shedding {
     this.meter = new LoadMeter(clock.monotonicUs());
     this.spare = new SpareTime(clock, meter);
     this.agents = new AgentBudgets(clock);
+    this.enrolments = new EnrolmentPacer(spare);
     pacer.setTime(spare);
   }
 
@@ -91,6 +93,10 @@ public final class Shedding {
         strainedBeats >= LASTING_BEATS,
         peers.headroomPercents(clock.monotonicUs()),
         byRank);
+  }
+
+  public EnrolmentPacer enrolments() {
+    return enrolments;
   }
 
   public AgentBudgets agents() {
@@ -177,6 +183,7 @@ public final class Shedding {
           catalog.placement().coordinators().size(),
           beatAtUs,
           timetable.beatUs());
+      enrolments.onBeat(!registry.queries().isEmpty());
       pacer.onBeat(ownersOfShed(rank -> true), ownersOfShed(rank -> rank == Rank.CRITICAL));
     }
   }

@@ -67,8 +67,13 @@ public final class RosterUpdater {
   /** Claims beyond these are dropped, and their relays repeat them. */
   private static final int MAX_PROPOSED_RUNS = 20_000;
 
-  /** One command, and the runs whose claims it has. */
-  private record Proposal(Command command, List<RunId> runs) {}
+  /** Decides whether there is time now for a zone's new runs, beside those on their way. */
+  public interface Pacer {
+    boolean admit(int runs, int onTheirWay);
+  }
+
+  /** One command, the runs whose claims it has, and how many of those are not goodbyes. */
+  private record Proposal(Command command, List<RunId> runs, int arrivals) {}
 
   private record Allowance(TokenBucket commands, TokenBucket bytes) {
     Allowance(long nowUs) {
@@ -84,6 +89,7 @@ public final class RosterUpdater {
 
   private final CatalogReplica replica;
   private final Predicate<String> isPending;
+  private final Pacer pacer;
 
   private final Set<String> opening = new HashSet<>();
 
@@ -102,8 +108,10 @@ public final class RosterUpdater {
   private final TokenBucket warnings;
 
   /** Takes the test of whether a thing has a write that may not be acknowledged yet. */
-  public RosterUpdater(CatalogReplica replica, Predicate<String> isPending, long nowUs) {
+  public RosterUpdater(
+      CatalogReplica replica, Predicate<String> isPending, Pacer pacer, long nowUs) {
     this.isPending = isPending;
+    this.pacer = pacer;
     this.replica = replica;
     this.limits = new RosterLimits(replica::catalog);
     this.warnings = new TokenBucket(10, 0.1, nowUs);
@@ -147,26 +155,33 @@ public final class RosterUpdater {
         inBatches(news, some -> new FleetChange.RecordRuns(zone.name(), some))) {
       if (allowance.tryTake(command, nowUs)) {
         List<RunId> ids = command.claims().stream().map(RunClaim::run).toList();
+        int arrivals = (int) command.claims().stream().filter(claim -> !claim.leaving()).count();
         proposed.addAll(ids);
         waiting
             .computeIfAbsent(zone.name(), first -> new ArrayList<>())
-            .add(new Proposal(asOwnerOf(zone, command), ids));
+            .add(new Proposal(asOwnerOf(zone, command), ids, arrivals));
       }
     }
     submitWaiting();
   }
 
-  /** A refusal calls back at once, which must not nest a call for each zone. */
-  private void submitWaiting() {
-    if (isSubmitting) {
+  /** Submits the claims that have waited for the log or for time, as far as they now may go. */
+  public void submitWaiting() {
+    // A refusal calls back at once, which must not nest a call for each zone.
+    if (isSubmitting || waiting.isEmpty()) {
       return;
     }
     isSubmitting = true;
     int coordinators = Math.max(1, replica.catalog().placement().coordinators().size());
     int most = Math.min(MAX_SUBMITTED_RUNS, MAX_SUBMITTED_RUNS_IN_ALL / coordinators);
-    while (submittedRuns < most && !waiting.isEmpty()) {
-      String zone = waiting.keySet().iterator().next();
-      requireNonNull(waiting.remove(zone)).forEach(this::submit);
+    for (String zone : List.copyOf(waiting.keySet())) {
+      if (submittedRuns >= most) {
+        break;
+      }
+      int arrivals = requireNonNull(waiting.get(zone)).stream().mapToInt(Proposal::arrivals).sum();
+      if (pacer.admit(arrivals, submittedRuns)) {
+        requireNonNull(waiting.remove(zone)).forEach(this::submit);
+      }
     }
     isSubmitting = false;
   }

@@ -67,6 +67,14 @@ class ShedLevelTest {
     assertThat(after(20, JUST_FITS)).isEqualTo(NO_SHEDDING);
   }
 
+  /** Bug 3941. Rises of a fifteenth, which would each reach the target, would take eight beats. */
+  @Test
+  void aLoadThatHardlyGrowsWithTheLevelIsSoonServedAgain() {
+    after(3, SATURATED);
+
+    assertThat(after(4, new BeatLoad(0.5, 0.75, 1))).isEqualTo(NO_SHEDDING);
+  }
+
   private long after(int beats, BeatLoad load) {
     for (int beat = 0; beat < beats; beat++) {
       level.onBeat(load, level.get(), () -> order);

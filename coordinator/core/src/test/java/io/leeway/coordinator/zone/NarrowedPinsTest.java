@@ -28,7 +28,8 @@ class NarrowedPinsTest {
 
   private final LoneReplica lone = new LoneReplica(new ManualClock());
   private final CatalogReplica replica = lone.replica;
-  private final RosterUpdater rosterUpdater = new RosterUpdater(replica, thing -> false, 0);
+  private final RosterUpdater rosterUpdater =
+      new RosterUpdater(replica, thing -> false, (runs, onTheirWay) -> true, 0);
   private int entriesApplied;
 
   NarrowedPinsTest() {

@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 class RosterRequestFloodTest {
   private final LoneReplica lone = new LoneReplica(new ManualClock());
   private final CatalogReplica replica = lone.replica;
-  private final RosterUpdater rosterUpdater = new RosterUpdater(replica, thing -> false, 0);
+  private final RosterUpdater rosterUpdater =
+      new RosterUpdater(replica, thing -> false, (runs, onTheirWay) -> true, 0);
   private int entriesApplied;
 
   @Test

@@ -25,7 +25,9 @@ import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -259,6 +261,25 @@ class OverloadTest {
     List<Beat> beats = loaded.run(10);
     assertThat(beats).allMatch(beat -> beat.usable("sum") == 1_100);
     assertThat(beats.get(9).usable("flood")).as("%s", beats).isGreaterThan(300);
+  }
+
+  @Test
+  void aWaveOfNewServersMakesNoOtherAnswerLate() {
+    List<String> sites = IntStream.range(0, 24).mapToObj(number -> "new" + number).toList();
+    sites.forEach(site -> cluster.world.addRelay(site, OptionalLong.empty()).start());
+    loaded.run(10);
+    loaded.setStepUs(60);
+    cluster.world.coordinators().forEach(host -> host.processor().chargeForEntries());
+    loaded.run(2);
+
+    for (String site : sites) {
+      IntStream.range(0, 40).forEach(number -> cluster.startRun(site + "-" + number, site, 1));
+    }
+
+    List<Beat> beats = loaded.run(8);
+    assertThat(beats).allMatch(beat -> beat.usable().containsAll(List.of("a", "b", "c", "d")));
+    assertThat(beats.get(7).usable()).contains("all");
+    assertThat(cluster.catalog().rosters().latest().sources()).isEqualTo(8 + 24 * 40);
   }
 
   @Test
