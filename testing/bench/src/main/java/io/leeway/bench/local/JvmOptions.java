@@ -78,6 +78,9 @@ record JvmOptions(int cores, boolean hasSeries) {
     if (duty == ProcessRole.FLEET) {
       // The first step fills much of the heap, and the page faults would make it late.
       options.add("-XX:+AlwaysPreTouch");
+    } else if (duty == ProcessRole.RELAYS) {
+      // A heap grows by full collections, and here each would silence dozens of zones at once.
+      options.add("-Xms" + size(heapMegabytes));
     }
     // Left alone, each JVM would take threads for compiling and collecting as if the machine were
     // its own.
