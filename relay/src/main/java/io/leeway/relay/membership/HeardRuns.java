@@ -144,7 +144,9 @@ public final class HeardRuns {
     run.onHeard(nowUs, timetable);
     run.noteLeaving(leaving, sentAtUs);
     run.isServed = isServing();
-    run.wasHeardUnrecorded |= isServing() && !ofId.hasRecord() && !run.isDescribed();
+    if (isServing()) {
+      ofId.noteUnrecorded();
+    }
     if (!ofId.isSettled(nowUs, timetable)) {
       unsettled.add(ofId);
     }
@@ -379,6 +381,8 @@ public final class HeardRuns {
     List<RunsOfId> reviewed = List.copyOf(unsettled);
     for (RunsOfId ofId : reviewed) {
       if (isServing()) {
+        // The claims that follow may be answered before a run is heard again.
+        ofId.noteUnrecorded();
         ofId.findSuccessors(servingSinceUs, nowUs, timetable);
       } else {
         // The active relay has been told of these, and only that one can tell what becomes of them.

@@ -22,8 +22,8 @@ final class Run {
   /** What it last told of its gauges while it did not count. */
   final LastHeard values = new LastHeard();
 
-  /** Whether the active relay has heard it while it knew of no record of its id. */
-  boolean wasHeardUnrecorded;
+  /** Whether the active relay has known it while it knew of no record of its id. */
+  boolean wasUnrecorded;
 
   /** Whether its id has had a record in its time. One that is not yet settled may seem gone. */
   boolean hasMetARecord;

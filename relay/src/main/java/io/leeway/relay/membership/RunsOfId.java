@@ -97,6 +97,13 @@ final class RunsOfId {
         : isRecorded(run) && nowUs >= run.describedFromUs;
   }
 
+  /** Called by the active relay, which alone can tell that the id has no record. */
+  void noteUnrecorded() {
+    if (!hasRecord()) {
+      runs.forEach(run -> run.wasUnrecorded |= !run.isDescribed());
+    }
+  }
+
   /**
    * Takes the run that the record names now, and returns the one that this ends, if it is known.
    */
@@ -109,7 +116,7 @@ final class RunsOfId {
     runs.forEach(run -> run.hasMetARecord |= hasRecord());
     if (next != null) {
       // A claim must name the run that it replaces, so any earlier record would be known here.
-      next.isFirst = next.wasHeardUnrecorded && !next.hasMetARecord;
+      next.isFirst = next.wasUnrecorded && !next.hasMetARecord;
     }
     if (ended != null) {
       if (next != null && !ended.leaving) {

@@ -237,6 +237,32 @@ class HeardRunsTest {
     assertThat(runs.isFirst("s", 2)).isFalse();
   }
 
+  @Test
+  void aRunIsFirstIfItsRecordComesBeforeTheRelayHasHeardItAsTheActiveOne() {
+    runs.onOwnerLost();
+    greet(1, inPool("p", 7), false, 0);
+    runs.onAssignment(
+        new Assignment(2, true, Timetable.DEFAULT, 0, List.of(), List.of()), true, 0, nowUs);
+    pass(1);
+    assertThat(claims).isNotEmpty();
+
+    runs.onRecords(
+        new RunRecords(false, List.of(new RunId("s", 1)), List.of(), List.of()), now(), nowUs);
+
+    assertThat(runs.isFirst("s", 1)).isTrue();
+  }
+
+  @Test
+  void aStandbyCannotTellThatARunIsFirst() {
+    runs.onOwnerLost();
+    greet(1, inPool("p", 7), false, 0);
+
+    runs.onRecords(
+        new RunRecords(false, List.of(new RunId("s", 1)), List.of(), List.of()), now(), nowUs);
+
+    assertThat(runs.isFirst("s", 1)).isFalse();
+  }
+
   private void enrolFirstRun() {
     greet(1, inPool("p", 7), false, 0);
     runs.onRecords(
