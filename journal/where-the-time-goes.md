@@ -184,3 +184,7 @@ We first blamed them for its poor figures, but a second run on the same machines
 | seed 8302, with a fixed heap of 8 GB that is touched at the start | 98.84% | 0.63, 1.23 | 7.5% | 0 |
 
 The first was shedding before its silence began. But the second also ran on memory that its virtual machines had used before, so the heap's part is not measured by itself, and the packages are unchanged.
+
+## With puts in spare time, and a lighter thread
+
+The question was written before the 17 machines were borrowed: what is left of the coordinator's own thread and of the age, and which of four settings of the collector costs least?
