@@ -789,3 +789,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3721](bug-3721-failure-that-no-row-records.md) | A failure that no row recorded was lost when its alert moved. |
 | [3940](bug-3940-puts-overload-the-cluster.md) | The puts that waited for an overload to end began the next. |
 | [3941](bug-3941-a-little-lateness-shed-half.md) | Answers that were a little late shed half of the work, for a long time. |
+| [3960](bug-3960-a-new-server-was-not-told-so.md) | A new server whose record came before its relay had heard it again was missing for a whole window. |

@@ -425,6 +425,9 @@ public final class Relay implements StateMachine, Link.Listener {
     sourceTable.locate(source, from, nowUs);
     source.onHeard(hello.sentAtUs(), nowUs);
     source.noteLeaving(hello.leaving());
+    if (runs.isFirst(source.id(), hello.incarnation())) {
+      source.noteFirstRun(hello.incarnation());
+    }
     source.noteReady(
         runs.isReady(source.id(), hello.incarnation(), nowUs), runs.hasRecord(source.id()));
     source.await(nowUs, assigned.timetable());

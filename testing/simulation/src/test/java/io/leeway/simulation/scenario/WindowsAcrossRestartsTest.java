@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
+import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.StandingQuery;
@@ -13,6 +14,7 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.number.Range;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.SourceHost;
 import java.time.Duration;
 import java.util.List;
@@ -96,6 +98,23 @@ class WindowsAcrossRestartsTest {
 
     run(20, 0);
     assertThat(fleet.activePages("q")).isEmpty();
+  }
+
+  @Test
+  void aNewServerCountsThoughItWasRecordedBeforeItsRelayHeardItAgain() {
+    Runnable resume = fleet.world.coordinators().get(0).pause();
+    run(1, 50);
+    Runnable hear = fleet.world.network().impair((from, to) -> from == server, Conditions.CUT);
+    resume.run();
+    run(2, 50);
+    Catalog catalog = fleet.world.coordinators().get(0).coordinatorApi().catalog();
+    assertThat(catalog.rosters().latest().zones().get(0).size()).isOne();
+    hear.run();
+    fleet.put("q", "sum(rate(x[1m])) within 1 allow partial windows");
+    run(6, 50);
+
+    assertThat(fleet.latest("q").missingSources()).isEmpty();
+    assertThat(fleet.latest("q").result().coverage().partial()).isOne();
   }
 
   /** Does what a coordinator's host does once a page has opened. */
