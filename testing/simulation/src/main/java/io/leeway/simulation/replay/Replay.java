@@ -139,6 +139,13 @@ public final class Replay {
   /** Does the same, with some extras. */
   public static Result run(Workload workload, Setup setup, Extras extras, RecordFolder record)
       throws IOException {
+    return run(workload, setup, extras, record, world -> {});
+  }
+
+  /** Does the same, and lets a test add faults of its own once the fleet has enrolled. */
+  static Result run(
+      Workload workload, Setup setup, Extras extras, RecordFolder record, Consumer<World> faults)
+      throws IOException {
     if (extras.questions() > 0 && workload.exporters().isPresent()) {
       throw new IllegalArgumentException(
           "questions need a workload of gauges, which may be handed over as series");
@@ -161,6 +168,7 @@ public final class Replay {
                   .coordinators()
                   .forEach(host -> host.processor().setSlowdown(extras.slowdown())));
     }
+    faults.accept(replay.world);
     replay.play(record);
     Outline outline = workload.outline();
     double streamed =
