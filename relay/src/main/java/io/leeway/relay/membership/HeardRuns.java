@@ -352,7 +352,8 @@ public final class HeardRuns {
         if (run.knownSinceUs <= heardByUs
             && !run.isDescribed()
             && !run.leaving
-            && !run.hasEnded()) {
+            && !run.hasEnded()
+            && !ofId.isSucceeded(run)) {
           RunState state = ofId.stateOf(run, servingSinceUs, nowUs, timetable);
           if (state == RunState.JOINING && isTwinned.test(ofId.id())) {
             state = RunState.TWIN;

@@ -52,6 +52,9 @@ final class Run {
   /** The number of the recorded run that it has succeeded, or else its own. */
   long replaces;
 
+  /** When that run had last been heard. One that is heard again has not been succeeded. */
+  long replacedHeardAtUs = NEVER;
+
   /** Whether it has taken over from a ready run with the same description. */
   boolean inheritsReadiness;
 

@@ -218,6 +218,9 @@ final class RunsOfId {
           (run.heardAtUs >= servingSinceUs || (run.leaving && holder != null))
               && nowUs - servingSinceUs >= RunTimes.successionUs(timetable)
               && run.outlasts(rivalHeardAtUs, nowUs, timetable);
+      if (isHandedOver || hasOutlasted) {
+        run.replacedHeardAtUs = rivalHeardAtUs;
+      }
       if ((isHandedOver || hasOutlasted) && run.replaces != recorded) {
         run.replaces = recorded;
         run.toldAtUs = Run.NEVER;
@@ -232,7 +235,7 @@ final class RunsOfId {
    * turn out to have succeeded another, whose record it then ends too.
    */
   boolean hasClaim(Run run) {
-    if (!run.hasKey() || run.hasEnded()) {
+    if (!run.hasKey() || run.hasEnded() || (!run.leaving && isSucceeded(run))) {
       return false;
     } else if (!run.leaving) {
       return !isRecorded(run) || !run.isDescribed();
@@ -243,6 +246,16 @@ final class RunsOfId {
                 !other.leaving
                     && other.heardAtUs < run.firstHeardAtUs
                     && other.number != run.replaces);
+  }
+
+  /**
+   * Returns whether a run is the recorded one, and another stands for its server. An amended roster
+   * may describe that other for as long as the catalog is away.
+   */
+  boolean isSucceeded(Run run) {
+    return runs.size() > 1
+        && isRecorded(run)
+        && others(run).anyMatch(next -> next.replaces == run.number && run.heardAtUs <= next.replacedHeardAtUs);
   }
 
   /** Returns whether there is nothing to list, claim or forget. */

@@ -13,10 +13,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The servers that have joined and left one zone while the catalog could not record them. It never
+ * The servers that have joined, changed and left one zone while the catalog could not record them. It never
  * changes.
  *
- * @param joined by id
+ * @param joined by id, those that are new or have a new description
  * @param left by id, the number of the run that its record named when it said goodbye
  */
 public record Amendment(SortedMap<String, Seat> joined, SortedMap<String, Long> left) {
@@ -27,10 +27,21 @@ public record Amendment(SortedMap<String, Seat> joined, SortedMap<String, Long> 
    * A server that has joined, and the slot that it has unless the catalog gives that out.
    *
    * @param claim the one by which it joined
+   * @param replaced that of the record whose place it takes, or {@link Fingerprint#NONE}
    */
-  public record Seat(RunClaim claim, Fingerprint fingerprint, int slot) {
-    public Seat(RunClaim claim, int slot) {
-      this(claim, claim.member().fingerprint(), slot);
+  public record Seat(RunClaim claim, Fingerprint fingerprint, int slot, Fingerprint replaced) {
+    public Seat(RunClaim claim, int slot, Fingerprint replaced) {
+      this(claim, claim.member().fingerprint(), slot, replaced);
+    }
+
+    public boolean isOfNewServer() {
+      return replaced.equals(Fingerprint.NONE);
+    }
+
+    /** Returns whether a zone has the record whose place it takes. */
+    public boolean replacesRecordIn(Zone zone) {
+      int position = isOfNewServer() ? -1 : zone.positionOf(member().id());
+      return position >= 0 && zone.member(position).fingerprint().equals(replaced);
     }
 
     public Member member() {
@@ -39,11 +50,11 @@ public record Amendment(SortedMap<String, Seat> joined, SortedMap<String, Long> 
 
     private void write(WireWriter out) {
       claim.write(out);
-      out.unsigned(slot);
+      replaced.write(out.unsigned(slot));
     }
 
     private static Seat read(WireReader in) {
-      Seat seat = new Seat(RunClaim.read(in), in.index());
+      Seat seat = new Seat(RunClaim.read(in), in.index(), Fingerprint.read(in));
       WireReader.require(seat.slot < Zone.MAX_SLOTS, "an unknown slot");
       return seat;
     }

@@ -163,7 +163,12 @@ final class DerivedRosters {
     List<Amendment.Seat> displaced = new ArrayList<>();
     for (Amendment.Seat seat : amendment.joined().values()) {
       String id = seat.member().id();
-      if (zone.positionOf(id) < 0
+      if (seat.replacesRecordIn(zone) && !records.rulesOut(seat.claim(), zone.number())) {
+        seat.member().write(content.unsigned(zone.positionOf(id)));
+        vacated.set(zone.positionOf(id));
+        seated.put(zone.positionOf(id), seat.member());
+      } else if (seat.isOfNewServer()
+          && zone.positionOf(id) < 0
           && !records.rulesOut(seat.claim(), zone.number())
           && placed.add(id)) {
         seat.fingerprint().write(content.unsigned(seat.slot()));

@@ -238,7 +238,7 @@ public final class Zone {
    * Returns a version that the catalog does not have, and that has no place in the order of its
    * versions.
    *
-   * @param seated the servers that join, by the slots that they take
+   * @param seated the servers that join, by the slots that they take, which may be vacated ones
    */
   public Zone derived(
       long derivedVersion,

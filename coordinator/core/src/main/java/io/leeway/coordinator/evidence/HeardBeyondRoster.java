@@ -20,7 +20,7 @@ public final class HeardBeyondRoster {
   /**
    * Returns the digest's list, with the records that only the digest's version of the zone has. If
    * that version is the earlier one, their runs have ended, and only those that come back are
-   * added. Amendments have no order, so the same goes for a run that one has taken out.
+   * added. Amendments have no order, so the same goes for a run that one has taken out or replaced.
    */
   public static UndescribedRuns of(
       Digest digest, RelaySession session, Zone inSession, Zone inRoster) {
@@ -33,7 +33,7 @@ public final class HeardBeyondRoster {
       int recorded = inRoster.positionOf(member.id());
       if (recorded < 0 || !inRoster.member(recorded).equals(member)) {
         int position = inSession.positionOf(member.id());
-        boolean hasLeft = recorded < 0 && session.hasLeftUnrecorded(member.id());
+        boolean hasLeft = session.hasLeftUnrecorded(member);
         if ((isLater && !hasLeft) || comesBack(member, position, digest.presence(), session)) {
           others.add(asCompared(digest, session.metrics(), member, position));
         }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.roster.Member;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Digest;
@@ -56,7 +57,7 @@ public final class RelaySession {
 
   private final LongSupplier relayHeapBytes;
   private final Predicate<String> wasRetired;
-  private final Predicate<String> hasLeftUnrecorded;
+  private final Predicate<Member> hasLeftUnrecorded;
   private final Layout layout;
   private final ZoneTerms terms;
   private final ComparedSeries comparedSeries;
@@ -93,7 +94,7 @@ public final class RelaySession {
       List<Metric> metrics,
       LongSupplier relayHeapBytes,
       Predicate<String> wasRetired,
-      Predicate<String> hasLeftUnrecorded) {
+      Predicate<Member> hasLeftUnrecorded) {
     this.wasRetired = wasRetired;
     this.hasLeftUnrecorded = hasLeftUnrecorded;
     this.relayHeapBytes = relayHeapBytes;
@@ -150,8 +151,8 @@ public final class RelaySession {
   }
 
   /** Returns whether the zone's latest amendment has a source's goodbye. */
-  boolean hasLeftUnrecorded(String source) {
-    return hasLeftUnrecorded.test(source);
+  boolean hasLeftUnrecorded(Member member) {
+    return hasLeftUnrecorded.test(member);
   }
 
   public List<Metric> metrics() {

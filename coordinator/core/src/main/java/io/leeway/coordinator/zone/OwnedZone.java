@@ -76,7 +76,7 @@ public final class OwnedZone {
   private final long spreadUs;
   private final LongSupplier sessionNumbers;
   private final Predicate<String> wasRetired;
-  private final Predicate<String> hasLeftUnrecorded;
+  private final Predicate<Member> hasLeftUnrecorded;
   private final long ownedSinceUs;
   private final RelayChoice choice;
   private final ZoneAmender amender;
@@ -116,7 +116,7 @@ public final class OwnedZone {
       long spreadUs,
       LongSupplier sessionNumbers,
       Predicate<String> wasRetired,
-      Predicate<String> hasLeftUnrecorded,
+      Predicate<Member> hasLeftUnrecorded,
       Decisions decisions,
       long nowUs) {
     this.wasRetired = wasRetired;

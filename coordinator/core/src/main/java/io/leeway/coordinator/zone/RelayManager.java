@@ -713,7 +713,7 @@ public final class RelayManager {
                     spreadUs,
                     () -> ++sessions,
                     rosterUpdater::wasRetired,
-                    id -> rosterUpdater.hasLeftUnrecorded(id, zone.number()),
+                    member -> rosterUpdater.hasLeftUnrecorded(member, zone.number()),
                     decisions,
                     nowUs));
     if (relay.hasSentStatus() && !ownedZone.relays().contains(relay)) {

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.model.roster.Member;
+import io.leeway.catalog.state.Amendment.Seat;
+import io.leeway.catalog.state.Amendment;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.AsOwner;
@@ -245,9 +248,15 @@ public final class RosterUpdater {
     return runs().wasRetired(source);
   }
 
-  /** Returns whether a zone's latest amendment has a source's goodbye. */
-  boolean hasLeftUnrecorded(String source, int zone) {
-    return replica.catalog().rosters().amendments().latestOf(zone).left().containsKey(source);
+  /** Returns whether a zone's latest amendment has a member's goodbye, or its successor. */
+  boolean hasLeftUnrecorded(Member member, int zone) {
+    Seat seat = amendmentOf(zone).joined().get(member.id());
+    return amendmentOf(zone).left().containsKey(member.id())
+        || (seat != null && seat.replaced().equals(member.fingerprint()));
+  }
+
+  private Amendment amendmentOf(int zone) {
+    return replica.catalog().rosters().amendments().latestOf(zone);
   }
 
   /** Returns all of a zone's records. */
@@ -276,13 +285,8 @@ public final class RosterUpdater {
    */
   private boolean isSettled(String source, Zone zone) {
     // Such a server is on its relay's roster already, and would be ready before its record counts.
-    if (replica
-        .catalog()
-        .rosters()
-        .amendments()
-        .latestOf(zone.number())
-        .joined()
-        .containsKey(source)) {
+    Seat seat = amendmentOf(zone.number()).joined().get(source);
+    if (seat != null && !seat.replacesRecordIn(zone)) {
       return false;
     }
     Zone settled =

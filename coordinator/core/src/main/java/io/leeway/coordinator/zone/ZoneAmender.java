@@ -1,5 +1,9 @@
 package io.leeway.coordinator.zone;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.Fingerprint;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Amendment;
@@ -25,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one zone's {@link Amendment}, as its owner. While the catalog takes no writes, a new run
- * counts and one that has said goodbye does not, as their records would have it. Neither agent is
- * told so, since nothing here is durable. Each entry lasts until the roster says the same, or the
+ * counts under its own description and one that has said goodbye does not, as their records would
+ * have it. Neither agent is told so, since nothing here is durable. Each entry lasts until the roster says the same, or the
  * relay stops claiming it.
  */
 final class ZoneAmender {
@@ -103,7 +107,7 @@ final class ZoneAmender {
     toldUntilUs = fromUs + BEATS_VALID * timetable.beatUs();
     return isWhole
         ? new ZoneAmendment(number, fromUs, toldUntilUs, true, List.of(), next)
-        : new ZoneAmendment(number, fromUs, toldUntilUs, false, review.dropped, review.added);
+        : new ZoneAmendment(number, fromUs, toldUntilUs, false, List.copyOf(review.dropped), review.added);
   }
 
   /** Returns what a peer on a new link is to be told. */
@@ -118,7 +122,7 @@ final class ZoneAmender {
 
   /** Works out one beat's change of the amendment. */
   private final class Review {
-    final List<String> dropped = new ArrayList<>();
+    final Set<String> dropped = new LinkedHashSet<>();
     final Amendment added = new Amendment(new TreeMap<>(), new TreeMap<>());
     private final Catalog catalog;
     private final Roster settled;
@@ -146,10 +150,10 @@ final class ZoneAmender {
     void dropWhatIsOver(boolean isHeard) {
       for (Seat seat : present.joined().values()) {
         String id = seat.member().id();
-        boolean isOnItsWay = latest.positionOf(id) >= 0;
-        if (recorded.positionOf(id) >= 0
+        boolean isOnItsWay = !isNeededIn(latest, seat);
+        if (!isNeededIn(recorded, seat)
             || catalog.fleet().runs().hasEnded(seat.claim())
-            || (!isOnItsWay && (isUnclaimed(id, isHeard) || isResting(id)))) {
+            || (!isOnItsWay && (isUnclaimed(id, isHeard) || (seat.isOfNewServer() && isResting(id))))) {
           drop(id);
         }
       }
@@ -159,6 +163,12 @@ final class ZoneAmender {
           drop(id);
         }
       }
+    }
+
+    private static boolean isNeededIn(Zone zone, Seat seat) {
+      return seat.isOfNewServer()
+          ? zone.positionOf(seat.member().id()) < 0
+          : seat.replacesRecordIn(zone);
     }
 
     /** What a relay has said stays in force until another could have had it recorded. */
@@ -176,12 +186,13 @@ final class ZoneAmender {
       Seat seat = present.joined().get(id);
       if (recorded.positionOf(id) >= 0) {
         followRecorded(id, claims, living.isEmpty());
+        followSuccessor(id, living, wouldBeRecorded);
       } else if (seat != null && living.stream().noneMatch(one -> isOf(seat, one))) {
         drop(id);
       } else if (seat == null && living.size() == 1 && mayJoin(living.get(0), wouldBeRecorded)) {
         int slot = taken.nextClearBit(0);
         taken.set(slot);
-        added.joined().put(id, new Seat(living.get(0), slot));
+        added.joined().put(id, new Seat(living.get(0), slot, Fingerprint.NONE));
       }
     }
 
@@ -201,8 +212,35 @@ final class ZoneAmender {
       }
     }
 
+    /**
+     * A lone run that has succeeded the recorded one takes its slot. Like a record, it keeps the
+     * metrics that its server has had.
+     */
+    private void followSuccessor(
+        String id, List<RunClaim> living, Predicate<RunClaim> wouldBeRecorded) {
+      Seat seat = dropped.contains(id) ? null : present.joined().get(id);
+      if (seat != null && living.stream().anyMatch(one -> isOf(seat, one))) {
+        return;
+      } else if (seat != null && (!living.isEmpty() || added.left().containsKey(id))) {
+        drop(id);
+      }
+      Member record = recorded.member(recorded.positionOf(id));
+      RunClaim claim = living.size() == 1 ? living.get(0) : null;
+      if (claim != null
+          && latest.positionOf(id) >= 0
+          && !claim.member().fingerprint().equals(record.fingerprint())
+          && wouldBeRecorded.test(claim)) {
+        MemberMetrics had = (seat == null ? record : seat.member()).metrics();
+        Member heir =
+            claim.member().withMetrics(claim.member().metrics().keeping(had, settled.metrics()));
+        RunClaim kept =
+            new RunClaim(heir, claim.number(), claim.replaces(), claim.heardUs(), false);
+        added.joined().put(id, new Seat(kept, recorded.positionOf(id), record.fingerprint()));
+      }
+    }
+
     private boolean isOf(Seat seat, RunClaim claim) {
-      return seat.member().equals(claim.member());
+      return seat.fingerprint().equals(claim.member().fingerprint());
     }
 
     private boolean mayJoin(RunClaim claim, Predicate<RunClaim> wouldBeRecorded) {

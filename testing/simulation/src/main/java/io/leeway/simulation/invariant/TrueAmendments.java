@@ -1,5 +1,6 @@
 package io.leeway.simulation.invariant;
 
+import java.util.List;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -11,8 +12,8 @@ import java.util.Set;
 
 /**
  * A roster that the catalog has not recorded differs from a recorded one only by what agents have
- * done. It gains only a server that has started and that it lacks, and loses only one that has said
- * goodbye. The other invariants then hold answers to it.
+ * done. It gains only a server that has started and that it lacks, changes a record only for another
+ * run of its server, and loses only one that has said goodbye. The other invariants then hold answers to it.
  */
 final class TrueAmendments {
   private final Truth truth;
@@ -34,7 +35,11 @@ final class TrueAmendments {
         int position = before.positionOf(member.id());
         require(ids.add(member.id()), "has two of", member);
         if (position >= 0) {
-          require(before.member(position).equals(member), "changes the record of", member);
+          Member record = before.member(position);
+          require(
+              record.equals(member) || succeeds(member, record, instantUs),
+              "changes the record of",
+              member);
         } else {
           require(hasStarted(member, instantUs), "has no run for", member);
         }
@@ -49,6 +54,17 @@ final class TrueAmendments {
   private boolean hasStarted(Member member, long instantUs) {
     return truth.fleet().runsOf(member.id()).stream()
         .anyMatch(run -> run.startedUs() < instantUs && run.labels().equals(member.labels()));
+  }
+
+  /** A successor is a run that has started, and is not the one that the record is of. */
+  private boolean succeeds(Member member, Member record, long instantUs) {
+    List<Biography> runs = truth.fleet().runsOf(member.id());
+    return runs.stream()
+        .filter(run -> run.startedUs() < instantUs && run.labels().equals(member.labels()))
+        .anyMatch(
+            run ->
+                runs.stream()
+                    .anyMatch(other -> other != run && other.labels().equals(record.labels())));
   }
 
   private boolean hasLeft(Member member) {

@@ -26,7 +26,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers come and go while the catalog cannot record them, and count as if it had. */
 class ChurnWithoutTheCatalogTest {
@@ -126,12 +125,93 @@ class ChurnWithoutTheCatalogTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3681: an amendment cannot replace a record")
   void aRelabelledServerCountsDuringTheOutage() {
     relabelDuringAnOutage();
     scene.run(10 * BEAT_US);
 
     assertBoundedOver(9);
+  }
+
+  @Test
+  void itLeavesTheQueriesOfItsOldLabelsAndIsReadyOnlyOnceItIsRecorded() {
+    scene.put("old", "sum(load{run!='r2'}) within 1%");
+    Runnable restore = relabelDuringAnOutage();
+    scene.run(6 * BEAT_US);
+    assertThat(scene.source("a3").source().isReady()).isFalse();
+
+    List<Told> told = new ArrayList<>(scene.run(12 * BEAT_US));
+    restore.run();
+    told.addAll(scene.run(12 * BEAT_US));
+    assertThat(answersTo("old", told)).isNotEmpty().allMatch(one -> isBoundedOver(one, 8));
+    assertThat(answersTo("all", told)).isNotEmpty().allMatch(one -> isBoundedOver(one, 9));
+    assertThat(scene.source("a3").source().isReady()).isTrue();
+    assertThat(scene.catalog().rosters().amendments().isEmpty()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void itCountsAfterAnotherRestartWithAnyLabels(int run) {
+    Runnable restore = relabelDuringAnOutage();
+    scene.run(6 * BEAT_US);
+    scene.source("a3").kill();
+    scene.startRun("a3", "a", run);
+    scene.run(8 * BEAT_US);
+    assertBoundedOver(9);
+
+    restore.run();
+    scene.run(6 * BEAT_US);
+    assertThat(scene.source("a3").source().isReady()).isTrue();
+    assertBoundedOver(9);
+  }
+
+  @Test
+  void itCountsThroughAChangeOfRelayAndIsRecordedAfterwards() {
+    Runnable restore = relabelDuringAnOutage();
+    scene.run(6 * BEAT_US);
+    scene.world.relaysOf("a").stream().filter(host -> host.relay().state().active()).forEach(Host::kill);
+    scene.run(8 * BEAT_US);
+    assertBoundedOver(9);
+
+    restore.run();
+    scene.run(6 * BEAT_US);
+    assertThat(scene.source("a3").source().isReady()).isTrue();
+    assertBoundedOver(9);
+  }
+
+  @Test
+  void itsGoodbyeTakesItsServerOut() {
+    relabelDuringAnOutage();
+    scene.run(6 * BEAT_US);
+    scene.source("a3").source().leave();
+    scene.run(4 * BEAT_US);
+
+    assertThat(answersTo("all", scene.run(12 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(one -> isBoundedOver(one, 8));
+  }
+
+  @Test
+  void aPredecessorThatWasOnlyPausedIsItsTwin() {
+    SourceHost first = scene.startRun("a3", "a", 1);
+    scene.put("old", "sum(load{run!='r2'}) within 1%");
+    scene.run(5 * BEAT_US);
+    beginOutage();
+    Runnable resume = first.pause();
+    scene.startRun("a3", "a", 2);
+    scene.run(8 * BEAT_US);
+    resume.run();
+    scene.run(2 * BEAT_US);
+
+    List<Told> told = scene.run(12 * BEAT_US);
+    for (String query : List.of("old", "all")) {
+      assertThat(answersTo(query, told))
+          .isNotEmpty()
+          .allMatch(one -> one.missingSources().contains("a3"));
+    }
+  }
+
+  private static boolean isBoundedOver(Answer answer, int members) {
+    return answer.status() == Status.BOUNDED && answer.members() == members;
   }
 
   @Test
