@@ -96,6 +96,11 @@ public final class RecordedRuns {
         .orElse(Long.MIN_VALUE);
   }
 
+  /** Returns when a source last said goodbye or was retired by a time, or the least long. */
+  public long leftAtUs(String source, long byUs) {
+    return endedAtUs(RunId.anyOf(source), byUs);
+  }
+
   /**
    * Returns the state that a zone's claim gives its run if there is room. The zone's owner asks
    * before it proposes the claim, and the catalog again when it applies it.

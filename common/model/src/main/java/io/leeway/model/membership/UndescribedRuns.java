@@ -1,5 +1,6 @@
 package io.leeway.model.membership;
 
+import java.util.function.Predicate;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -83,6 +84,11 @@ public record UndescribedRuns(
     return naming(List.copyOf(both.values()))
         .withUnnamed(others.unnamed, others.labelsOfUnnamed)
         .namingAtMost(MAX_NAMED);
+  }
+
+  /** Returns the same list without some of the runs that it names. */
+  public UndescribedRuns besides(Predicate<UndescribedRun> gone) {
+    return naming(named.stream().filter(gone.negate()).toList());
   }
 
   /** Returns the same list, beside which the zone's last one stays in force. */

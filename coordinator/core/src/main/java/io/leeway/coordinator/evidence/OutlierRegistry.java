@@ -111,10 +111,11 @@ public final class OutlierRegistry {
     for (int metric = 0; metric < metrics.size(); metric++) {
       Outliers earlier =
           requireNonNullElse(remembered(inSession, metrics.get(metric)), Outliers.none(metric));
-      Outliers found = find(checks[metric], inSession, metrics.get(metric), earlier);
+      RangeCheck check = checks[metric];
+      BitSet compared = comparedNow(check, evidence);
+      Outliers found = find(check, inSession, metrics.get(metric), earlier.besides(compared));
       if (recorded != null) {
-        RangeCheck check = checks[metric];
-        BitSet measured = isLate(evidence) ? new BitSet() : check.measured();
+        BitSet measured = isLate(evidence) ? new BitSet() : compared;
         Outliers ofGauges = found.besides(withoutGauge(found, inSession, metrics.get(metric)));
         recorded.update(inSession, ofGauges, measured, found.and(check.inSeries()));
         noteChecks(recorded, evidence, check);
@@ -128,6 +129,17 @@ public final class OutlierRegistry {
       }
     }
     return described;
+  }
+
+  /**
+   * Returns the sources whose present values the relay has compared with the range. The reports of
+   * twins do not count, but each is compared, and any that was outside stays among the outliers.
+   */
+  private static BitSet comparedNow(RangeCheck check, ZoneEvidence evidence) {
+    BitSet compared = (BitSet) check.remembered().clone();
+    compared.and(evidence.twins());
+    compared.or(check.measured());
+    return compared;
   }
 
   private static void noteChecks(
@@ -353,7 +365,7 @@ public final class OutlierRegistry {
    * Returns who is outside its assumed range. A source whose gauge was not measured stays as it was
    * known earlier, and one that has no such gauge is judged by its series.
    */
-  private static Outliers find(RangeCheck check, Zone zone, Metric metric, Outliers earlier) {
+  private static Outliers find(RangeCheck check, Zone zone, Metric metric, Outliers unmeasured) {
     BitSet withGauge = new BitSet();
     check.outliers().all().stream()
         .filter(
@@ -364,7 +376,7 @@ public final class OutlierRegistry {
     return check
         .outliers()
         .besides(withGauge)
-        .and(earlier.besides(check.measured()))
+        .and(unmeasured)
         .and(check.inMoves());
   }
 

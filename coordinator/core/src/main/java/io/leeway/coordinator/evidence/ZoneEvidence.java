@@ -146,6 +146,11 @@ public final class ZoneEvidence {
     return claimed != null && claimed.equals(subject) ? number : -1;
   }
 
+  /** Returns the positions of the ids that two agents share. The caller must not change the set. */
+  BitSet twins() {
+    return latest.presence().twins();
+  }
+
   /**
    * Returns the sources that are known to have said nothing in time. It is meaningful at a beat,
    * when all are expected. Twins are missing but not silent, and must not be retired as dead.

@@ -22,15 +22,31 @@ public record InstantRuns(
   public static InstantRuns at(long instantUs, Roster roster, ZoneLists lists, Catalog catalog) {
     long beatUs = catalog.settings().timetable().beatAtOrBefore(instantUs);
     Predicate<String> isResting = id -> catalog.fleet().maintenance().holds(id, instantUs);
-    SortedMap<Integer, UndescribedRuns> ofBeat = lists.at(beatUs);
+    SortedMap<Integer, UndescribedRuns> ofBeat = listsAt(beatUs, lists, catalog);
     UndescribedMembers atBeat = UndescribedMembers.of(ofBeat, roster, isResting);
     if (instantUs == beatUs) {
       return new InstantRuns(atBeat, UndescribedMembers.NONE, true);
     }
-    SortedMap<Integer, UndescribedRuns> both = lists.at(instantUs);
+    SortedMap<Integer, UndescribedRuns> both = listsAt(instantUs, lists, catalog);
     ofBeat.forEach((zone, list) -> both.merge(zone, list, UndescribedRuns::and));
     UndescribedMembers members = UndescribedMembers.of(both, roster, isResting);
     return new InstantRuns(members, members.since(atBeat), false);
+  }
+
+  /** A silent zone's last list stays in force, but not for a server that has left since. */
+  private static SortedMap<Integer, UndescribedRuns> listsAt(
+      long instantUs, ZoneLists lists, Catalog catalog) {
+    long lifetimeUs = catalog.settings().timetable().answerLifetimeUs();
+    SortedMap<Integer, UndescribedRuns> inForce = lists.at(instantUs);
+    inForce.replaceAll(
+        (zone, list) ->
+            lists.givenUs(zone) >= instantUs
+                ? list
+                : list.besides(
+                    run ->
+                        catalog.fleet().runs().leftAtUs(run.member().id(), instantUs)
+                            > lists.givenUs(zone) + lifetimeUs));
+    return inForce;
   }
 
   /**

@@ -32,6 +32,12 @@ public final class ZoneLists {
   /** By the zone's number, the latest instant of which it has given a list. */
   private final Map<Integer, Long> latestUs = new HashMap<>();
 
+  /** The same, but by when the zone itself gave it, which is earlier for one that is handed on. */
+  private final Map<Integer, Long> givenUs = new HashMap<>();
+
+  /** The same for its whole lists. */
+  private final Map<Integer, Long> wholeUs = new HashMap<>();
+
   /** The zones that were forgotten, and have given no list since. */
   private final BitSet forgotten = new BitSet();
 
@@ -43,13 +49,28 @@ public final class ZoneLists {
 
   /** Takes a zone's list for an instant. */
   public void learn(int zone, long instantUs, UndescribedRuns list, Timetable timetable) {
+    learn(zone, instantUs, instantUs, list, timetable);
+  }
+
+  /**
+   * Takes runs that a zone listed as of some instant, which stay in force beside its other lists
+   * from another. They are old news if the zone has since given a whole list.
+   */
+  public void add(int zone, long instantUs, long asOfUs, UndescribedRuns runs, Timetable timetable) {
+    if (asOfUs > wholeUs.getOrDefault(zone, Long.MIN_VALUE) || asOfUs == instantUs) {
+      learn(zone, instantUs, asOfUs, runs.asAddition(), timetable);
+    }
+  }
+
+  private void learn(
+      int zone, long instantUs, long asOfUs, UndescribedRuns list, Timetable timetable) {
     forgotten.clear(zone);
     long emptyAtUs = latestUs.getOrDefault(zone, Long.MIN_VALUE);
-    latestUs.put(
-        zone,
-        instantUs < emptyAtUs - timetable.answerLifetimeUs()
-            ? instantUs
-            : Math.max(instantUs, emptyAtUs));
+    latestUs.put(zone, Math.max(instantUs, emptyAtUs));
+    givenUs.merge(zone, asOfUs, Math::max);
+    if (list.extent() == UndescribedRuns.Extent.WHOLE) {
+      wholeUs.merge(zone, instantUs, Math::max);
+    }
     NavigableMap<Long, Listed> lists = byZone.get(zone);
     if (lists == null && list.isEmpty() && !list.hasWrongTokens()) {
       return;
@@ -60,7 +81,6 @@ public final class ZoneLists {
     Listed listed = new Listed(list, withEarlier(list, lists.headMap(instantUs, false)));
     changes += listed.inForce().equals(inForceAt(instantUs, lists)) ? 0 : 1;
     lists.put(instantUs, listed);
-    changes += lists.lastKey() > instantUs + timetable.answerLifetimeUs() ? 1 : 0;
     forgetUnneeded(lists, instantUs, timetable);
     if (lists.values().stream().allMatch(Listed.NONE::equals)) {
       byZone.remove(zone);
@@ -85,17 +105,31 @@ public final class ZoneLists {
     return all;
   }
 
-  /**
-   * No answer needs a list that was replaced long before an instant, or that a wrong clock put long
-   * after it.
-   */
+  /** No answer needs a list that was replaced long before an instant. */
   private static void forgetUnneeded(
       NavigableMap<Long, Listed> lists, long instantUs, Timetable timetable) {
     Long oldestUs = lists.floorKey(instantUs - 2 * timetable.answerLifetimeUs());
     if (oldestUs != null) {
       lists.headMap(oldestUs).clear();
     }
-    lists.tailMap(instantUs + 2 * timetable.answerLifetimeUs()).clear();
+  }
+
+  /** Forgets the lists after a time that has not come, which only a wrong clock can have given. */
+  public void forgetAfter(long limitUs) {
+    if (latestUs.values().stream().anyMatch(atUs -> atUs > limitUs)) {
+      latestUs.replaceAll((zone, atUs) -> atUs > limitUs ? Long.MIN_VALUE : atUs);
+      givenUs.values().removeIf(atUs -> atUs > limitUs);
+      wholeUs.values().removeIf(atUs -> atUs > limitUs);
+      byZone.values().forEach(lists -> lists.tailMap(limitUs, false).clear());
+      byZone.values().removeIf(Map::isEmpty);
+      views.clear();
+      changes++;
+    }
+  }
+
+  /** Returns the latest instant as of which a zone's lists are, or the greatest time. */
+  public long givenUs(int zone) {
+    return givenUs.getOrDefault(zone, Long.MAX_VALUE);
   }
 
   /** Forgets the lists of a zone that will give no more. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.round;
 
+import io.leeway.coordinator.membership.ZoneLists;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
@@ -255,19 +256,24 @@ final class Round {
 
   void onListOfRuns(ListOfRuns list) {
     if (!merger.covers(list.zone()) && !context.zoneLists().isForgotten(list.zone())) {
-      learnList(list.zone(), list.runs(), /* isRosterCertain= */ false);
+      context.zoneLists().add(list.zone(), instantUs, list.asOfUs(), list.runs(), timetable());
     }
   }
 
   /** Returns the lists that are in force, for peers that may not have heard them. */
   Stream<ListOfRuns> listsInForce() {
-    return context.zoneLists().toHandOn(instantUs).entrySet().stream()
-        .map(list -> new ListOfRuns(instantUs, list.getKey(), list.getValue()));
+    ZoneLists lists = context.zoneLists();
+    return lists.toHandOn(instantUs).entrySet().stream()
+        .map(
+            list -> {
+              long asOfUs = Math.min(instantUs, lists.givenUs(list.getKey()));
+              return new ListOfRuns(instantUs, asOfUs, list.getKey(), list.getValue());
+            });
   }
 
   private void shareList(int zone, UndescribedRuns runs) {
     if (!runs.isEmpty()) {
-      ListOfRuns list = new ListOfRuns(instantUs, zone, runs.beside(namedInSharedLists));
+      ListOfRuns list = new ListOfRuns(instantUs, instantUs, zone, runs.beside(namedInSharedLists));
       namedInSharedLists += list.runs().named().size();
       context.sendToPeers(list);
       onListOfRuns(list);

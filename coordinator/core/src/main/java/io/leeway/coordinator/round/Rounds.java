@@ -51,6 +51,7 @@ public final class Rounds {
 
   private final RoundContext context;
   private final TermRegistry registry;
+  private long listsCheckedAtUs;
   private final LatestAnswers latestAnswers;
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
   private Summariser summariser;
@@ -327,6 +328,10 @@ public final class Rounds {
     long earliestUs = now.time().earliestUs();
     long beatUs = timetable().beatAtOrBefore(earliestUs);
     noteLeaseChange(now);
+    if (beatUs != listsCheckedAtUs) {
+      listsCheckedAtUs = beatUs;
+      context.zoneLists().forgetAfter(now.time().latestUs() + 2 * timetable().answerLifetimeUs());
+    }
     // The one before too, if it was slept through or held back: its answers may still be current.
     open(beatUs - timetable().beatUs(), now);
     Round beat = open(beatUs, now);

@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ZoneListsTest {
+  private static final long BEAT_US = Timetable.DEFAULT.beatUs();
+
   @Test
   void anInstantThatWasAskedAboutGetsTheListsThatComeAfterwards() {
     UndescribedRuns one =
@@ -32,6 +34,45 @@ class ZoneListsTest {
 
     lists.forget(2);
     assertThat(lists.at(20)).isEmpty();
+  }
+
+  /** Bug 3821. */
+  @Test
+  void aListThatComesVeryLateLeavesTheLaterOnesInForce() {
+    ZoneLists lists = new ZoneLists();
+    lists.learn(1, 10 * BEAT_US, listOf("new"), Timetable.DEFAULT);
+    lists.add(1, 2 * BEAT_US, 2 * BEAT_US, listOf("old"), Timetable.DEFAULT);
+
+    assertThat(lists.at(10 * BEAT_US)).containsEntry(1, listOf("new"));
+    assertThat(lists.at(11 * BEAT_US)).containsEntry(1, listOf("new"));
+  }
+
+  /** Bug 3702. */
+  @Test
+  void aListThatIsHandedOnIsOldNewsBesideALaterWholeOne() {
+    ZoneLists lists = new ZoneLists();
+    lists.learn(1, 10 * BEAT_US, UndescribedRuns.NONE, Timetable.DEFAULT);
+    lists.add(1, 12 * BEAT_US, 2 * BEAT_US, listOf("old"), Timetable.DEFAULT);
+    assertThat(lists.at(12 * BEAT_US)).isEmpty();
+
+    lists.add(1, 12 * BEAT_US, 11 * BEAT_US, listOf("new"), Timetable.DEFAULT);
+    assertThat(lists.at(12 * BEAT_US)).containsOnlyKeys(1);
+    assertThat(lists.givenUs(1)).isEqualTo(11 * BEAT_US);
+  }
+
+  @Test
+  void aListOfATimeThatHasNotComeIsForgotten() {
+    ZoneLists lists = new ZoneLists();
+    lists.learn(1, 100 * BEAT_US, listOf("ahead"), Timetable.DEFAULT);
+    lists.learn(1, 10 * BEAT_US, UndescribedRuns.NONE, Timetable.DEFAULT);
+    lists.forgetAfter(14 * BEAT_US);
+
+    assertThat(lists.at(100 * BEAT_US)).isEmpty();
+  }
+
+  private static UndescribedRuns listOf(String id) {
+    return UndescribedRuns.of(
+        List.of(new UndescribedRun(new Member(id, new TreeMap<>()), RunState.JOINING)));
   }
 
   @Test

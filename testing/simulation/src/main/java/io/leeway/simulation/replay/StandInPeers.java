@@ -209,7 +209,7 @@ final class StandInPeers {
               .filter(zone -> !zone.undescribed().isEmpty())
               .forEach(
                   zone ->
-                      peers.send(real, new ListOfRuns(beatUs, zone.zone(), zone.undescribed())));
+                      peers.send(real, new ListOfRuns(beatUs, beatUs, zone.zone(), zone.undescribed())));
         }
         return;
       } else if (isFirst) {

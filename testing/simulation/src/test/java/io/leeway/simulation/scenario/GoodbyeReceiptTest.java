@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.simulation.world.RelayHost;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,6 +76,28 @@ class GoodbyeReceiptTest {
     assertThat(confirmedAnswers())
         .isNotEmpty()
         .allSatisfy(one -> assertThat(one.missingSources()).doesNotContain("a1"));
+  }
+
+  /** Bug 3702. An overloaded owner drops a zone's digests, and still takes its claims. */
+  @Test
+  void aSilentZonesLastListDoesNotKeepAServerThatHasSinceJoinedAndLeft() {
+    scene.runPastBeat(BEAT_US - 100_000);
+    SourceHost brief = scene.startRun("a3", "a", 1);
+    scene.run(400_000);
+    for (RelayHost relay : scene.world.relaysOf("a")) {
+      scene
+          .world
+          .network()
+          .corrupt(relay, sent -> sent instanceof Digest ? List.of() : List.of(sent));
+    }
+    scene.run(6 * BEAT_US);
+    brief.source().leave();
+    scene.run(8 * BEAT_US);
+
+    assertThat(brief.source().isRetired()).isTrue();
+    assertThat(confirmedAnswers())
+        .isNotEmpty()
+        .allSatisfy(one -> assertThat(one.missingSources()).doesNotContain("a3"));
   }
 
   private Runnable leaveAndLoseTheCatalog() {
