@@ -1,5 +1,6 @@
 package io.leeway.simulation.replay;
 
+import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.World;
@@ -9,9 +10,10 @@ import java.util.function.Supplier;
 
 /**
  * Starves a cluster as a crowded host does. Again and again, each coordinator stalls or has far
- * too little time for its work, and the catalog takes no writes or takes them late.
+ * too little time for its work, and the catalog takes no writes or takes them late. In half of
+ * the runs the relays' frames are read late too.
  */
-final class Starvation {
+final class CrowdedHost {
   private static final long SECOND_US = 1_000_000;
   private static final long LONGEST_STALL_US = 20 * SECOND_US;
 
@@ -21,7 +23,7 @@ final class Starvation {
   /** How long a process is left alone at most, which is drawn once for a run. */
   private final long longestRestUs;
 
-  Starvation(World world, long seed) {
+  CrowdedHost(World world, long seed) {
     this.world = world;
     this.random = new Random(new Random(seed).nextLong());
     this.longestRestUs = SECOND_US << (1 + random.nextInt(5));
@@ -31,12 +33,25 @@ final class Starvation {
     for (Host host : world.coordinators()) {
       repeat(() -> random.nextBoolean() ? host.pause() : slow(host), longestRestUs);
     }
+    if (random.nextBoolean()) {
+      for (Host host : world.relays()) {
+        repeat(() -> delay(host), 4 * longestRestUs);
+      }
+    }
     repeat(this::hinderTheCatalog, 2 * longestRestUs);
   }
 
   private Runnable slow(Host host) {
     host.processor().setStepUs(100L << random.nextInt(10));
     return () -> host.processor().setStepUs(0);
+  }
+
+  private Runnable delay(Host relay) {
+    return world
+        .network()
+        .impair(
+            (from, to) -> from == relay && to instanceof CoordinatorHost,
+            Conditions.delayed(100_000L << random.nextInt(7), 0));
   }
 
   private Runnable hinderTheCatalog() {
