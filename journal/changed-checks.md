@@ -524,3 +524,9 @@ These await a second reader.
 | `StatsdSeriesTest.onlyItsReturnOrASuccessorEndsTheDoubtAboutADeadSender` | It required that a new series `q:new` end the doubt about `q:a`, which is bug 3661. That case now requires the doubt to stay, and a new case requires a new `pod` of `q:a` to end it. |
 | `StatsdSeriesTest.aCounterThatHasStoppedStaysInDoubtUnlessANewerOneHasTakenItsWork` | The newer counter differs in `pod`, where it differed in `v`. |
 | the planted bug `ANY_NEW_SENDER_IN_THE_FLEET_IS_A_SUCCESSOR` | The same fault, written for the new code. |
+
+## From the mend of bug 3681
+
+| check | change |
+| --- | --- |
+| `TrueAmendments` | **Looser.** It let no amended roster change a record, which was the bug. It now allows the labels of another run of the same server that has started. The other invariants still hold answers to the runs that are really alive. |

@@ -69,8 +69,7 @@ That was after we left out commands that no coordinator proposes, such as one th
 
 The random logs leave these out, and only reasoning covers them.
 
-- **A window is counted from its command's time.** The old catalog counted from the roster's latest start if that was later, as after a late settlement or a shorter lease. Such a window ends early by the difference, which only makes its servers count.
-- **An owner's command is void only once a later owner has written.** To know each change of owner would need the whole balancer, and one error in it would void good enrolments. Here a void command may count as if it had come just before the change. [Bug 1689](bugs/bug-1689-conversion-is-not-exact.md) has since made this exact in most catalogs.
+- **An owner's command is void only once a later owner has written.** To know each change of owner would need the whole balancer, and one error in it would void good enrolments. Here a void command may count as if it had come just before the change. [Bug 1689](bugs/bug-1689-conversion-is-not-exact.md) has since made this exact in every log of version 6, and the dates of windows too.
 - **The limits of 4 million sources and 50,000 zones, and the room for episodes, are not replayed.**
 
 ## The next conversion

@@ -38,7 +38,7 @@ Replays of living fleets, with the outage patched into the replay and one seed e
 | 600 with series | 7 minutes | 1% are replaced, of which a third crash | 98.7% |
 | the same | 7 minutes | 1% more are relabelled | 75%, or 99.96% with no outage |
 
-A crashed server cannot be retired without the catalog, so it is rightly missing. A relabelled one is missing only because an amendment cannot yet replace a record.
+A crashed server cannot be retired without the catalog, so it is rightly missing. A relabelled one was missing until [an amendment could replace a record](bugs/bug-3681-relabelled-without-the-catalog.md).
 
 Replays of `planet` with 6,000 sources and two seeds, from 0c237e072 to the build before amendments:
 

@@ -7,6 +7,7 @@ import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.util.List;
+import java.util.Random;
 
 /**
  * Prints logs of random commands with the snapshots that commit 5f83fb2f makes of them, for
@@ -18,9 +19,15 @@ final class RandomLogs {
 
   private final Catalog catalog = new Catalog(new RosterScanner(() -> {}));
   private final RandomCommands commands;
+  private final Random random;
   private long nowUs = 1_800_000_000_000_000L;
 
-  private RandomLogs(long seed) {
+  /** Whether rosters are settled late, clocks are wrong and the lease changes. */
+  private final boolean isUnsteady;
+
+  private RandomLogs(long seed, boolean isUnsteady) {
+    this.isUnsteady = isUnsteady;
+    random = new Random(seed);
     commands = new RandomCommands(seed, () -> nowUs);
   }
 
@@ -28,7 +35,7 @@ final class RandomLogs {
     int logs = Integer.parseInt(arguments[0]);
     WireWriter out = new WireWriter().unsigned(logs);
     for (int seed = 1; seed <= logs; seed++) {
-      new RandomLogs(seed).write(seed % 3 == 0 ? 5 : 6, out);
+      new RandomLogs(seed, arguments.length > 1).write(seed % 3 == 0 ? 5 : 6, out);
     }
     System.out.write(out.toBytes());
     System.out.flush();
@@ -56,15 +63,30 @@ final class RandomLogs {
         switch (step % 6) {
           case 0 -> commands.ofEpisodes(catalog);
           case 2, 4 -> commands.ofAnyone();
+          case 3 -> isUnsteady ? ofRostersStart() : commands.ofUsers();
           default -> commands.ofUsers();
         };
     if (command.minVersion() > catalog.version()
-        || movesRostersStart(command)
+        || (!isUnsteady && movesRostersStart(command))
         || isNeverProposed(command)) {
       return next(step + 1);
     }
     WriteKey key = step % 2 == 0 ? WriteKey.unchecked("") : commands.key(catalog.writeSequence());
     return new Request(key, command);
+  }
+
+  private Command ofRostersStart() {
+    long startUs = catalog.rosters().latestStartUs();
+    return switch (random.nextInt(5)) {
+      case 0 -> new TimeChange.RescheduleRoster(startUs, List.of("w" + random.nextInt(5)));
+      case 1 -> new FleetChange.ExpireMaintenance(nowUs);
+      case 2 ->
+          new FleetChange.StartMaintenance(
+              "w" + random.nextInt(5), List.of("s" + random.nextInt(5)), null, 3_000_000, "");
+      default ->
+          new TimeChange.SettleRoster(
+              catalog.revision() - random.nextInt(4), nowUs + random.nextInt(8_000_000));
+    };
   }
 
   /**
@@ -81,7 +103,6 @@ final class RandomLogs {
             && expire.byUs() > nowUs);
   }
 
-  /** The converter counts a window from its command's time, wherever the roster's start was. */
   private static boolean movesRostersStart(Command command) {
     return command instanceof TimeChange.SettleRoster
         || command instanceof TimeChange.RescheduleRoster

@@ -1,5 +1,7 @@
 package io.leeway.catalog.old;
 
+import java.util.List;
+import io.leeway.catalog.old.OldSchedule.Version;
 import static io.leeway.catalog.old.Fields.BYTES;
 import static io.leeway.catalog.old.Fields.NUMBER;
 
@@ -24,6 +26,7 @@ public final class OldCatalog {
   private final OldMetrics metrics = new OldMetrics();
   private final OldFleet fleet = new OldFleet(metrics);
   private final OldWindows windows = new OldWindows(fleet);
+  private final OldSchedule schedule = new OldSchedule();
   private final OldEpisodes episodes = new OldEpisodes();
   private final OldQueries queries = new OldQueries(fleet, metrics, episodes);
   private final OldCluster cluster = new OldCluster();
@@ -33,6 +36,9 @@ public final class OldCatalog {
   private int version = FIRST_VERSION;
   private long leaseChangedAt;
   private long formerLeaseUs;
+
+  /** The beat from which the present command's change of the roster is to count. */
+  private long changeFromUs;
 
   /** Reads a snapshot of an earlier version. */
   public static OldCatalog fromSnapshot(byte[] snapshot) {
@@ -123,16 +129,15 @@ public final class OldCatalog {
 
   /** From version 6 on, the first roster is followed by settled ones and then by proposed ones. */
   private void readRosters(WireReader in, int written) {
-    in.signed();
-    fleet.readRoster(in, written);
+    schedule.restore(new Version(0, in.signed(), fleet.readRoster(in, written)), true);
     if (written >= 6) {
       for (int left = in.length(); left > 0; left--) {
-        in.signed();
-        fleet.readRoster(in, written);
+        schedule.restore(new Version(0, in.signed(), fleet.readRoster(in, written)), true);
       }
       for (int left = in.length(); left > 0; left--) {
-        Fields.skip(in, NUMBER, NUMBER, NUMBER);
-        fleet.readRoster(in, written);
+        Fields.skip(in, NUMBER);
+        schedule.restore(
+            new Version(in.unsigned(), in.signed(), fleet.readRoster(in, written)), false);
       }
       Fields.skipList(in, NUMBER, NUMBER);
     }
@@ -149,13 +154,43 @@ public final class OldCatalog {
       writes.ageKeys(stampUs);
       if (!writes.isRepeated(key)
           && (command.isHarmless() || !writes.isStale(key, command.subjects()))) {
-        Occasion now = new Occasion(version, ++revision, stampUs, settings.leaseUs - GRACE_US);
+        long beatUs = settings.leaseUs - GRACE_US;
+        Occasion now = new Occasion(version, ++revision, stampUs, beatUs, schedule.latestStartUs());
+        List<Object> before = stateOfRoster();
+        changeFromUs = now.ownStartUs();
         writes.record(key, command.subjects(), command.attempt().test(now), now);
+        if (!stateOfRoster().equals(before)) {
+          schedule.advance(new Version(revision, changeFromUs, windows.firstEndUs()), version);
+        }
         cluster.follow(fleet, version, stampUs);
         version = Math.max(version, cluster.versionOfAll());
       }
     }
     return this;
+  }
+
+  /** Returns something that differs whenever the old catalog made a new version of its roster. */
+  private List<Object> stateOfRoster() {
+    return List.of(fleet.changes(), windows.changes(), metrics.declared());
+  }
+
+  OldSchedule schedule() {
+    return schedule;
+  }
+
+  /** Sources counted again from the end of their window, even if that had passed. */
+  void expireMaintenance(long byUs, Occasion now) {
+    long endUs = windows.lastEndBy(byUs).orElse(changeFromUs);
+    changeFromUs = now.version() >= 6 ? endUs : Math.min(endUs, changeFromUs);
+    windows.expire(byUs, now);
+  }
+
+  /** Undoes the start that a clock which was ahead gave the roster, if it still has that. */
+  void reschedule(long wrongStartUs, List<String> named, Occasion now) {
+    if (now.rosterStartUs() == wrongStartUs && wrongStartUs > now.ownStartUs()) {
+      schedule.reschedule(now);
+      windows.reschedule(wrongStartUs, named, now);
+    }
   }
 
   void configure(Settings next) {

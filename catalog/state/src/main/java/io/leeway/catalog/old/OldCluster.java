@@ -129,14 +129,14 @@ public final class OldCluster {
       return;
     }
     List<Integer> sizes = fleet.sizes();
-    if ((version < 6 && !sizes.isEmpty()) || fleet.hasSeveralUnenrolledZones()) {
+    if (version < 6 && !sizes.isEmpty()) {
       loseTrackOfOwners();
     } else {
       owners.follow(sizes, stampUs);
     }
   }
 
-  void loseTrackOfOwners() {
+  private void loseTrackOfOwners() {
     List<Long> known = tenures().orElse(List.of());
     for (int zone = 0; zone < known.size(); zone++) {
       tenureByZone.put(zone, known.get(zone));

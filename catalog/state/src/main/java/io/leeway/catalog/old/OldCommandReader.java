@@ -70,15 +70,10 @@ record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrite
       case 22 -> place(new Command.Avoid(in.index(), in.text()));
       case 16 -> place(new Command.DeclareHeap(in.text(), in.unsigned()));
 
-      // These date a roster and a read.
-      case 85 -> ignore(() -> Fields.skip(in, NUMBER, NUMBER));
+      case 85 -> settleRoster(in.unsigned(), in.signed());
+      // This dates a read.
       case 92 -> ignore(() -> Fields.skip(in, BYTES, NUMBER));
-
-      // This gives stand-ins to the servers that a full zone has turned away.
-      case 101 -> {
-        Fields.skip(in, BYTES, list -> readSources());
-        yield certain(NO_SUBJECT, now -> catalog.cluster().loseTrackOfOwners());
-      }
+      case 101 -> turnAway(in.text(), readSources());
       default -> throw new MalformedMessageException("an unknown command of version " + version);
     };
   }
@@ -237,7 +232,7 @@ record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrite
   }
 
   private OldCommand expireMaintenance(long byUs) {
-    return certain(NO_SUBJECT, now -> catalog.windows().expire(byUs));
+    return certain(NO_SUBJECT, now -> catalog.expireMaintenance(byUs, now));
   }
 
   private OldCommand restoreMaintenance(OldWindows.Window part) {
@@ -245,7 +240,15 @@ record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrite
   }
 
   private OldCommand rescheduleRoster(long wrongStartUs, List<String> windows) {
-    return certain(NO_SUBJECT, now -> catalog.windows().reschedule(wrongStartUs, windows, now));
+    return certain(NO_SUBJECT, now -> catalog.reschedule(wrongStartUs, windows, now));
+  }
+
+  private OldCommand settleRoster(long revision, long seenUs) {
+    return certain(NO_SUBJECT, now -> catalog.schedule().settle(revision, seenUs, now));
+  }
+
+  private OldCommand turnAway(String zone, List<OldSource> sources) {
+    return certain(NO_SUBJECT, now -> sources.forEach(one -> catalog.fleet().turnAway(one, zone)));
   }
 
   private OldCommand rescheduleQueries(long revision) {

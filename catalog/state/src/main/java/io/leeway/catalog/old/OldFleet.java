@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 public final class OldFleet {
   static final String NOT_ENROLLED = "(not enrolled)";
   private static final int UNENROLLED_PER_ZONE = 1_000;
+  private static final int MAX_IN_ANNEX = 1_000;
   private static final long MAX_MATCHING_COST = 2_400_000;
   private static final int MAX_IN_ZONE = 20_000;
   private static final int RETIRED_PERCENT_OF_ZONE = 5;
@@ -35,6 +36,9 @@ public final class OldFleet {
   // The log may hold an enrolment or a retirement twice, which these dates reveal.
   private final Map<String, Long> retiredUs = new HashMap<>();
   private final Map<OldSource, Long> enrolledUs = new HashMap<>();
+
+  /** By zone, the first end of maintenance in the roster that was last read. */
+  private final Map<String, Long> firstEndsUs = new HashMap<>();
 
   private long changes;
 
@@ -64,8 +68,11 @@ public final class OldFleet {
     return zoneByUnconfirmedRetirement;
   }
 
-  /** Reads a whole roster, or the zones in which one differs from the one before. */
-  void readRoster(WireReader in, int version) {
+  /**
+   * Reads a whole roster, or the zones in which one differs from the one before. Returns when the
+   * first of its sources was to leave maintenance.
+   */
+  long readRoster(WireReader in, int version) {
     in.unsigned();
     metrics.readDeclarations(in);
     for (int left = in.length(); left > 0; left--) {
@@ -75,10 +82,11 @@ public final class OldFleet {
       List.copyOf(open(zone).keySet()).forEach(this::remove);
       in.list(each -> OldSource.read(each, version)).forEach(source -> put(zone, source));
       if (version >= 5) {
-        // The windows tell who is in maintenance.
-        Fields.readMap(in, WireReader::signed);
+        Collection<Long> endsUs = Fields.readMap(in, WireReader::signed).values();
+        firstEndsUs.put(zone, endsUs.stream().reduce(Long.MAX_VALUE, Math::min));
       }
     }
+    return firstEndsUs.values().stream().reduce(Long.MAX_VALUE, Math::min);
   }
 
   void readRecords(WireReader in, int version) {
@@ -106,7 +114,7 @@ public final class OldFleet {
 
   /** Returns a number that rises whenever the roster changes. */
   long changes() {
-    return changes;
+    return changes + zones.size();
   }
 
   int size() {
@@ -116,11 +124,6 @@ public final class OldFleet {
   /** Returns the zones' sizes, by their numbers. */
   List<Integer> sizes() {
     return zones.values().stream().map(Map::size).toList();
-  }
-
-  /** The old catalog spread many unenrolled sources over several zones, which is not replayed. */
-  boolean hasSeveralUnenrolledZones() {
-    return sizeOf(NOT_ENROLLED) > UNENROLLED_PER_ZONE || zones.containsKey(NOT_ENROLLED + " 2");
   }
 
   int sizeOf(String zone) {
@@ -172,10 +175,18 @@ public final class OldFleet {
   List<String> enrol(String zone, List<OldSource> applicants, long dateUs, Occasion now) {
     List<String> joined = new ArrayList<>();
     open(zone);
+    boolean hadRoomInAnnex = sizeOf(annexOf(zone)) < MAX_IN_ANNEX;
     for (OldSource applicant : applicants) {
       String id = applicant.id();
       boolean fits = isEnrolled(id) ? zoneOf(id).equals(zone) : sizeOf(zone) < MAX_IN_ZONE;
-      if (isRepeated(applicant, dateUs, now) || !fits) {
+      if (isRepeated(applicant, dateUs, now)) {
+        continue;
+      } else if (!fits) {
+        // Even a failed attempt to move a source made a new version of its zone.
+        changes += has(id) && !isEnrolled(id) ? 1 : 0;
+        if (!isEnrolled(id) && now.version() >= 6 && (hadRoomInAnnex || has(applicant.inAnnexOf(zone).id()))) {
+          turnAway(applicant, zone);
+        }
         continue;
       }
       if (!isEnrolled(id)) {
@@ -186,6 +197,24 @@ public final class OldFleet {
       zoneByUnconfirmedRetirement.remove(id);
     }
     return joined;
+  }
+
+  /** Gives a server for which its zone has no room a stand-in, in a zone of its own. */
+  void turnAway(OldSource applicant, String zone) {
+    String annex = annexOf(zone);
+    OldSource standIn = applicant.inAnnexOf(zone);
+    if (has(standIn.id()) ? standIn.equals(entryOf(standIn.id())) : sizeOf(annex) >= MAX_IN_ANNEX) {
+      return;
+    }
+    put(annex, standIn);
+    String server = OldSource.serverOf(standIn.id());
+    if (!server.equals(standIn.id()) && zoneOf(server).equals(zone)) {
+      withdraw(server);
+    }
+  }
+
+  private static String annexOf(String zone) {
+    return NOT_ENROLLED + " from " + zone;
   }
 
   private boolean isRepeated(OldSource applicant, long dateUs, Occasion now) {
@@ -212,7 +241,10 @@ public final class OldFleet {
     }
     if (applicant.id().equals(server)) {
       String prefix = OldSource.standInPrefix(server, zone) + "~";
-      List.copyOf(open(zone).subMap(prefix, prefix + Character.MAX_VALUE).keySet())
+      Stream.of(zone, annexOf(zone))
+          .filter(zones::containsKey)
+          .flatMap(home -> open(home).subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream())
+          .toList()
           .forEach(this::remove);
     } else if (zoneOf(server).equals(zone)) {
       withdraw(server);
@@ -249,7 +281,7 @@ public final class OldFleet {
   void retireSilent(List<String> sources, long dateUs, Occasion now) {
     Map<String, List<String>> byZone =
         stillEnrolled(sources, dateUs, now)
-            .filter(id -> !inventory.containsKey(id))
+            .filter(id -> isEnrolled(id) && !inventory.containsKey(id))
             .collect(Collectors.groupingBy(this::zoneOf));
     Collection<String> earlier = zoneByUnconfirmedRetirement.values();
     List<String> permitted = new ArrayList<>();
@@ -281,7 +313,7 @@ public final class OldFleet {
   private Stream<String> stillEnrolled(List<String> sources, long sinceUs, Occasion now) {
     return sources.stream()
         .distinct()
-        .filter(this::isEnrolled)
+        .filter(id -> isEnrolled(id) || (has(id) && !inventory.containsKey(id)))
         .filter(
             id -> {
               long lastUs = retiredUs.getOrDefault(id, Long.MAX_VALUE);
@@ -291,12 +323,14 @@ public final class OldFleet {
 
   void expect(OldSource expected, Occasion now) {
     String id = expected.id();
+    OldSource entry = expected;
     if (isRetired(id) && now.version() >= 6) {
       SortedMap<String, String> own = new TreeMap<>(entryOf(id).labels());
       own.keySet().removeAll(requireNonNull(inventory.get(id)).labels().keySet());
-      put(NOT_ENROLLED, entryOf(id).withLabels(expected.labels(), own));
-    } else if (!isEnrolled(id)) {
-      put(NOT_ENROLLED, expected);
+      entry = entryOf(id).withLabels(expected.labels(), own);
+    }
+    if (!isEnrolled(id) && !(has(id) && entry.equals(entryOf(id)))) {
+      putUnenrolled(entry);
     }
     inventory.put(id, expected);
     zoneByUnconfirmedRetirement.remove(id);
@@ -310,7 +344,7 @@ public final class OldFleet {
 
   void restoreRetired(OldSource saved) {
     if (inventory.containsKey(saved.id()) && !isEnrolled(saved.id())) {
-      put(NOT_ENROLLED, saved);
+      putUnenrolled(saved);
     }
   }
 
@@ -325,7 +359,7 @@ public final class OldFleet {
     if (expected == null) {
       remove(id);
     } else {
-      put(NOT_ENROLLED, entryOf(id).withLabels(expected.labels(), entryOf(id).labels()));
+      putUnenrolled(entryOf(id).withLabels(expected.labels(), entryOf(id).labels()));
     }
   }
 
@@ -335,6 +369,16 @@ public final class OldFleet {
 
   private SortedMap<String, OldSource> open(String zone) {
     return zones.computeIfAbsent(zone, first -> new TreeMap<>());
+  }
+
+  /** Such sources were spread over small zones, each in the first that had room. */
+  private void putUnenrolled(OldSource source) {
+    String zone = has(source.id()) && !isEnrolled(source.id()) ? zoneOf(source.id()) : null;
+    for (int number = 1; zone == null; number++) {
+      String name = NOT_ENROLLED + (number == 1 ? "" : " " + number);
+      zone = sizeOf(name) < UNENROLLED_PER_ZONE ? name : null;
+    }
+    put(zone, source);
   }
 
   private void put(String zone, OldSource source) {

@@ -75,6 +75,14 @@ public record OldSource(
     return standInPrefix(server, zone) + RELABELLED;
   }
 
+  /** Returns what stood in for it while its zone was full, which is itself if it is a stand-in. */
+  OldSource inAnnexOf(String zone) {
+    return isOfRefusedServer(id) || !serverOf(id).equals(id)
+        ? this
+        : new OldSource(
+            standInPrefix(id, zone) + "~full", labels, limits, hasAnyMetric, gauges, formerGauges, 0);
+  }
+
   /** Returns how the id of each stand-in of a server begins, up to its first tilde. */
   static String standInPrefix(String server, String zone) {
     return server + "@" + zone.replace("%", "%25").replace("@", "%40").replace("~", "%7E");

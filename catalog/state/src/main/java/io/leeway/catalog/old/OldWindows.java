@@ -1,5 +1,7 @@
 package io.leeway.catalog.old;
 
+import java.util.OptionalLong;
+import java.util.Objects;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.protocol.wire.WireReader;
@@ -61,6 +63,9 @@ public final class OldWindows {
   private final Map<String, Window> expired = new TreeMap<>();
   private final Map<String, Long> startsUs = new HashMap<>();
 
+  private Map<String, Long> untilUsBySource = Map.of();
+  private long changes;
+
   OldWindows(OldFleet fleet) {
     this.fleet = fleet;
   }
@@ -71,6 +76,7 @@ public final class OldWindows {
 
   void read(WireReader in, int version) {
     in.list(Window::read).forEach(window -> byName.put(window.name, window));
+    untilUsBySource = untilUsBySource();
     if (version >= 6) {
       chargedZones.putAll(in.labels());
       in.list(Window::read).forEach(window -> expired.put(window.name, window));
@@ -150,6 +156,7 @@ public final class OldWindows {
                 window.isDeploy()
                     ? window.withSources(window.sources.stream().filter(other -> !other.equals(id)))
                     : window);
+        untilUsBySource = untilUsBySource();
       }
     }
   }
@@ -162,16 +169,35 @@ public final class OldWindows {
       expired.remove(name);
     }
     byName.remove(name);
-    dropCharges();
+    onChanged();
     return true;
   }
 
-  void expire(long byUs) {
+  /** Returns the last end of the windows that are over by a time, if there are any. */
+  OptionalLong lastEndBy(long byUs) {
+    return byName.values().stream().mapToLong(Window::untilUs).filter(it -> it <= byUs).max();
+  }
+
+  /** Returns when the first of the roster's sources leaves maintenance, or the greatest time. */
+  long firstEndUs() {
+    return untilUsBySource.entrySet().stream()
+        .filter(source -> fleet.has(source.getKey()))
+        .mapToLong(Map.Entry::getValue)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns a number that rises whenever the maintenance of one of the roster's sources changes. */
+  long changes() {
+    return changes;
+  }
+
+  void expire(long byUs, Occasion now) {
     byName.values().stream()
-        .filter(window -> window.untilUs <= byUs)
+        .filter(window -> window.untilUs <= byUs && now.version() >= 6)
         .forEach(window -> expired.put(window.name, window));
     byName.values().removeIf(window -> window.untilUs <= byUs);
-    dropCharges();
+    onChanged();
   }
 
   void restore(Window part, Occasion now) {
@@ -184,10 +210,11 @@ public final class OldWindows {
   /**
    * Undoes the work of a clock that was ahead, and had counted the named windows from its start.
    */
-  void reschedule(long wrongStartUs, List<String> named, Occasion now) {
+  void reschedule(long wrongStartUs, List<String> named, Occasion wrong) {
+    Occasion now = wrong.withoutRostersStart();
     for (Window window : List.copyOf(byName.values())) {
       long startUs =
-          startsUs.getOrDefault(window.name, named.contains(window.name) ? wrongStartUs : 0);
+          named.contains(window.name) ? wrongStartUs : startsUs.getOrDefault(window.name, 0L);
       if (startUs > now.startUs()) {
         long untilUs = now.beatAfter(window.untilUs - (startUs - now.startUs()) - 1);
         put(new Window(window.name, window.sources, untilUs, window.owner), now);
@@ -210,12 +237,26 @@ public final class OldWindows {
     }
     byName.put(window.name, window);
     expired.remove(window.name);
-    startsUs.put(window.name, now.startUs());
-    dropCharges();
+    if (now.version() >= 6) {
+      startsUs.put(window.name, now.startUs());
+    }
+    onChanged();
   }
 
-  private void dropCharges() {
-    chargedZones.keySet().retainAll(sourcesOf(window -> true).collect(Collectors.toSet()));
+  private void onChanged() {
+    Map<String, Long> before = untilUsBySource;
+    untilUsBySource = untilUsBySource();
+    chargedZones.keySet().retainAll(untilUsBySource.keySet());
+    if (Stream.concat(before.keySet().stream(), untilUsBySource.keySet().stream())
+        .anyMatch(id -> fleet.has(id) && !Objects.equals(before.get(id), untilUsBySource.get(id)))) {
+      changes++;
+    }
+  }
+
+  private Map<String, Long> untilUsBySource() {
+    Map<String, Long> all = new HashMap<>();
+    byName.values().forEach(one -> one.sources.forEach(id -> all.merge(id, one.untilUs, Math::max)));
+    return all;
   }
 
   private Stream<String> chargedTo(String zone, Collection<String> sources) {

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Covers the rules of old releases that no stored log reaches. */
 class OldCatalogTest {
@@ -23,6 +22,8 @@ class OldCatalogTest {
   private static final int START_MAINTENANCE = 30;
   private static final int SETTLE_ROSTER = 85;
   private static final int ANNOUNCE = 7;
+  private static final int EXPECT = 36;
+  private static final int TURN_AWAY = 101;
   private static final int AS_OWNER = 102;
 
   private final OldCatalog catalog = new OldCatalog();
@@ -145,7 +146,6 @@ class OldCatalogTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1689: the replay counts a window from its command's time")
   void aWindowCountsFromTheStartOfARosterThatWasSettledLate() {
     announce(6);
     enrol("a", 1, 1, "m");
@@ -158,6 +158,35 @@ class OldCatalogTest {
     assertThat(catalog.windows().all())
         .singleElement()
         .matches(window -> window.untilUs() > 70_000_000);
+  }
+
+  @Test
+  void aFormerOwnersRetirementIsVoidBesideAFullZone() {
+    announce(6);
+    enrol("a", 20_001, 1, "m");
+    commit(ACTIVATE, out -> out.text("c"));
+    commit(TURN_AWAY, out -> writeSource("late", Map.of(), "m", out.text("a").unsigned(1)));
+
+    retireAsOwner("a0", 1);
+
+    assertThat(catalog.fleet().sizes()).containsExactly(20_000, 2);
+  }
+
+  @Test
+  void soIsOneBesideManyServersThatHaveNotEnrolled() {
+    announce(6);
+    enrol("a", 2, 1, "m");
+    commit(
+        EXPECT,
+        out -> {
+          out.unsigned(1_001);
+          IntStream.range(0, 1_001).forEach(n -> writeSource("e" + n, Map.of(), "m", out));
+        });
+    commit(ACTIVATE, out -> out.text("c"));
+
+    retireAsOwner("a0", 1);
+
+    assertThat(catalog.fleet().sizes()).containsExactly(2, 1_000, 1);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.leeway.catalog.state;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -34,10 +36,11 @@ class ConversionTest {
   /** Some entries, and the snapshot that their own release made after them. */
   private record Stretch(List<byte[]> entries, byte[] snapshot) {}
 
-  @Test
-  void aReplayGivesWhatTheOldReleaseMadeOfTheSameRandomLog() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"/random-logs-5f83fb2f.gz", "/unsteady-logs-5f83fb2f.gz"})
+  void aReplayGivesWhatTheOldReleaseMadeOfTheSameRandomLog(String file) throws IOException {
     byte[] all;
-    try (InputStream in = new GZIPInputStream(open("/random-logs-5f83fb2f.gz"))) {
+    try (InputStream in = new GZIPInputStream(open(file))) {
       all = in.readAllBytes();
     }
     List<List<Stretch>> logs =
@@ -82,7 +85,7 @@ class ConversionTest {
             old -> old.queries().all().stream().map(OldQuery::text).toList(),
             old -> old.fleet().enrolled().values().stream().map(Converter::membersOf).toList(),
             old -> old.fleet().retired(),
-            old -> old.windows().all().stream().map(OldWindows.Window::name).toList(),
+            old -> old.windows().all().stream().map(it -> it.name() + " " + it.untilUs()).toList(),
             OldCatalog::writeSequence,
             OldCatalog::revision,
             old ->
