@@ -786,6 +786,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3720](bug-3720-wait-under-an-open-page.md) | Under an open page, a wait passed over a failure that another coordinator had recorded. |
 | [3721](bug-3721-failure-that-no-row-records.md) | A failure that no row records is lost when its alert moves. *Open.* |
 | [3820](bug-3820-recorded-name-during-an-outage.md) | A reader left out a recorded name's series for a whole outage of the catalog. |
+| [3821](bug-3821-a-late-list-erased-later-ones.md) | A late list erased a zone's later ones, and a bounded answer left a server out. |
 | [3721](bug-3721-failure-that-no-row-records.md) | A failure that no row recorded was lost when its alert moved. |
 | [3940](bug-3940-puts-overload-the-cluster.md) | The puts that waited for an overload to end began the next. |
 | [3941](bug-3941-a-little-lateness-shed-half.md) | Answers that were a little late shed half of the work, for a long time. |

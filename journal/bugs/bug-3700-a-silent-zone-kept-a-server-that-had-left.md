@@ -1,4 +1,4 @@
-# Bugs 3700 and 3701: servers that had left were named as missing
+# Bugs 3700 to 3702: servers that had left were named as missing
 
 **How it showed.** One run of `bench --series --living --sources 60000 --queries 5000`, at about `a5a54b2a5`, was on a starved host. Its coordinators stalled for 5 to 20 s again and again.
 It had 32,820 offences of `reported`, first "a stranger, or one twice, among [n283, n302, s51263..]" in a `zone_silent` answer, and 7 of `members`, first 479 where there were 478.
@@ -21,5 +21,20 @@ If the catalog was then lost, the relay claimed no more, so the zone was not ame
 **What failed.** Two real benches before the fixes had no offence. They had 5,000 living servers of gauges and 520 queries, and the catalog, the relays and the coordinators were paused with SIGSTOP for 1 to 16 s at a time.
 Nor had `replay` of 3,000 such servers, with `--slowdown` of 10, 30, 200 and 500.
 
-**Bug 3702 stays open for that run.** Two more ways are known only from reading. A relay that connects between a goodbye's commit and its settling is sent all the records, without that one, and so could still give an early receipt. It goes on claiming, so the zone is amended.
-And a list that names a joining server stays in force for as long as its zone is silent, even if that server has since left.
+## Bug 3702
+
+Slowing every coordinator alike had shown nothing, since the faults need one process to be far behind the others. `CrowdedHost` stalls or slows each coordinator by itself for up to 20 s, again and again, hinders the catalog, and in half of the runs delays the relays' frames.
+With 1,500 or 2,000 living servers, about one seed in thirty then had an offence. One had the run's own words, "a stranger, or one twice". The others were [bug 3821](bug-3821-a-late-list-erased-later-ones.md), whose stale list also stays in force.
+The commit before the mends of 3700 and 3701 showed 3821 in the same seed, and no stranger in some 60 seeds. So which of these causes gave that run's 32,820 offences is still not known.
+
+All have one cause: a word about a run was taken for the present, though it had no date or its date was not read.
+
+| an old word | how it was found | now |
+| --- | --- | --- |
+| A stalled owner passed on a standby's word of a run, after the active relay had forgotten that the run had ended. | in the replay | The owner leaves out a run that the catalog has ended since. |
+| A peer handed on its last list of a zone, under the present beat. | by reading | It is sent with the instant for which the zone gave it, and is ignored beside a later whole list. |
+| A silent zone's last list named a server that had since joined and left. | by reading | Such a run is left out once the catalog has the goodbye or the retirement. |
+
+A relay that connects between a goodbye's commit and its settling may still give its receipt that much early. It goes on claiming, so the zone is amended if the catalog is then lost.
+
+**Tests.** Two in `GoodbyeReceiptTest`, one in `ZoneListsTest`, and `CrowdedHostTest`, which runs more seeds with `-Dcrowded.seeds`.

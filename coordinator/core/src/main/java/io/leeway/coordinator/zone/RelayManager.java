@@ -606,7 +606,7 @@ public final class RelayManager {
     } else if (frame instanceof RunClaims claims) {
       onClaims(ownedZone, connection, claims.claims(), now);
     } else if (frame instanceof OverheardRuns runs) {
-      ownedZone.onOverheard(connection, runs, nowUs);
+      ownedZone.onOverheard(connection, rosterUpdater.withoutEnded(runs, now), nowUs);
     } else if (frame instanceof SoughtSources found) {
       ownedZone.onFound(connection, found, nowUs);
     } else if (frame instanceof SeriesTold reply) {

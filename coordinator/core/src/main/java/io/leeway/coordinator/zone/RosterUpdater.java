@@ -12,6 +12,7 @@ import io.leeway.catalog.state.Command.Enrol;
 import io.leeway.catalog.state.Edit;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.RecordedRuns;
+import io.leeway.link.OverheardRuns;
 import io.leeway.link.RunRecords;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;
@@ -241,6 +242,21 @@ public final class RosterUpdater {
             .toList(),
         endings,
         List.of());
+  }
+
+  /**
+   * Leaves out the runs that have ended since a standby heard them. Its word may have waited here
+   * for longer than the active relay remembers an ending.
+   */
+  OverheardRuns withoutEnded(OverheardRuns told, TimeFix now) {
+    return new OverheardRuns(
+        told.runs().stream()
+            .filter(
+                run ->
+                    run.number() == RunId.UNKNOWN
+                        || run.leaving()
+                        || run.heardUs() >= runs().endedAtUs(new RunId(run.member().id(), run.number()), soundUntilUs(now)))
+            .toList());
   }
 
   /** Returns whether a source was lately retired. A goodbye or a successor ends only one run. */

@@ -1,5 +1,9 @@
 package io.leeway.simulation.scenario;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.ArrayList;
+import io.leeway.link.RelayHeartbeat;
+import io.leeway.link.OverheardRuns;
 import io.leeway.simulation.world.RelayHost;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -98,6 +102,42 @@ class GoodbyeReceiptTest {
     assertThat(confirmedAnswers())
         .isNotEmpty()
         .allSatisfy(one -> assertThat(one.missingSources()).doesNotContain("a3"));
+  }
+
+  /** Bug 3702. A stalled owner passes on a standby's word long after it was given. */
+  @Test
+  void aStandbysOldWordDoesNotBringBackAServerThatHasLeft() {
+    List<OverheardRuns> said = new ArrayList<>();
+    RelayHost standby =
+        scene.world.relaysOf("a").stream()
+            .filter(host -> !host.relay().state().active())
+            .findAny()
+            .orElseThrow();
+    AtomicBoolean isDue = new AtomicBoolean();
+    scene
+        .world
+        .network()
+        .corrupt(
+            standby,
+            sent -> {
+              if (sent instanceof OverheardRuns runs) {
+                said.add(runs);
+              }
+              return isDue.get() && sent instanceof RelayHeartbeat
+                  ? List.of(said.get(0), sent)
+                  : List.of(sent);
+            });
+    SourceHost brief = scene.startRun("a3", "a", 1);
+    scene.run(4 * BEAT_US);
+    brief.source().leave();
+    scene.run(4 * BEAT_US);
+    scene.scrap("a3");
+    scene.run(10 * BEAT_US);
+
+    isDue.set(true);
+    assertThat(answersTo("all", scene.run(12 * BEAT_US)))
+        .isNotEmpty()
+        .allSatisfy(one -> assertThat(one.missingSources()).isEmpty());
   }
 
   private Runnable leaveAndLoseTheCatalog() {
