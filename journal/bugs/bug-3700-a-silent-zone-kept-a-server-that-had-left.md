@@ -32,6 +32,7 @@ All have one cause: a word about a run was taken for the present, though it had 
 | an old word | how it was found | now |
 | --- | --- | --- |
 | A stalled owner passed on a standby's word of a run, after the active relay had forgotten that the run had ended. | in the replay | The owner leaves out a run that the catalog has ended since. |
+| A standby was never told that a retired server's record had gone, if that write was pending when it was applied. It listed the server when it took over. | in the replay, of a later build | The owner tells it again once the write may be acknowledged. |
 | A peer handed on its last list of a zone, under the present beat. | by reading | It is sent with the instant for which the zone gave it, and is ignored beside a later whole list. |
 | A silent zone's last list named a server that had since joined and left. | by reading | Such a run is left out once the catalog has the goodbye or the retirement. |
 

@@ -255,7 +255,9 @@ final class RunsOfId {
   boolean isSucceeded(Run run) {
     return runs.size() > 1
         && isRecorded(run)
-        && others(run).anyMatch(next -> next.replaces == run.number && run.heardAtUs <= next.replacedHeardAtUs);
+        && others(run)
+            .anyMatch(
+                next -> next.replaces == run.number && run.heardAtUs <= next.replacedHeardAtUs);
   }
 
   /** Returns whether there is nothing to list, claim or forget. */

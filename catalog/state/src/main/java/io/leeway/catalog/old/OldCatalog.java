@@ -1,12 +1,12 @@
 package io.leeway.catalog.old;
 
-import java.util.List;
-import io.leeway.catalog.old.OldSchedule.Version;
 import static io.leeway.catalog.old.Fields.BYTES;
 import static io.leeway.catalog.old.Fields.NUMBER;
 
+import io.leeway.catalog.old.OldSchedule.Version;
 import io.leeway.protocol.wire.WireReader;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** What a catalog of an earlier version holds, after its snapshot and the entries read so far. */
 public final class OldCatalog {

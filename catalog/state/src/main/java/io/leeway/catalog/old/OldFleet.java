@@ -184,7 +184,9 @@ public final class OldFleet {
       } else if (!fits) {
         // Even a failed attempt to move a source made a new version of its zone.
         changes += has(id) && !isEnrolled(id) ? 1 : 0;
-        if (!isEnrolled(id) && now.version() >= 6 && (hadRoomInAnnex || has(applicant.inAnnexOf(zone).id()))) {
+        if (!isEnrolled(id)
+            && now.version() >= 6
+            && (hadRoomInAnnex || has(applicant.inAnnexOf(zone).id()))) {
           turnAway(applicant, zone);
         }
         continue;
@@ -243,7 +245,8 @@ public final class OldFleet {
       String prefix = OldSource.standInPrefix(server, zone) + "~";
       Stream.of(zone, annexOf(zone))
           .filter(zones::containsKey)
-          .flatMap(home -> open(home).subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream())
+          .flatMap(
+              home -> open(home).subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream())
           .toList()
           .forEach(this::remove);
     } else if (zoneOf(server).equals(zone)) {

@@ -80,7 +80,13 @@ public record OldSource(
     return isOfRefusedServer(id) || !serverOf(id).equals(id)
         ? this
         : new OldSource(
-            standInPrefix(id, zone) + "~full", labels, limits, hasAnyMetric, gauges, formerGauges, 0);
+            standInPrefix(id, zone) + "~full",
+            labels,
+            limits,
+            hasAnyMetric,
+            gauges,
+            formerGauges,
+            0);
   }
 
   /** Returns how the id of each stand-in of a server begins, up to its first tilde. */

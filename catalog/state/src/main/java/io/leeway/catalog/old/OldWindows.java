@@ -1,7 +1,5 @@
 package io.leeway.catalog.old;
 
-import java.util.OptionalLong;
-import java.util.Objects;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.protocol.wire.WireReader;
@@ -9,6 +7,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -187,7 +187,9 @@ public final class OldWindows {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Returns a number that rises whenever the maintenance of one of the roster's sources changes. */
+  /**
+   * Returns a number that rises whenever the maintenance of one of the roster's sources changes.
+   */
   long changes() {
     return changes;
   }
@@ -248,14 +250,17 @@ public final class OldWindows {
     untilUsBySource = untilUsBySource();
     chargedZones.keySet().retainAll(untilUsBySource.keySet());
     if (Stream.concat(before.keySet().stream(), untilUsBySource.keySet().stream())
-        .anyMatch(id -> fleet.has(id) && !Objects.equals(before.get(id), untilUsBySource.get(id)))) {
+        .anyMatch(
+            id -> fleet.has(id) && !Objects.equals(before.get(id), untilUsBySource.get(id)))) {
       changes++;
     }
   }
 
   private Map<String, Long> untilUsBySource() {
     Map<String, Long> all = new HashMap<>();
-    byName.values().forEach(one -> one.sources.forEach(id -> all.merge(id, one.untilUs, Math::max)));
+    byName
+        .values()
+        .forEach(one -> one.sources.forEach(id -> all.merge(id, one.untilUs, Math::max)));
     return all;
   }
 

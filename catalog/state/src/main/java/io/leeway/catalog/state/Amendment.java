@@ -13,8 +13,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The servers that have joined, changed and left one zone while the catalog could not record them. It never
- * changes.
+ * The servers that have joined, changed and left one zone while the catalog could not record them.
+ * It never changes.
  *
  * @param joined by id, those that are new or have a new description
  * @param left by id, the number of the run that its record named when it said goodbye

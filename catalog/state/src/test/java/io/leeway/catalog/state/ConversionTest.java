@@ -1,14 +1,11 @@
 package io.leeway.catalog.state;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.catalog.old.OldCatalog;
 import io.leeway.catalog.old.OldQuery;
-import io.leeway.catalog.old.OldWindows;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
@@ -26,6 +23,8 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The files are what earlier commits wrote, and must never be made again. */
 class ConversionTest {

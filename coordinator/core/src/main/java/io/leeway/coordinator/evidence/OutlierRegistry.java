@@ -373,11 +373,7 @@ public final class OutlierRegistry {
                 !check.measured().get(source)
                     && zone.member(source).metrics().includes(metric.name()))
         .forEach(withGauge::set);
-    return check
-        .outliers()
-        .besides(withGauge)
-        .and(unmeasured)
-        .and(check.inMoves());
+    return check.outliers().besides(withGauge).and(unmeasured).and(check.inMoves());
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.roster.Member;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Digest;
@@ -15,6 +14,7 @@ import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tallies;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;

@@ -13,7 +13,8 @@ import io.leeway.protocol.wire.WireWriter;
  *
  * @param asOfUs the instant for which the zone gave it, which is earlier if it is handed on
  */
-public record ListOfRuns(long instantUs, long asOfUs, int zone, UndescribedRuns runs) implements Frame {
+public record ListOfRuns(long instantUs, long asOfUs, int zone, UndescribedRuns runs)
+    implements Frame {
   @Override
   public void write(WireWriter out) {
     runs.write(out.signed(instantUs).signed(instantUs - asOfUs).unsigned(zone));
@@ -21,7 +22,8 @@ public record ListOfRuns(long instantUs, long asOfUs, int zone, UndescribedRuns 
 
   static ListOfRuns read(WireReader in) {
     long instantUs = in.signed();
-    ListOfRuns list = new ListOfRuns(instantUs, instantUs - in.signed(), in.index(), UndescribedRuns.read(in));
+    ListOfRuns list =
+        new ListOfRuns(instantUs, instantUs - in.signed(), in.index(), UndescribedRuns.read(in));
     WireReader.require(list.zone < Roster.MAX_ZONES, "an unknown zone");
     return list;
   }

@@ -56,7 +56,8 @@ public final class ZoneLists {
    * Takes runs that a zone listed as of some instant, which stay in force beside its other lists
    * from another. They are old news if the zone has since given a whole list.
    */
-  public void add(int zone, long instantUs, long asOfUs, UndescribedRuns runs, Timetable timetable) {
+  public void add(
+      int zone, long instantUs, long asOfUs, UndescribedRuns runs, Timetable timetable) {
     if (asOfUs > wholeUs.getOrDefault(zone, Long.MIN_VALUE) || asOfUs == instantUs) {
       learn(zone, instantUs, asOfUs, runs.asAddition(), timetable);
     }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.round;
 
-import io.leeway.coordinator.membership.ZoneLists;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
@@ -22,6 +21,7 @@ import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.ListOfRuns;
 import io.leeway.coordinator.frame.UnservedZones;
 import io.leeway.coordinator.frame.WitnessedZones;
+import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;

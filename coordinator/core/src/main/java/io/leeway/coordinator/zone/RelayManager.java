@@ -60,6 +60,7 @@ import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -68,6 +69,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -125,7 +127,7 @@ public final class RelayManager {
   private final FleetJobs jobs = new FleetJobs();
 
   /** What the relays are to be told of the commands that have been applied since the last poll. */
-  private final List<Consumer<TimeFix>> untold = new ArrayList<>();
+  private final Queue<Consumer<TimeFix>> untold = new ArrayDeque<>();
 
   /** What they are to be told of each revision's claims, once its roster has been settled. */
   private final NavigableMap<Long, Consumer<TimeFix>> unsettledNews = new TreeMap<>();
@@ -326,11 +328,24 @@ public final class RelayManager {
       gone.removeIf(id -> !ownedZone.mayKnow(id, latest(ownedZone)));
       if (!gone.isEmpty()) {
         ownedZone.forget(gone);
-        untold.add(
-            now ->
-                ownedZone.sendToAll(
-                    rosterUpdater.describeRetirements(latest(ownedZone), gone, atUs, now)));
+        untold.add(now -> tellOfRetirements(ownedZone, gone, atUs, now));
       }
+    }
+  }
+
+  /**
+   * The end of a record is told only once it may be acknowledged. A standby makes no claim that
+   * would get it later, and would list the server as a new one when it took over.
+   */
+  private void tellOfRetirements(OwnedZone ownedZone, List<String> gone, long atUs, TimeFix now) {
+    RunRecords news = rosterUpdater.describeRetirements(latest(ownedZone), gone, atUs, now);
+    ownedZone.sendToAll(news);
+    List<String> held = gone.stream().filter(rosterUpdater::isHeld).toList();
+    if (!held.isEmpty() && ownedZones.containsValue(ownedZone)) {
+      acknowledgements.await(
+          held.stream().map(Edit::ofSource).toList(),
+          now.monotonicUs(),
+          isOver -> untold.add(later -> tellOfRetirements(ownedZone, held, atUs, later)));
     }
   }
 
@@ -425,8 +440,9 @@ public final class RelayManager {
         && replica.catalog().rosters().isSettledUpTo(unsettledNews.firstKey())) {
       unsettledNews.pollFirstEntry().getValue().accept(now);
     }
-    untold.forEach(news -> news.accept(now));
-    untold.clear();
+    for (int left = untold.size(); left > 0; left--) {
+      untold.remove().accept(now);
+    }
     long nowUs = now.monotonicUs();
     Timetable timetable = replica.catalog().settings().timetable();
     long beatUs = timetable.beatAtOrBefore(now.time().earliestUs());

@@ -1,10 +1,9 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.model.roster.Member;
-import io.leeway.catalog.state.Amendment.Seat;
-import io.leeway.catalog.state.Amendment;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.Amendment;
+import io.leeway.catalog.state.Amendment.Seat;
 import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
@@ -255,7 +254,10 @@ public final class RosterUpdater {
                 run ->
                     run.number() == RunId.UNKNOWN
                         || run.leaving()
-                        || run.heardUs() >= runs().endedAtUs(new RunId(run.member().id(), run.number()), soundUntilUs(now)))
+                        || run.heardUs()
+                            >= runs()
+                                .endedAtUs(
+                                    new RunId(run.member().id(), run.number()), soundUntilUs(now)))
             .toList());
   }
 
@@ -291,7 +293,7 @@ public final class RosterUpdater {
   }
 
   /** An agent is not told that it is ready or retired while its record is a pending write. */
-  private boolean isHeld(String source) {
+  boolean isHeld(String source) {
     return replica.catalog().pending().hasWitnesses() && isPending.test(Edit.ofSource(source));
   }
 

@@ -1,9 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import io.leeway.model.roster.MemberMetrics;
-import io.leeway.model.roster.Fingerprint;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Amendment;
@@ -11,7 +7,9 @@ import io.leeway.catalog.state.Amendment.Seat;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.frame.ZoneAmendment;
 import io.leeway.model.membership.RunClaim;
+import io.leeway.model.roster.Fingerprint;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
@@ -20,8 +18,10 @@ import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps one zone's {@link Amendment}, as its owner. While the catalog takes no writes, a new run
  * counts under its own description and one that has said goodbye does not, as their records would
- * have it. Neither agent is told so, since nothing here is durable. Each entry lasts until the roster says the same, or the
- * relay stops claiming it.
+ * have it. Neither agent is told so, since nothing here is durable. Each entry lasts until the
+ * roster says the same, or the relay stops claiming it.
  */
 final class ZoneAmender {
   /** An amendment counts for so many beats without being renewed. */
@@ -107,7 +107,8 @@ final class ZoneAmender {
     toldUntilUs = fromUs + BEATS_VALID * timetable.beatUs();
     return isWhole
         ? new ZoneAmendment(number, fromUs, toldUntilUs, true, List.of(), next)
-        : new ZoneAmendment(number, fromUs, toldUntilUs, false, List.copyOf(review.dropped), review.added);
+        : new ZoneAmendment(
+            number, fromUs, toldUntilUs, false, List.copyOf(review.dropped), review.added);
   }
 
   /** Returns what a peer on a new link is to be told. */
@@ -153,7 +154,8 @@ final class ZoneAmender {
         boolean isOnItsWay = !isNeededIn(latest, seat);
         if (!isNeededIn(recorded, seat)
             || catalog.fleet().runs().hasEnded(seat.claim())
-            || (!isOnItsWay && (isUnclaimed(id, isHeard) || (seat.isOfNewServer() && isResting(id))))) {
+            || (!isOnItsWay
+                && (isUnclaimed(id, isHeard) || (seat.isOfNewServer() && isResting(id))))) {
           drop(id);
         }
       }

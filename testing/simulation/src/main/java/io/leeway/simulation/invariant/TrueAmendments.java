@@ -1,6 +1,5 @@
 package io.leeway.simulation.invariant;
 
-import java.util.List;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -8,12 +7,14 @@ import io.leeway.simulation.truth.Biography;
 import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.Truth;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
  * A roster that the catalog has not recorded differs from a recorded one only by what agents have
- * done. It gains only a server that has started and that it lacks, changes a record only for another
- * run of its server, and loses only one that has said goodbye. The other invariants then hold answers to it.
+ * done. It gains only a server that has started and that it lacks, changes a record only for
+ * another run of its server, and loses only one that has said goodbye. The other invariants then
+ * hold answers to it.
  */
 final class TrueAmendments {
   private final Truth truth;

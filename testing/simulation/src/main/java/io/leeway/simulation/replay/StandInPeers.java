@@ -209,7 +209,8 @@ final class StandInPeers {
               .filter(zone -> !zone.undescribed().isEmpty())
               .forEach(
                   zone ->
-                      peers.send(real, new ListOfRuns(beatUs, beatUs, zone.zone(), zone.undescribed())));
+                      peers.send(
+                          real, new ListOfRuns(beatUs, beatUs, zone.zone(), zone.undescribed())));
         }
         return;
       } else if (isFirst) {

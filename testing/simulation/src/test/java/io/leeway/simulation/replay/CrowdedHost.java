@@ -1,7 +1,7 @@
 package io.leeway.simulation.replay;
 
-import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.World;
 import java.util.List;
@@ -9,9 +9,9 @@ import java.util.Random;
 import java.util.function.Supplier;
 
 /**
- * Starves a cluster as a crowded host does. Again and again, each coordinator stalls or has far
- * too little time for its work, and the catalog takes no writes or takes them late. In half of
- * the runs the relays' frames are read late too.
+ * Starves a cluster as a crowded host does. Again and again, each coordinator stalls or has far too
+ * little time for its work, and the catalog takes no writes or takes them late. In half of the runs
+ * the relays' frames are read late too.
  */
 final class CrowdedHost {
   private static final long SECOND_US = 1_000_000;
@@ -56,7 +56,10 @@ final class CrowdedHost {
 
   private Runnable hinderTheCatalog() {
     Conditions conditions =
-        List.of(Conditions.CUT, Conditions.delayed(300_000, 0), Conditions.delayed(2 * SECOND_US, 0))
+        List.of(
+                Conditions.CUT,
+                Conditions.delayed(300_000, 0),
+                Conditions.delayed(2 * SECOND_US, 0))
             .get(random.nextInt(3));
     return world.log().impair((host, way) -> true, conditions);
   }

@@ -168,7 +168,9 @@ class ChurnWithoutTheCatalogTest {
   void itCountsThroughAChangeOfRelayAndIsRecordedAfterwards() {
     Runnable restore = relabelDuringAnOutage();
     scene.run(6 * BEAT_US);
-    scene.world.relaysOf("a").stream().filter(host -> host.relay().state().active()).forEach(Host::kill);
+    scene.world.relaysOf("a").stream()
+        .filter(host -> host.relay().state().active())
+        .forEach(Host::kill);
     scene.run(8 * BEAT_US);
     assertBoundedOver(9);
 

@@ -1,23 +1,23 @@
 package io.leeway.simulation.scenario;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.ArrayList;
-import io.leeway.link.RelayHeartbeat;
-import io.leeway.link.OverheardRuns;
-import io.leeway.simulation.world.RelayHost;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.link.OverheardRuns;
 import io.leeway.link.Reassignment;
+import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SimulatedLog.Way;
 import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Once an agent has the receipt for its goodbye, its server soon leaves every confirmed answer. */

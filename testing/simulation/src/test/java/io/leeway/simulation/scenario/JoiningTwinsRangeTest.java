@@ -1,7 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,8 @@ import io.leeway.catalog.state.Command;
 import io.leeway.model.metric.Metric;
 import io.leeway.simulation.world.Conditions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Twins that are above a metric's range join just as that range is widened to hold them. */
 class JoiningTwinsRangeTest {
