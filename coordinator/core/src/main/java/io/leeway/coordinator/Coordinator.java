@@ -348,7 +348,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             config.id(),
             wallClock,
             replica,
-            new Admission(replica, budget, pacer),
+            new Admission(replica, budget, pacer, steps::problemWith),
             acknowledgements,
             shedding,
             peers,

@@ -82,6 +82,18 @@ public final class StepSources {
     return spans;
   }
 
+  /** Returns what a query's windows would read. */
+  public static List<Span> spansOf(Query reader) {
+    return Lookup.windowsWithin(reader.expression().lookups())
+        .map(window -> spanOf(window, reader.tolerance()))
+        .toList();
+  }
+
+  private static Span spanOf(Lookup.Window window, Tolerance tolerance) {
+    String source = StepSource.of(window, tolerance).id();
+    return new Span(source, window.stepUs(), window.lengthUs(), window.offsetUs(), tolerance);
+  }
+
   void add(StandingQuery reader) {
     List<Lookup> lookups = reader.query().expression().lookups();
     if (lookups.isEmpty() || reader.isOfSteps()) {
@@ -95,9 +107,7 @@ public final class StepSources {
           .putIfAbsent(reader.id(), new Reading(reader, source));
       spansByReader
           .computeIfAbsent(reader.id(), first -> new ArrayList<>())
-          .add(
-              new Span(
-                  source.id(), window.stepUs(), window.lengthUs(), window.offsetUs(), tolerance));
+          .add(spanOf(window, tolerance));
       touched.add(source.id());
       spans = null;
     }

@@ -1,5 +1,9 @@
 package io.leeway.coordinator.admission;
 
+import java.util.function.ToIntFunction;
+import java.util.HashMap;
+import java.util.Map;
+import io.leeway.model.query.StepSource;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.Command.Refuse;
@@ -38,7 +42,18 @@ public final class Admission {
   private static final Outcome UNCONFIRMED =
       Outcome.failed(Kind.UNCERTAIN, "the catalog did not answer in time; retry");
 
+  /** The room for the steps of windows. */
+  public interface StepRoom {
+    /**
+     * Returns why a query's windows do not fit, or null if they do.
+     *
+     * @param groups predicts the groups of a hidden query that has had no step yet, by its id
+     */
+    @Nullable String problemWith(Query query, ToIntFunction<String> groups);
+  }
+
   private final CatalogReplica replica;
+  private final StepRoom stepRoom;
   private final QueryBudget budget;
   private final PutPacer pacer;
 
@@ -47,7 +62,8 @@ public final class Admission {
 
   private int waitingCharacters;
 
-  public Admission(CatalogReplica replica, QueryBudget budget, PutPacer pacer) {
+  public Admission(CatalogReplica replica, QueryBudget budget, PutPacer pacer, StepRoom stepRoom) {
+    this.stepRoom = stepRoom;
     this.pacer = pacer;
     this.replica = replica;
     this.budget = budget;
@@ -236,10 +252,11 @@ public final class Admission {
       return null;
     }
     String problem = problemWith(put.query(), put.owner());
+    problem = problem == null ? problemWithWindows(put) : problem;
     if (problem != null) {
       return problem;
     }
-    Cost cost = costOf(put.query()).with(put.metadata());
+    Cost cost = costWithHidden(put.query()).with(put.metadata());
     pending.add(put.owner(), cost);
     problem = lackOfRoom(put, cost, old);
     if (problem != null) {
@@ -280,6 +297,38 @@ public final class Admission {
     return problem != null
         ? problem
         : budget.expressions().problemWith(query, owner, replica.catalog().rosters().latest());
+  }
+
+  /** The hidden queries that a put would add must pass as if they were put themselves. */
+  private @Nullable String problemWithWindows(PutQuery put) {
+    Map<String, Cost> costs = new HashMap<>();
+    for (StepSource source : StepSource.allOf(put.query())) {
+      if (isNew(source)) {
+        String problem = problemWith(source.query(), put.owner());
+        if (problem != null) {
+          return problem;
+        }
+        costs.put(source.id(), costOf(source.query()));
+      }
+    }
+    return stepRoom.problemWith(
+        put.query(),
+        id -> {
+          Cost cost = costs.getOrDefault(id, budget.costOf(id));
+          return cost == null ? 1 : cost.groups();
+        });
+  }
+
+  private Cost costWithHidden(Query query) {
+    return StepSource.allOf(query).stream()
+        .filter(this::isNew)
+        .map(source -> costOf(source.query()))
+        .reduce(costOf(query), Cost::with);
+  }
+
+  private boolean isNew(StepSource source) {
+    StandingQuery hidden = replica.catalog().queries().get(source.id());
+    return hidden == null || !hidden.query().meansTheSameAs(source.query());
   }
 
   /** A value that no server's label can have is a mistake, and would only fill the log. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.admission;
 
+import io.leeway.model.roster.Grouping;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Metadata;
@@ -25,8 +26,9 @@ import java.util.stream.Stream;
  * @param inputBytes for its members; queries that have an input in common pay for it once
  * @param steps for each instant, of the work that is not metered while it runs
  * @param weight is in proportion to all of its work at a beat, roughly
+ * @param groups how many its answers have, of which those that series make are guessed
  */
-record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps, long weight) {
+record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps, long weight, int groups) {
   private static final long PER_CHARACTER = 32;
 
   /** It also keeps a catalog member, which holds about three copies, within its smaller heap. */
@@ -82,12 +84,15 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps, long weight)
 
   private static final long WEIGHT_OF_KEYS = 16;
 
+  private static final long USUAL_GROUPS_OF_SERIES = 10;
+
   /** One metric, or one server expression, of some sources. */
   record Input(String metric, Selection selection) {}
 
   static Cost of(Query query, Function<Selection, Size> sizes, Capacity capacity) {
     long own = ofText(query).ownBytes();
     long weight = WEIGHT_OF_A_GROUP;
+    long groups = 1;
     Map<Input, Long> inputs = new HashMap<>();
     for (Term written : query.expression().terms()) {
       Size size = sizeOf(written, query.expression(), sizes);
@@ -97,8 +102,10 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps, long weight)
       Selection selection = new Selection(term.selector(), query.expression().by());
       inputs.put(new Input(term.metric(), selection), ofInput(term, size, capacity));
       weight += weightOf(written, size, term.isShared());
+      groups = Math.max(groups, size.groups());
     }
-    return new Cost(own, Map.copyOf(inputs), stepsOf(query, sizes, capacity), weight);
+    groups *= query.expression().labelsOfSeries().isEmpty() ? 1 : USUAL_GROUPS_OF_SERIES;
+    return new Cost(own, Map.copyOf(inputs), stepsOf(query, sizes, capacity), weight, (int) Math.min(groups, Grouping.MAX_GROUPS));
   }
 
   /** The zones of a shared term are worked on once for a whole crowd of queries. */
@@ -117,13 +124,20 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps, long weight)
 
   /** Of a query whose members are not searched for. */
   static Cost ofText(Query query) {
-    return new Cost(PER_CHARACTER * query.toString().length(), Map.of(), 0, WEIGHT_OF_A_GROUP);
+    return new Cost(PER_CHARACTER * query.toString().length(), Map.of(), 0, WEIGHT_OF_A_GROUP, 1);
   }
 
   /** With a query's labels and annotations, which are only stored. */
   Cost with(Metadata metadata) {
     return new Cost(
-        ownBytes + PER_METADATA_BYTE * metadata.storedBytes(), inputBytes, steps, weight);
+        ownBytes + PER_METADATA_BYTE * metadata.storedBytes(), inputBytes, steps, weight, groups);
+  }
+
+  /** With the hidden query of one of its windows. */
+  Cost with(Cost hidden) {
+    Map<Input, Long> inputs = new HashMap<>(inputBytes);
+    inputs.putAll(hidden.inputBytes);
+    return new Cost(ownBytes + hidden.ownBytes, Map.copyOf(inputs), steps, weight, groups);
   }
 
   /** If it shared nothing. */

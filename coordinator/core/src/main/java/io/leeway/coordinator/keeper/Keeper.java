@@ -235,7 +235,9 @@ final class Keeper {
       } else {
         excess = over;
       }
-      measured.put(one.key, sequence.groups());
+      if (sequence.isMeasured()) {
+        measured.put(one.key, sequence.groups());
+      }
     }
     before.stream().filter(sequence -> !kept.contains(sequence)).forEach(Sequence::end);
     isReportDue |= folded.keySet().retainAll(windows) || !measured.equals(groups) || excess != null;

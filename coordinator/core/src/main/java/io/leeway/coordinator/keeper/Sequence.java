@@ -109,6 +109,11 @@ final class Sequence {
     }
   }
 
+  /** Returns whether it has had a step from after its query's windows had filled. */
+  boolean isMeasured() {
+    return measuredUs >= firstDue * key.stepUs();
+  }
+
   int groups() {
     return groups;
   }

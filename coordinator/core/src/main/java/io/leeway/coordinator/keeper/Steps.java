@@ -1,5 +1,8 @@
 package io.leeway.coordinator.keeper;
 
+import java.util.function.ToIntFunction;
+import java.util.HashSet;
+import io.leeway.model.query.Query;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -56,7 +59,7 @@ public final class Steps {
   /**
    * What the keeper has last said.
    *
-   * @param groups how many each key had at its latest step
+   * @param groups how many each key had at its latest step, once its query has warmed up
    * @param excess the limit for which some keys are not kept, or null if all are
    */
   public record Report(
@@ -167,6 +170,32 @@ public final class Steps {
       isWantedTold = false;
       tickAtUs = Long.MIN_VALUE;
     }
+  }
+
+  /** Returns why there is no room for a query's windows beside the others, or null if there is. */
+  public @Nullable String problemWith(Query query, ToIntFunction<String> predictedGroups) {
+    Set<StepSources.Span> all = new HashSet<>(StepSources.spansOf(query));
+    if (all.isEmpty()) {
+      return null;
+    }
+    List<StepSources.Span> present = replica.catalog().stepSources().spans();
+    all.addAll(present);
+    if (all.size() == present.size()) {
+      return null;
+    }
+    Map<StepKey, List<Window<?>>> byKey =
+        all.stream().<Window<?>>map(Lookups::windowOf).collect(Collectors.groupingBy(Window::key));
+    StepCost total = StepCost.NONE;
+    for (Map.Entry<StepKey, List<Window<?>>> one : byKey.entrySet()) {
+      int measured = report.groups.getOrDefault(one.getKey(), 0);
+      int groups = measured > 0 ? measured : predictedGroups.applyAsInt(one.getKey().name());
+      total = total.plus(StepCost.of(one.getValue(), groups));
+    }
+    String excess = total.excessOver(limit());
+    return excess == null
+        ? null
+        : "no room: with this query, the steps of windows would take %s; give it a longer step or a shorter window, group by fewer labels, or delete other windows"
+            .formatted(excess);
   }
 
   /** Takes every answer that this coordinator gives, including one that improves on another. */

@@ -42,8 +42,8 @@ import org.jspecify.annotations.Nullable;
  * different homes. Each has the others probe, but only one <i>tells</i> them the results that they
  * plan by.
  *
- * <p>An alert is also answered by a second coordinator, so that it misses no beat when its home
- * fails. That is the zone's owner, or its successor if the owner is the home. If the zone has no
+ * <p>An alert, or a window's hidden query, is also answered by a second coordinator, so that it
+ * misses no beat when its home fails. That is the zone's owner, or its successor if the owner is the home. If the zone has no
  * successor, every coordinator stands in for one.
  *
  * <p>Among many queries, only an alert follows each roster. The others take turns, at the same
@@ -62,6 +62,7 @@ final class Homes {
     final @Nullable LiveTerm least;
 
     final boolean isAlert;
+    final boolean hasSecond;
     final boolean followsRoster;
 
     /** A hash of the keys that it picks from shared terms. */
@@ -103,6 +104,7 @@ final class Homes {
       this.least = terms.stream().min(Comparator.comparingLong(LiveTerm::key)).orElse(null);
       this.lot = least == null ? 0 : least.key() >> 1;
       this.isAlert = query.standing().query().alert() != null;
+      this.hasSecond = isAlert || query.standing().isOfSteps();
       this.precedence =
           (query.standing().isQuestion() ? 2L : isAlert ? 0 : 1) << Integer.SIZE
               | Integer.toUnsignedLong(HashCommon.mix(idHash));
@@ -283,7 +285,7 @@ final class Homes {
         queries.add(anchor.query);
         numbers.set(number);
         atHome.set(number);
-      } else if (anchor.isAlert && (isOwnersOwn ? succeeded : owned).get(anchor.zone)) {
+      } else if (anchor.hasSecond && (isOwnersOwn ? succeeded : owned).get(anchor.zone)) {
         numbers.set(number);
       }
     }

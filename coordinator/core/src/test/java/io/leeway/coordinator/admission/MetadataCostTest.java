@@ -13,7 +13,7 @@ class MetadataCostTest {
   }
 
   private static long costOf(String runbook) {
-    return new Cost(0, Map.of(), 0, 0)
+    return new Cost(0, Map.of(), 0, 0, 1)
         .with(Metadata.of(Map.of(), Map.of("runbook", runbook)))
         .aloneBytes();
   }

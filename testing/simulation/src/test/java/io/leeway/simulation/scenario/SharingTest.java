@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.protocol.number.Range;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -56,6 +57,20 @@ class SharingTest {
         .containsExactlyInAnyOrder("all", "a", "b", "c", "d");
     assertThat(told).allMatch(one -> one.answer().status() == Status.BOUNDED);
     assertThat(answerers(told, "a")).containsExactly(scene.ownerOf("a"));
+  }
+
+  @Test
+  void twoCoordinatorsMakeAWindowsStepsAndAnyCanAnswerItAtOnce() {
+    scene.put("w", "count_over_time(sum(load{site=\"a\"})[18s:1800ms]) within 1");
+    scene.run(20 * BEAT_US);
+    String hidden = scene.catalog().stepSources().ids().get(0);
+    assertThat(answerers(scene.run(BEAT_US), hidden)).hasSize(2).contains(scene.ownerOf("a"));
+
+    CoordinatorHost idle = withoutAnswers();
+    idle.request(api -> api.keepAnswering(Set.of("w")));
+    scene.run(2 * BEAT_US);
+
+    assertThat(scene.read(idle, "w").range()).isEqualTo(Range.exactly(10));
   }
 
   @Test

@@ -78,6 +78,22 @@ class PlantedBugsTest {
             "steps.finish();",
             "for (int cell = last.values.start(0); cell < last.values.end(0); cell++) last.values.set(cell, 2 * last.values.lo(cell), 2 * last.values.hi(cell), last.values.surely(cell), last.values.possibly(cell));")),
 
+    /** A keeper vouches for all that it does not find on its disk. */
+    A_LOST_STEP_IS_TAKEN_FOR_A_GAP(
+        "TrueWindows",
+        new Patch("coordinator.keeper.Keeper", "block.isRead() ? wholeFromUs : startedUs", "0")),
+
+    A_KEEPER_ASKS_ITS_PEERS_FOR_NOTHING(
+        "TrueWindows",
+        new Patch("coordinator.keeper.Filler", "check.unasked.isEmpty() ||", "true ||")),
+
+    A_STEP_IS_MADE_FROM_THE_BEAT_BEFORE_ITS_OWN(
+        "TrueWindows",
+        new Patch(
+            "coordinator.keeper.Steps",
+            "new Made(key, number * key.stepUs(),",
+            "new Made(key, (number + 1) * key.stepUs(),")),
+
     /** An overload costs the alerts before the other queries. */
     ALERTS_ARE_SHED_FIRST(
         "ShedInOrder",
@@ -760,6 +776,9 @@ reports[source] = said = new SourceReport(
   private static final Map<Bug, Runnable> SCRIPTS =
       new EnumMap<>(
           Map.ofEntries(
+              entry(Bug.A_LOST_STEP_IS_TAKEN_FOR_A_GAP, new WindowFaults()),
+              entry(Bug.A_KEEPER_ASKS_ITS_PEERS_FOR_NOTHING, new WindowFaults()),
+              entry(Bug.A_STEP_IS_MADE_FROM_THE_BEAT_BEFORE_ITS_OWN, new WindowFaults()),
               entry(Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE, new LateReports()),
               entry(Bug.AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE, new UnlistedOffender()),
               entry(Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED, new SteppedClocks()),

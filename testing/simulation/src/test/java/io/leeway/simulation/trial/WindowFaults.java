@@ -7,12 +7,12 @@ import io.leeway.simulation.world.SimulatedDisk.State;
 import java.util.List;
 
 /**
- * Puts windows of 400 steps through each fault of coordinators and disks. First one disk fails at a
+ * Puts windows of 300 steps through each fault of coordinators and disks. First one disk fails at a
  * time, which may cost no step, and then all fail together, which may clear no alert.
  */
 public final class WindowFaults implements Runnable {
   private static final WindowFleet.Shape SHAPE =
-      new WindowFleet.Shape(2 * SECOND_US, List.of("ams", "lon"), 6, 3, 1_200, 120);
+      new WindowFleet.Shape(2 * SECOND_US, List.of("ams", "lon"), 6, 2, 600, 120);
   private static final long CALM_US = 45 * SECOND_US;
 
   @Override
@@ -53,7 +53,7 @@ public final class WindowFaults implements Runnable {
       }
       default -> {
         host.disk().set(kind == 5 ? State.FULL : State.FAILING);
-        fleet.run(400 * SECOND_US);
+        fleet.run(270 * SECOND_US);
         fleet.restart(List.of(host), forUs, () -> host.disk().set(State.SOUND));
       }
     }
