@@ -1,5 +1,6 @@
 package io.leeway.coordinator.keeper;
 
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.coordinator.step.Folded;
@@ -33,7 +34,19 @@ final class Sequence {
   /** A block is opened this many steps before a window's end comes to it. */
   private static final int READ_AHEAD = 16;
 
+  /** All but the ends of a window is folded only once in so many steps. */
+  private static final int STRIDE = 16;
+
   private static final int ID_BYTES = 12;
+
+  /** Most of a window, which serves until the window's start has come to it. */
+  private record Middle(Span span, Folded<?> folded) {
+    boolean suits(Span whole) {
+      return whole.from() <= span.from()
+          && span.from() - whole.from() <= 2 * STRIDE
+          && span.until() <= whole.until();
+    }
+  }
 
   final StepKey key;
   final String id;
@@ -41,6 +54,7 @@ final class Sequence {
 
   private final NavigableMap<Long, Block> blocks = new TreeMap<>();
   private final Map<Window<?>, Map<Span, Folded<?>>> folded = new HashMap<>();
+  private final Map<Window<?>, Middle> middles = new HashMap<>();
   private List<Window<?>> windows = List.of();
   private Set<Folder<?>> folders = Set.of();
   private long reachUs;
@@ -83,7 +97,8 @@ final class Sequence {
       reachUs = StepCost.reachOf(present);
       firstDue = key.firstFrom(firstDueUs);
       firstSought = Math.min(firstSought, startOf(firstDue) - Block.SIZE);
-      folded.keySet().retainAll(present);
+      folded.clear();
+      middles.clear();
       isReviewDue = true;
     }
   }
@@ -135,6 +150,7 @@ final class Sequence {
   void end() {
     blocks.clear();
     folded.clear();
+    middles.clear();
     isReviewDue = true;
   }
 
@@ -191,7 +207,7 @@ final class Sequence {
   /** Folds a block that has been checked, and closes it unless a window is about to end in it. */
   void onChecked(Block block) {
     block.refold(isNewest(block) ? Set.of() : folders);
-    forgetFolds(block.first - Block.SIZE, block.first + Block.SIZE);
+    forgetFolds(block.first == firstSought ? Long.MIN_VALUE : block.first, block.first + Block.SIZE);
     if (block.first == firstSought && block.hasHadAny()) {
       firstSought -= Block.SIZE;
       isReviewDue = true;
@@ -226,7 +242,7 @@ final class Sequence {
       for (long atUs = answeredFromUs; atUs <= answeredUntilUs; atUs = window.nextChangeUs(atUs)) {
         Span span = window.spanAt(atUs);
         Folded<?> known = before.get(span);
-        now.put(span, known == null ? fold(window.folder(), span) : known);
+        now.put(span, known == null ? foldAroundMiddle(window, span) : known);
       }
       if (!before.keySet().equals(now.keySet())) {
         folded.put(window, now);
@@ -268,37 +284,66 @@ final class Sequence {
   }
 
   private void forgetFolds(long from, long until) {
-    for (Map<Span, Folded<?>> spans : folded.values()) {
-      spans.keySet().removeIf(span -> span.from() < until && from < span.until());
-    }
+    Predicate<Span> overlaps = span -> span.from() < until && from < span.until();
+    folded.values().forEach(spans -> spans.keySet().removeIf(overlaps));
+    middles.values().removeIf(middle -> overlaps.test(middle.span));
   }
 
-  private <F> Folded<F> fold(Folder<F> folder, Span span) {
-    long from = Math.min(span.until(), Math.max(span.from(), firstSought));
-    int unsought = (int) (from - span.from());
-    // While the oldest block may turn out to have steps, so may those before it.
-    boolean isSought = unsought == 0 || blockOf(firstSought).checked() > 0;
-    List<F> runs = new ArrayList<>();
-    int steps = 0;
-    int gaps = 0;
-    int lost = 0;
-    int unloaded = isSought ? 0 : unsought;
-    int early = unsought - unloaded;
-    for (; from < span.until(); from = startOf(from) + Block.SIZE) {
-      Block block = blockOf(from);
-      Folded<F> run = block.fold(folder, block.placeOf(from), block.placeOf(span.until()));
-      runs.add(run.value());
-      steps += run.steps();
-      gaps += run.gaps();
-      lost += run.lost();
-      unloaded += run.unloaded();
-      early += run.early();
+  /** The middle leaves out the newest step, so that little is left to do when that comes. */
+  @SuppressWarnings("unchecked") // Each middle was made by its own window's folder.
+  private <F> Folded<F> foldAroundMiddle(Window<F> window, Span span) {
+    Folder<F> folder = window.folder();
+    Middle middle = middles.get(window);
+    if (middle == null || !middle.suits(span)) {
+      long from = startOf(span.from() + STRIDE, STRIDE);
+      if (from >= span.until() - 1) {
+        return fold(folder, span.from(), span.until());
+      }
+      middle = new Middle(new Span(from, span.until() - 1), fold(folder, from, span.until() - 1));
+      middles.put(window, middle);
     }
-    return new Folded<>(folder.combine(runs), steps, gaps, lost, unloaded, early);
+    return combine(
+        folder,
+        List.of(
+            fold(folder, span.from(), middle.span.from()),
+            (Folded<F>) middle.folded,
+            fold(folder, middle.span.until(), span.until())));
   }
 
-  private static long startOf(long number) {
-    return number - Math.floorMod(number, Block.SIZE);
+  private <F> Folded<F> fold(Folder<F> folder, long from, long until) {
+    long next = Math.min(until, Math.max(from, firstSought));
+    List<Folded<F>> runs = new ArrayList<>();
+    if (next > from) {
+      // While the oldest block may turn out to have steps, so may those before it.
+      int early = blockOf(firstSought).checked() > 0 ? (int) (next - from) : 0;
+      runs.add(new Folded<>(folder.fold(List.of()), 0, 0, 0, (int) (next - from) - early, early));
+    }
+    for (; next < until; next = startOf(next) + Block.SIZE) {
+      Block block = blockOf(next);
+      runs.add(block.fold(folder, block.placeOf(next), block.placeOf(until)));
+    }
+    return combine(folder, runs);
+  }
+
+  private static <F> Folded<F> combine(Folder<F> folder, List<Folded<F>> runs) {
+    return runs.size() == 1
+        ? runs.get(0)
+        : new Folded<>(
+            folder.combine(runs.stream().map(Folded::value).toList()),
+            runs.stream().mapToInt(Folded::steps).sum(),
+            runs.stream().mapToInt(Folded::gaps).sum(),
+            runs.stream().mapToInt(Folded::lost).sum(),
+            runs.stream().mapToInt(Folded::unloaded).sum(),
+            runs.stream().mapToInt(Folded::early).sum());
+  }
+
+  private long startOf(long number) {
+    return startOf(number, Block.SIZE);
+  }
+
+  /** Each sequence has its own edges, so that all do not read and fold a block at one step. */
+  private long startOf(long number, int length) {
+    return number - Math.floorMod(number - id.hashCode(), length);
   }
 
   private static String hashOf(String text) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.model.query.Query;
-import io.leeway.simulation.world.Writes;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,7 +15,6 @@ class StepRoomTest {
   private static final String COSTLY = "avg_over_time((sum by (id) (load) + %d)[2d:1s]) within %s";
 
   private final ScenarioCluster scene = new ScenarioCluster();
-  private final Writes writes = new Writes(scene.world);
 
   @Test
   void windowsAreRefusedOnceTheirStepsWouldPassALimit() {
@@ -25,30 +23,26 @@ class StepRoomTest {
       admitted++;
     }
 
-    // Each has eight groups, for 0.9 GB of disk.
-    assertThat(admitted).isEqualTo(13);
-    assertThat(put("more", COSTLY.formatted(99, "1%"))).contains("12.5 GB of disk", "longer step");
+    // Each has eight groups, which are sent as 32 values a second.
+    assertThat(admitted).isEqualTo(12);
+    assertThat(put("more", COSTLY.formatted(99, "1%"))).contains("416.0 values a second", "longer step");
     assertThat(put("same", COSTLY.formatted(0, "2%"))).as("it reads the same steps").isEmpty();
     assertThat(put("small", "max_over_time(sum(load)[1h:1m]) within 1%")).isEmpty();
   }
 
   @Test
   void aWindowIsRefusedIfItsHiddenQueryWouldBe() {
-    String refusal = "";
-    for (int number = 0; number < 500 && refusal.isEmpty(); number++) {
-      String terms = "sum(x{a=\"%1$d\"}) + max(x{a=\"%1$d\"}) + min(x{a=\"%1$d\"}) + sum(y{a=\"%1$d\"})";
-      refusal = put("q" + number, terms.formatted(number) + " within 1%");
-    }
+    String inner = "sum(load{site=\"" + "x".repeat(300) + "\"})";
 
-    assertThat(refusal).contains("expressions");
-    assertThat(put("window", "max_over_time((sum(z) + max(z) + min(z) + sum(w))[1h:1m]) within 1%"))
-        .contains("expressions");
+    assertThat(put("window", "max_over_time(" + inner + "[1h:1m]) within 1%"))
+        .contains("at most 100 characters");
   }
 
   /** Returns why it was refused, or nothing. */
   private String put(String id, String query) {
     List<Outcome> outcomes = new ArrayList<>();
-    writes.submit(new Command.PutQuery(id, Query.parse(query)), outcomes::add);
+    Command put = new Command.PutQuery(id, Query.parse(query));
+    scene.world.coordinators().get(0).request(api -> api.submit(id, put, outcomes::add));
     scene.run(BEAT_US / 10);
     return outcomes.get(0).problem();
   }
