@@ -1,9 +1,5 @@
 package io.leeway.coordinator.admission;
 
-import java.util.function.ToIntFunction;
-import java.util.HashMap;
-import java.util.Map;
-import io.leeway.model.query.StepSource;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.Command.Refuse;
@@ -17,13 +13,17 @@ import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.Specialiser;
+import io.leeway.model.query.StepSource;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.Names;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

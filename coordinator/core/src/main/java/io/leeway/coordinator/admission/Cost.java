@@ -1,6 +1,5 @@
 package io.leeway.coordinator.admission;
 
-import io.leeway.model.roster.Grouping;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Metadata;
@@ -11,6 +10,7 @@ import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Cardinalities.Selection;
 import io.leeway.model.roster.Cardinalities.Size;
+import io.leeway.model.roster.Grouping;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -105,7 +105,12 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps, long weight,
       groups = Math.max(groups, size.groups());
     }
     groups *= query.expression().labelsOfSeries().isEmpty() ? 1 : USUAL_GROUPS_OF_SERIES;
-    return new Cost(own, Map.copyOf(inputs), stepsOf(query, sizes, capacity), weight, (int) Math.min(groups, Grouping.MAX_GROUPS));
+    return new Cost(
+        own,
+        Map.copyOf(inputs),
+        stepsOf(query, sizes, capacity),
+        weight,
+        (int) Math.min(groups, Grouping.MAX_GROUPS));
   }
 
   /** The zones of a shared term are worked on once for a whole crowd of queries. */

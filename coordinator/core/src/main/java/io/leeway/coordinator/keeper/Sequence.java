@@ -1,6 +1,5 @@
 package io.leeway.coordinator.keeper;
 
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.coordinator.step.Folded;
@@ -24,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,7 +207,8 @@ final class Sequence {
   /** Folds a block that has been checked, and closes it unless a window is about to end in it. */
   void onChecked(Block block) {
     block.refold(isNewest(block) ? Set.of() : folders);
-    forgetFolds(block.first == firstSought ? Long.MIN_VALUE : block.first, block.first + Block.SIZE);
+    forgetFolds(
+        block.first == firstSought ? Long.MIN_VALUE : block.first, block.first + Block.SIZE);
     if (block.first == firstSought && block.hasHadAny()) {
       firstSought -= Block.SIZE;
       isReviewDue = true;

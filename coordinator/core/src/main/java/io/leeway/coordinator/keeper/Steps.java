@@ -1,8 +1,5 @@
 package io.leeway.coordinator.keeper;
 
-import java.util.function.ToIntFunction;
-import java.util.HashSet;
-import io.leeway.model.query.Query;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -24,18 +21,21 @@ import io.leeway.coordinator.step.StepKey;
 import io.leeway.coordinator.step.Window;
 import io.leeway.coordinator.thread.Mailbox;
 import io.leeway.coordinator.window.Lookups;
+import io.leeway.model.query.Query;
 import io.leeway.protocol.time.StepTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

@@ -43,8 +43,8 @@ import org.jspecify.annotations.Nullable;
  * plan by.
  *
  * <p>An alert, or a window's hidden query, is also answered by a second coordinator, so that it
- * misses no beat when its home fails. That is the zone's owner, or its successor if the owner is the home. If the zone has no
- * successor, every coordinator stands in for one.
+ * misses no beat when its home fails. That is the zone's owner, or its successor if the owner is
+ * the home. If the zone has no successor, every coordinator stands in for one.
  *
  * <p>Among many queries, only an alert follows each roster. The others take turns, at the same
  * beats and by the same rosters at every coordinator.

@@ -1,13 +1,8 @@
 package io.leeway.coordinator.keeper;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
-import io.leeway.server.timeline.Peers;
 import io.leeway.catalog.state.HistoryId;
-import io.leeway.network.TrafficMeter;
 import io.leeway.catalog.state.StepSources;
 import io.leeway.coordinator.step.Step;
-import io.leeway.coordinator.step.StepKey;
 import io.leeway.coordinator.step.Window;
 import io.leeway.coordinator.window.Lookups;
 import io.leeway.model.formula.Truth;
@@ -16,7 +11,7 @@ import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.StepTimes;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.server.timeline.PeerLinks;
+import io.leeway.server.timeline.Peers;
 import io.leeway.server.timeline.StepHost;
 import io.leeway.server.timeline.Timeline;
 import java.io.IOException;
@@ -29,8 +24,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -81,14 +78,16 @@ public final class StepLoad implements Keeper.Front {
     for (int key = 0; key < keys; key++) {
       Window<?> month =
           Lookups.windowOf(
-              new StepSources.Span("k" + key, MINUTE_US, STEPS * MINUTE_US, 0, Tolerance.parse("5%")));
+              new StepSources.Span(
+                  "k" + key, MINUTE_US, STEPS * MINUTE_US, 0, Tolerance.parse("5%")));
       wanted.add(new Keeper.Wanted(month.key(), nowUs, List.of(month)));
     }
   }
 
   public static void main(String[] arguments) throws Exception {
     Path folder = Path.of(arguments[0]);
-    try (Timeline timeline = new Timeline("c1", null, 0, ALONE, () -> HistoryId.UNKNOWN, Clock.SYSTEM);
+    try (Timeline timeline =
+            new Timeline("c1", null, 0, ALONE, () -> HistoryId.UNKNOWN, Clock.SYSTEM);
         StepHost files = timeline.newStepHost(folder)) {
       new StepLoad(folder, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), files)
           .measure();
@@ -149,7 +148,9 @@ public final class StepLoad implements Keeper.Front {
         sentBytes / 60.0 / LIVE_STEPS,
         sentFrames / 60.0 / LIVE_STEPS,
         report.lost());
-    System.out.println("admission predicts " + StepCost.of(wanted.get(0).windows(), labels.size()).times(wanted.size()));
+    System.out.println(
+        "admission predicts "
+            + StepCost.of(wanted.get(0).windows(), labels.size()).times(wanted.size()));
   }
 
   /** Returns the processor time of its slowest tick, in seconds. */
@@ -210,7 +211,8 @@ public final class StepLoad implements Keeper.Front {
     for (TreeMap<String, String> one : labels) {
       double value = random.nextDouble(1e3, 1e4);
       Range reported = new Range(value, value * random.nextDouble(1, 1.001));
-      Range certain = new Range(value * random.nextDouble(0.9, 1), value * random.nextDouble(1.1, 2));
+      Range certain =
+          new Range(value * random.nextDouble(0.9, 1), value * random.nextDouble(1.1, 2));
       groups.add(
           new Step.Group(
               one, new Step.Value(Truth.TRUE, certain, Truth.TRUE, reported, 240, 1, true, false)));

@@ -1,5 +1,7 @@
 package io.leeway.simulation.invariant;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Result;
@@ -44,7 +46,10 @@ public final class TrueWindows {
     if (result.alert() == AlertState.FIRING) {
       require(holds, "it is wrongly firing", answer);
     } else if (result.alert() == AlertState.CLEAR && holds) {
-      require(result.alertDecision().basis() != Basis.ALL, "it is wrongly clear", answer);
+      require(
+          requireNonNull(result.alertDecision()).basis() != Basis.ALL,
+          "it is wrongly clear",
+          answer);
       require(!steps.wasSeenAbove(expression, level, span), "a lost step has cleared it", answer);
     }
   }

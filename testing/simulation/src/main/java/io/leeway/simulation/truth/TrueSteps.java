@@ -66,7 +66,10 @@ public final class TrueSteps {
     return cache.computeIfAbsent(
         new Key(expression, span),
         key ->
-            values.getOrDefault(expression, List.of()).subList(Math.max(0, span.from), span.until).stream()
+            values
+                .getOrDefault(expression, List.of())
+                .subList(Math.max(0, span.from), span.until)
+                .stream()
                 .mapToLong(Long::longValue)
                 .summaryStatistics());
   }

@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.protocol.number.Range;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -14,6 +13,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.coordinator.share.AnsweredQueries;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.SharingTimes;
 import io.leeway.protocol.time.Timetable;

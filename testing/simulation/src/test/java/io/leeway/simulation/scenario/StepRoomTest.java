@@ -25,7 +25,8 @@ class StepRoomTest {
 
     // Each has eight groups, which are sent as 32 values a second.
     assertThat(admitted).isEqualTo(12);
-    assertThat(put("more", COSTLY.formatted(99, "1%"))).contains("416.0 values a second", "longer step");
+    assertThat(put("more", COSTLY.formatted(99, "1%")))
+        .contains("416.0 values a second", "longer step");
     assertThat(put("same", COSTLY.formatted(0, "2%"))).as("it reads the same steps").isEmpty();
     assertThat(put("small", "max_over_time(sum(load)[1h:1m]) within 1%")).isEmpty();
   }

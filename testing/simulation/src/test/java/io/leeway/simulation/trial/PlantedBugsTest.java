@@ -776,9 +776,6 @@ reports[source] = said = new SourceReport(
   private static final Map<Bug, Runnable> SCRIPTS =
       new EnumMap<>(
           Map.ofEntries(
-              entry(Bug.A_LOST_STEP_IS_TAKEN_FOR_A_GAP, new WindowFaults()),
-              entry(Bug.A_KEEPER_ASKS_ITS_PEERS_FOR_NOTHING, new WindowFaults()),
-              entry(Bug.A_STEP_IS_MADE_FROM_THE_BEAT_BEFORE_ITS_OWN, new WindowFaults()),
               entry(Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE, new LateReports()),
               entry(Bug.AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE, new UnlistedOffender()),
               entry(Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED, new SteppedClocks()),
@@ -889,6 +886,23 @@ reports[source] = said = new SourceReport(
     return Stream.of(Bug.values()).filter(bug -> bug.caughtBy.equals("TrueTolerances"));
   }
 
+  /** {@code WindowFaultsTest} shows that the same seed passes without the bug. */
+  @Tag("planted-bugs")
+  @Execution(ExecutionMode.CONCURRENT)
+  @ParameterizedTest
+  @MethodSource("bugsOfWindows")
+  void isCaughtWhileDisksFail(Bug bug, @TempDir Path scratch) throws Exception {
+    try (Mutant mutant = new Mutant(bug.patch, scratch)) {
+      assertThat(mutant.brokenBy(WindowFaults.class))
+          .as("what catches %s", bug)
+          .hasValue(bug.caughtBy);
+    }
+  }
+
+  static Stream<Bug> bugsOfWindows() {
+    return Stream.of(Bug.values()).filter(bug -> bug.caughtBy.equals("TrueWindows"));
+  }
+
   private static Set<Hardship> hardshipsFor(Bug bug) {
     if (bug == Bug.A_DIGEST_COUNTS_WITHOUT_A_PROOF_OF_ITS_TIME) {
       return Set.of(Hardship.FROZEN_RELAYS);
@@ -906,6 +920,7 @@ reports[source] = said = new SourceReport(
     Set<Bug> bugs = EnumSet.complementOf(EnumSet.copyOf(bugsWithScripts()));
     bugsOfTheLink().forEach(bugs::remove);
     bugsOfTolerances().forEach(bugs::remove);
+    bugsOfWindows().forEach(bugs::remove);
     // It has a script, but the seeds must go on reaching it too.
     bugs.add(Bug.AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE);
     // CI divides the bugs among its jobs.

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class WindowFaultsTest {
   static LongStream seeds() {
-    return LongStream.rangeClosed(2, 1 + Long.getLong("seeds", 1));
+    return LongStream.rangeClosed(1, Long.getLong("seeds", 1));
   }
 
   @Execution(ExecutionMode.CONCURRENT)

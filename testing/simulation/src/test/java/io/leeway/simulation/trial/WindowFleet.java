@@ -203,8 +203,7 @@ final class WindowFleet {
 
   private void retire(Server server) {
     writes.submit(
-        new Command.Retire(List.of(server.host.config().id())),
-        outcome -> servers.remove(server));
+        new Command.Retire(List.of(server.host.config().id())), outcome -> servers.remove(server));
     server.host.kill();
   }
 
@@ -300,8 +299,7 @@ final class WindowFleet {
       case "budget" -> {
         double truth = (double) steps.of("bad", span).getSum() / steps.of("all", span).getSum();
         invariant.checkValue(answer.result(), truth, span, answer);
-        if (disturbedUs < beatUs - RECOVERY_US
-            && destroyedUs < steps.timeOf(span.from())) {
+        if (disturbedUs < beatUs - RECOVERY_US && destroyedUs < steps.timeOf(span.from())) {
           invariant.checkKept(answer.result(), span, answer);
         }
       }

@@ -32,7 +32,11 @@ public final class WindowMonth {
     Map<String, Long> usableBefore = Map.of();
     for (int turn = 1; turn <= days * TURNS_PER_DAY * 7 / 6; turn++) {
       live(fleet, turn, days * TURNS_PER_DAY / 2);
-      fleet.run(startUs + turn * 20 * MINUTE_US + (turn == days * TURNS_PER_DAY ? 5 * MINUTE_US : 0) - fleet.nowUs());
+      fleet.run(
+          startUs
+              + turn * 20 * MINUTE_US
+              + (turn == days * TURNS_PER_DAY ? 5 * MINUTE_US : 0)
+              - fleet.nowUs());
       if (turn % TURNS_PER_DAY == 0 || turn == days * TURNS_PER_DAY * 7 / 6) {
         System.out.printf(
             "day %.1f: %d answers held the truth. Of the last %d beats, usable were:",
