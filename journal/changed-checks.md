@@ -530,3 +530,7 @@ These await a second reader.
 | check | change |
 | --- | --- |
 | `TrueAmendments` | **Looser.** It let no amended roster change a record, which was the bug. It now allows the labels of another run of the same server that has started. The other invariants still hold answers to the runs that are really alive. |
+## The marked test of bug 2760
+
+`QueryScriptsTest.anAbsentOfAGaugeFiresAfterARestartThoughItsLastHolderWasRetired` gave its bystander the gauge and no value for it. That server was rightly missing, so no product could have fired.
+It now lacks the gauge. With that change alone the test still fails, for the bug's own reason.

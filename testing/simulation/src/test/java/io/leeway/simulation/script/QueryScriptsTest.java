@@ -868,7 +868,7 @@ class QueryScriptsTest {
         page c other=1
         source a site=ams load=1
         source b site=ams load=1
-        source c site=ams
+        source c site=ams without=load
         beat 8
         rest a
         beat 4
