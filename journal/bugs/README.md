@@ -756,7 +756,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3242](bug-3242-first-layout-lacks-grouped-queries.md) | A restarted coordinator's first layout lacked grouped queries. |
 | [3280](bug-3280-limits-of-the-console.md) | The console cannot list over 1,000 servers at fault, or find an alert by one that it does not name. The entry has 3281 to 3283 too. |
 | [3220](bug-3220-server-dies-with-its-relay.md) | A server that went missing together with its relay counted for no group. |
-| [3221](bug-3221-absent-of-a-label-pages-in-maintenance.md) | An `absent` of a label or a value pages for a server that lost the series just before its maintenance. |
+| [3221](bug-3221-absent-of-a-label-pages-in-maintenance.md) | An `absent` of a label or a value paged for a server that lost the series just before its maintenance. |
 | [3222](bug-3222-partner-of-a-few-agents.md) | A page ends on an old value if a partner relay heard only a few agents. |
 | [3223](bug-3223-fallbacks-are-not-admitted.md) | Admission does not count what the fallbacks of recorded names cost. |
 | [3224](bug-3224-silent-zones-histograms.md) | Only a silent zone's owner knew which histograms it had. |

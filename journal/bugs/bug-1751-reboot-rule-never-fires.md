@@ -1,6 +1,6 @@
 # Bug 1751: the usual rule for a reboot was clear throughout one
 
-**Partly open.** After a loss of power, a rule about reboots is unknown and pages nobody, unless it is `changes(node_boot_time_seconds[1h]) > 0`, with any window. After any reboot that is so of every such rule on an agent with no `state_dir`, and of one that aggregates over servers.
+**Partly open.** On an agent with no `state_dir`, a rule about reboots is unknown for a window after one.
 
 Found by an independent test of a team's first week.
 
@@ -13,6 +13,9 @@ Found by an independent test of a team's first week.
 A daemon also keeps on disk when it last saw each boot time, by the wall clock (`BootTimes`). While the window fills, a different value inside it shows at least one change (`RebootsNode`).
 Each entry is kept under its series' labels, whose `instance` is the server's id. So a new server with a copy of the file does not seem to have rebooted, as a run of real daemons confirmed.
 
+That was first done for `changes` of `node_boot_time_seconds` alone. It now covers `changes` and `resets` of every metric that no tolerance may clear, inside an aggregate too.
+For those the objection to a lower limit in an aggregate falls away, since no tolerance would have covered the server.
+
 A checkpoint now also [outlasts a clean reboot](../windows-across-a-loss.md), and `changes` and `resets` of any metric give a lower limit across it.
 
 **What was rejected.** Having `apply` write the rule that works in its place. That pages for every new server, which Prometheus does not. A recent boot time alone would need no file, but would page for a new server whose agent is restarted.
@@ -23,8 +26,6 @@ A checkpoint now also [outlasts a clean reboot](../windows-across-a-loss.md), an
 | --- | --- |
 | The relay keeps each agent's boot times, and gives them to its next run. | It would serve an agent with no `state_dir`, but not through a loss of power to its site, which takes the relays too. The packages set `state_dir`. |
 | The relay compares the boot time with when it last heard the earlier run. | The same, and it trusts the host's wall clock just after a boot. |
-| Keep the last value of every metric on disk, as is done for boot times. | It would give other rules a lower limit after a loss of power. Nothing says which metrics matter, so it would write each window's series every 30 s. |
-| Report a lower limit inside an aggregate. | The server would no longer be missing, so [no tolerance could cover it](../windows-across-a-loss.md#a-limit-on-one-side). |
 
 **Test.** `reboot.test`, `BootTimesFileTest`, `WindowsAcrossRestartsTest`, and `QueryScriptsTest.theUsualRuleForARebootFires`, which is expected to fail.
 

@@ -1,10 +1,11 @@
 # Bug 2760: a rolling restart of coordinators let a former holder in maintenance hold back a true `absent`
 
-**Partly open.** A later holder is still forgotten if it was retired with only gauges, which leave no profile, or after a restore, since a backup has only enrolled servers. So is one that lost only a value of a label, after 15 minutes.
-
 [Profiles](../profiles.md) mended the restarts of relays. A former profile now stays while a server that has one of its lost names has been in maintenance since before its end (`RestingProfiles`).
 A retired server leaves such a profile, with its labels and the beat at which it was last heard, unless a server in service is just like it. Dating it by its retirement would page in maintenance whenever a long dead server was retired.
 Two other ways were rejected on paper. An answer could read when the alert's wait began, but no answer may depend on a page. The start of maintenance could record who else had the series, which is a search of the fleet for each deploy.
+
+Three kinds of later holder were still forgotten, and the same rule now covers them. A retired server's gauges go into the profile that it leaves. A lost value of a label counts as a lost name does.
+A backup has the retired servers' records.
 
 The rest of this entry tells of the earlier fix.
 
@@ -22,4 +23,4 @@ Found by an independent test of restarts and restores, with real processes. It i
 
 **Cost.** Two records of each member are asked for, where one was. After a restart of the coordinators, an `absent` pages for a holder in maintenance of which the relay has only names and the catalog no record, if a server in service once had the series.
 
-**Test today.** `absent-after-a-later-holder.test` and `QueryScriptsTest.anAbsentFiresAfterARestartThoughItsLastHolderWasRetired`. `QueryScriptsTest.anAbsentOfAGaugeFiresAfterARestartThoughItsLastHolderWasRetired` is expected to fail.
+**Test today.** `absent-after-a-later-holder.test` and `QueryScriptsTest.anAbsentFiresAfterARestartThoughItsLastHolderWasRetired`. For the three kinds, `QueryScriptsTest.anAbsentOfAGaugeFiresAfterARestartThoughItsLastHolderWasRetired`, `absent-after-a-later-value.test` and `RandomBackupsTest.aRestoreKeepsWhoHadTheSeriesOfAnAbsentLast`.

@@ -1,6 +1,6 @@
-# Bug 3221: an `absent` of a label or a value pages for a server that lost the series just before its maintenance
+# Bug 3221: an `absent` of a label or a value paged for a server that lost the series just before its maintenance
 
-Foreseen in [the design of profiles](../profiles.md), and shown on real processes. `295e4b20d` did not have it. **Partly open:** it is mended for a label with up to 16 values, by [the values of labels](../values-of-labels.md).
+Foreseen in [the design of profiles](../profiles.md), and shown on real processes. `295e4b20d` did not have it. It was first mended for a label with up to 16 values, by [the values of labels](../values-of-labels.md).
 
 **How it showed.** Two servers of one job had `running` and `leader`. One lost its series, and entered maintenance 5 s later. `absent(running{role="db"})` and `absent(leader == 1)` both paged.
 After a restore, such a rule also paged for a server that had entered maintenance in time.
@@ -10,7 +10,15 @@ After a restore, such a rule also paged for a server that had entered maintenanc
 **Options.** To excuse a server whose profile lost the name at the beat when the series went would cover only lost names, and would hide a page if both servers lost the series together.
 A relay could again keep when each server last had series for each question. That adds a test to the relay's busiest loop, and needs the number of servers that had them last. Neither was built.
 
-**Why the rest stays.** No profile can hold the values of samples, which change at every reading. The relay's record was worked out on paper, and not built. It excuses the rule only beside the beat
-at which the series was last seen, which a coordinator forgets when it restarts. Without that beat it would excuse a server that led long ago, and lose a page, where today there is a needless one.
+**The fix for values.** No profile can hold the values of samples, but each agent keeps its last beats for replays. When the series goes, the possible holders are asked whether they had it at the beat before (`LastHolders`).
+The alert's waiting row names those that did, and the alert is unknown while all of them are in maintenance. The row stays for as long, through restarts and in backups, and any failure removes it.
+A holder that takes the series into maintenance gets such a row too, so the loss of its last report no longer matters.
 
-**Test.** `absent-of-a-label-in-maintenance.test` and `QueryScriptsTest.anAbsentOfALabelWaitsForAServerThatLostItJustBeforeItsMaintenance`. `QueryScriptsTest.anAbsentOfAValueWaitsForAServerThatLostItJustBeforeItsMaintenance` is expected to fail.
+They are asked at once, and not when maintenance begins, since the server may be switched off by then.
+
+**What it leaves.** A rule that joins `absent` with another condition, or has over 2,000 possible holders, goes by profiles and last reports as before. So does any rule if no coordinator saw the series go.
+The outcome is then a needless page, and never a lost one.
+
+**Cost.** Each loss of the series takes one request for each possible holder, from the share of open pages.
+
+**Tests.** `absent-of-a-label-in-maintenance.test`, `absent-of-a-value-in-maintenance.test`, and in `QueryScriptsTest` the two that end in `JustBeforeItsMaintenance`.

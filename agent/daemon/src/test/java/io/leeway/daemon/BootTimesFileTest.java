@@ -8,6 +8,7 @@ import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -47,11 +48,16 @@ class BootTimesFileTest {
     }
 
     String show(int seconds, int bootTime) {
+      return show(REBOOTED, BootTimes.METRIC, seconds, bootTime);
+    }
+
+    String show(ServerExpression rule, String metric, int seconds, int value) {
+      want(rule);
       for (int second = 0; second < seconds; second++) {
         nowUs += 1_000_000;
-        feed.publish(feed.newScrape().add(BootTimes.METRIC, Labels.NONE, bootTime).build(), nowUs);
+        feed.publish(feed.newScrape().add(metric, Labels.NONE, value).build(), nowUs);
       }
-      return read(REBOOTED);
+      return read(rule);
     }
   }
 
@@ -83,6 +89,28 @@ class BootTimesFileTest {
     file.restore(next.store.bootTimes()::restore);
 
     assertThat(next.show(5, bootTime)).isEqualTo("WINDOW_FILLING");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RESETS, system_uptime_seconds, 20, 1.0..600000.0",
+    "RESETS, system_uptime_seconds, 900, WINDOW_FILLING",
+    "CHANGES, windows_system_boot_time_timestamp, 900, 1.0..600000.0",
+    "CHANGES, windows_system_boot_time_timestamp, 500, WINDOW_FILLING"
+  })
+  void soDoesAnyRuleAboutRebootsEvenInASum(
+      WindowCall.Function function, String metric, int later, String expected) throws IOException {
+    ServerExpression steps =
+        Aggregation.of(
+            Aggregation.Function.SUM,
+            WindowCall.of(function, SeriesSelector.of(metric), Duration.ofSeconds(600)));
+    Boot first = new Boot(0);
+    first.show(steps, metric, 700, 500);
+    file.save(first.store.bootTimes().save());
+    Boot next = new Boot(760);
+    file.restore(next.store.bootTimes()::restore);
+
+    assertThat(next.show(steps, metric, 5, later)).isEqualTo(expected);
   }
 
   @Test

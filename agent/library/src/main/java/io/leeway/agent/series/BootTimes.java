@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
@@ -8,8 +9,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * When each series of a host's boot time was last seen, and when with another value. These times
- * are of the wall clock, so unlike a window they outlast a reboot. Any thread may call.
+ * When each series of a host's boot time or uptime was last seen, and when it was last seen before
+ * a change or a reset. These times are of the wall clock, so unlike a window they outlast a reboot.
+ * Any thread may call.
  */
 public final class BootTimes {
   public static final String METRIC = "node_boot_time_seconds";
@@ -45,12 +47,15 @@ public final class BootTimes {
         .forEach(it -> bySeries.putIfAbsent(it.getKey(), it.getValue()));
   }
 
-  synchronized void note(Labels series, double value, long wallUs) {
+  synchronized void note(WindowCall call, Labels labels, double value, long wallUs) {
+    Labels series = keyOf(call, labels);
     long bits = Double.doubleToLongBits(value);
     Seen last = bySeries.getOrDefault(series, new Seen(bits, 0, 0));
-    bySeries.put(
-        series,
-        new Seen(bits, wallUs, last.valueBits() == bits ? last.differedAtUs() : last.atUs()));
+    boolean differs =
+        call.function() == WindowCall.Function.RESETS
+            ? value < Double.longBitsToDouble(last.valueBits())
+            : bits != last.valueBits();
+    bySeries.put(series, new Seen(bits, wallUs, differs ? last.atUs() : last.differedAtUs()));
     if (bySeries.size() > MOST_SERIES) {
       bySeries
           .values()
@@ -58,11 +63,19 @@ public final class BootTimes {
     }
   }
 
-  /** Returns whether a series had a value other than its latest between two times. */
-  synchronized boolean differedBetween(Labels series, long fromUs, long untilUs) {
-    Seen seen = bySeries.get(series);
+  /** Returns whether a series was seen between two times, and has since changed or been reset. */
+  synchronized boolean differedBetween(WindowCall call, Labels series, long fromUs, long untilUs) {
+    Seen seen = bySeries.get(keyOf(call, series));
     return seen != null
         && Math.max(0, fromUs) < seen.differedAtUs()
         && seen.differedAtUs() <= untilUs;
+  }
+
+  /** The usual rule goes by the labels alone, as in the files of earlier releases. */
+  private static Labels keyOf(WindowCall call, Labels series) {
+    String metric = call.selector().metric();
+    return call.function() == WindowCall.Function.CHANGES && metric.equals(METRIC)
+        ? series
+        : series.with("__of__", call.function() + " " + metric);
   }
 }

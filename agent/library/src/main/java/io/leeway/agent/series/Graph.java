@@ -313,7 +313,7 @@ final class Graph {
 
   private Node rebootsOf(WindowCall call, Node window, Set<Node> parts) {
     SeriesSelector present =
-        new SeriesSelector(BootTimes.METRIC, call.selector().matchers(), Duration.ZERO);
+        new SeriesSelector(call.selector().metric(), call.selector().matchers(), Duration.ZERO);
     List<Node> operands = List.of(window, nodeOf(present, parts));
     Node node =
         nodes.computeIfAbsent(

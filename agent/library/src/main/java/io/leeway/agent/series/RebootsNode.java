@@ -10,10 +10,12 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The {@code changes} of a boot time. The one event that it is to show empties its window. Until
- * that has filled again, {@link BootTimes} may show that there was at least one change.
+ * The {@code changes} or {@code resets} of a boot time or an uptime. The one event that it is to
+ * show empties its window. Until that has filled again, {@link BootTimes} may show that there was
+ * at least one change.
  */
 final class RebootsNode extends Node {
+  private final WindowCall call;
   private final Node window;
   private final Node samples;
   private final BootTimes seen;
@@ -28,6 +30,7 @@ final class RebootsNode extends Node {
   /** The operands are the leaves of the window and of the present samples. */
   RebootsNode(WindowCall call, List<Node> operands, BootTimes seen, Clock clock) {
     super(operands);
+    this.call = call;
     this.window = operands.get(0);
     this.samples = operands.get(1);
     this.seen = seen;
@@ -38,8 +41,9 @@ final class RebootsNode extends Node {
   }
 
   static boolean isFor(WindowCall call) {
-    return call.function() == WindowCall.Function.CHANGES
-        && call.selector().metric().equals(BootTimes.METRIC)
+    return (call.function() == WindowCall.Function.CHANGES
+            || call.function() == WindowCall.Function.RESETS)
+        && WindowCall.showsReboots(call.selector().metric())
         && call.selector().offset().isZero();
   }
 
@@ -61,9 +65,10 @@ final class RebootsNode extends Node {
     values.copy(0, shown.values, 0, series.length);
     boolean hasChanged = false;
     for (int i : samples.values.presentIndexes()) {
-      seen.note(samples.series[i], samples.values.lo(i), wallUs);
+      seen.note(call, samples.series[i], samples.values.lo(i), wallUs);
       if (shown == samples) {
-        boolean differed = seen.differedBetween(series[i], wallUs + standsUs - insideUs, wallUs);
+        boolean differed =
+            seen.differedBetween(call, series[i], wallUs + standsUs - insideUs, wallUs);
         values.set(i, differed ? atLeastOne.max(seenOf(series[i])) : Arithmetic.UNKNOWN);
         hasChanged |= differed;
       }

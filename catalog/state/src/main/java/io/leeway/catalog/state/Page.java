@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param members the fewest members that the query has had while the alert fired
  * @param waited how far the wait of {@code for} had come by {@code atUs}. An open row has one only
  *     if it is kept open while its alert waits again
- * @param servers those that the page names as at fault, the worst first
+ * @param servers those that the page names as at fault, the worst first. For a waiting {@code
+ *     absent} they are those that had its series last
  * @param number zero, unless a late end of an earlier page could otherwise close this one
  * @param serverLabels the labels of the group's server that the page has besides the group's own
  * @param value that of its series as it fired, which is kept only if no answer listed the series

@@ -224,7 +224,9 @@ public final class Pages {
     if (next.phase() != Page.Phase.GONE) {
       boolean starts = isRelabelled || (next.isActive() && !old.isActive());
       int number = starts ? ends.takeNumber(query, next, stampUs) : old.number();
-      Page named = next.naming(old.isActive() ? old.servers() : List.of()).having(old.senders());
+      List<String> servers =
+          old.isActive() ? old.servers() : next.isActive() ? List.of() : next.servers();
+      Page named = next.naming(servers).having(old.senders());
       add(
           query.id(),
           owner,
@@ -258,7 +260,9 @@ public final class Pages {
             ? saved
             : Page.none(Page.OVERFLOW).opened(saved.sinceUs(), Excused.NOBODY, 0);
     SortedMap<Labels, Page> rows = of(query.id());
-    if (saved.isActive() && !rows.containsKey(saved.labels()) && !rows.containsKey(row.labels())) {
+    if ((saved.isActive() || (row.equals(saved) && !saved.servers().isEmpty()))
+        && !rows.containsKey(saved.labels())
+        && !rows.containsKey(row.labels())) {
       int number = Math.max(row.number(), ends.takeNumber(query, row, stampUs));
       add(query.id(), query.owner(), row.stored(++lastVersion, listFor(row), number));
     }

@@ -10,6 +10,7 @@ import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
@@ -51,9 +52,7 @@ public final class Liveness {
         .flatMap(Syntax::parts)
         .anyMatch(
             part ->
-                part instanceof Syntax.Series series
-                    && (series.metric().contains("boot_time")
-                        || series.metric().contains("system_uptime")));
+                part instanceof Syntax.Series series && WindowCall.showsReboots(series.metric()));
   }
 
   /** Returns the term whose last values tell which targets a silent server had. */

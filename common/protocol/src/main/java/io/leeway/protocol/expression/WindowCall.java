@@ -54,6 +54,11 @@ public record WindowCall(
     return new WindowCall(function, selector, window, 0);
   }
 
+  /** Returns whether only a reboot changes a metric, or resets it. */
+  public static boolean showsReboots(String metric) {
+    return metric.contains("boot_time") || metric.contains("system_uptime");
+  }
+
   @Override
   public String text() {
     String range = selector.text("[" + Texts.duration(window) + "]");

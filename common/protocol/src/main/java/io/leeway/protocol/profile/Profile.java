@@ -5,6 +5,7 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -111,9 +112,23 @@ public final class Profile {
                 jobs.stream().anyMatch(job -> hasSameLabels(job, old) && job.lacksValuesOf(old)));
   }
 
-  /** Returns whether it has a name that another server has lost between two of its profiles. */
+  /** Returns the profile with a server's gauges too, which outlasts its record on the roster. */
+  public Profile withGauges(Collection<String> gauges) {
+    Job job = new Job(Collections.emptySortedMap(), NameList.of(gauges), /* isUnread= */ false);
+    return gauges.isEmpty() ? this : union(of(List.of(job)));
+  }
+
+  /**
+   * Returns whether it has a name that another server has lost between two of its profiles, or of
+   * which that has lost a label's value.
+   */
   public boolean hasNameLostBetween(Profile before, Profile after) {
     for (Job old : before.jobs) {
+      if (jobs.stream().anyMatch(job -> job.names().sharesAnyWith(old.names()))
+          && after.jobs.stream()
+              .anyMatch(job -> hasSameLabels(job, old) && job.lacksValuesOf(old))) {
+        return true;
+      }
       NameList lost =
           after.jobs.stream()
               .filter(job -> hasSameLabels(job, old))

@@ -108,7 +108,7 @@ final class AlertDecider {
   }
 
   /** Returns the finding that goes with the latest decision. */
-  Finding findingOn(Value value, @Nullable Page row, @Nullable Silence silence) {
+  Finding findingOn(Value value, boolean keepsEvidence, @Nullable Silence silence) {
     Condition condition = requireNonNullElse(value.condition(), Condition.UNKNOWN);
     return new Finding(
         condition.overTolerated(),
@@ -117,7 +117,7 @@ final class AlertDecider {
         overTolerated.restartedUs(),
         value.labels(),
         silence != null && overlooks(value, condition, silence) ? silence : null,
-        value.holds() && (row == null || !row.isActive()) ? null : silence,
+        value.holds() && !keepsEvidence ? null : silence,
         overTolerated.gap(),
         overTolerated.replays(),
         condition.failsButLacksData());

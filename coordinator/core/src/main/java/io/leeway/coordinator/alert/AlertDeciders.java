@@ -129,14 +129,17 @@ public final class AlertDeciders {
       boolean hasOverflowed,
       long instantUs,
       Timetable timetable) {
+    boolean seeksHolders = LastHolders.areSoughtFor(query);
     UnaryOperator<Value> byOwnServer = byOwnServers(evaluation);
     BiFunction<AlertDecider, Value, Value> decide =
         (decider, given) -> {
+          Page row = decider == unlisted ? null : rows.get(given.labels());
           Value value =
-              decider.hasHeld() || rows.containsKey(given.labels())
-                  ? byOwnServer.apply(given)
-                  : given;
-          Page row = decider == unlisted ? null : rows.get(value.labels());
+              given.holds() && awaitsMaintenance(row)
+                  ? new Value(given.labels(), given.result(), Condition.UNKNOWN)
+                  : decider.hasHeld() || rows.containsKey(given.labels())
+                      ? byOwnServer.apply(given)
+                      : given;
           Long silentUs = silences.onsetUsOf(value.labels().get(Schema.INSTANCE));
           if (silentUs != null && value.holds()) {
             decider.doubtFailuresFrom(silentUs);
@@ -144,11 +147,14 @@ public final class AlertDeciders {
           AlertDecision decision =
               decider.decide(query, value, row, unseen, evaluation.silence(), instantUs, timetable);
           return value.withAlert(
-              row != null || hasOverflowed || value.holds()
+              row != null || hasOverflowed || value.holds() || seeksHolders
                   ? new AlertDecision(
                       decision.state(),
                       decision.basis(),
-                      decider.findingOn(value, row, evaluation.silence()))
+                      decider.findingOn(
+                          value,
+                          seeksHolders || (row != null && row.isActive()),
+                          evaluation.silence()))
                   : decision);
         };
     for (Labels labels : rows.keySet()) {
@@ -226,6 +232,11 @@ public final class AlertDeciders {
           }
         });
     return evaluation.decided(listed, gone, decide.apply(unlisted, rest));
+  }
+
+  /** The waiting rows that come here name servers only while those are in maintenance. */
+  private static boolean awaitsMaintenance(@Nullable Page row) {
+    return row != null && row.phase() == Page.Phase.WAITING && !row.servers().isEmpty();
   }
 
   /**

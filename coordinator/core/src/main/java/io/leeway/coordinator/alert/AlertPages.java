@@ -77,6 +77,7 @@ final class AlertPages {
 
   private final ForgottenSenders senders;
   private final Successors successors;
+  private final @Nullable LastHolders lastHolders;
   private long lackedAGroupAtUs;
 
   /** Until then nobody has reported, so its beats show as little as those before it started. */
@@ -94,6 +95,7 @@ final class AlertPages {
       Absentees absentees) {
     this.absentees = absentees;
     this.senders = senders;
+    this.lastHolders = LastHolders.areSoughtFor(query) ? new LastHolders(turns) : null;
     this.successors = new Successors(turns);
     this.unlistedSeries = UnlistedSeries.of(query, turns);
     this.unlistedWaits = new UnlistedWaits(agents);
@@ -322,6 +324,9 @@ final class AlertPages {
           ownServers.outlastsLastReport(row) && group.result().alert() != AlertState.FIRING
               ? sightings.undecided()
               : sightings.of(group.result());
+      if (awaitsMaintenance(row, seen)) {
+        return tell(seen, seen.fires() ? AlertState.UNKNOWN : under(row, seen));
+      }
       rememberFailure(row, seen);
       OptionalLong endUs = endOf(row, seen);
       boolean mayEnd =
@@ -338,6 +343,9 @@ final class AlertPages {
         }
       }
       advance(row, endUs.isPresent() ? Sighting.clear(endUs.getAsLong()) : seen);
+      if (lastHolders != null) {
+        nameHolders(row, seen, lastHolders.follow(seen.finding(), seen.instantUs(), catalog));
+      }
       if (row.isActive()) {
         return tell(seen, under(row, seen));
       }
@@ -361,6 +369,29 @@ final class AlertPages {
                   || sightings.failsAsLastReported(row, seen))
           ? OptionalLong.of(seen.instantUs())
           : ownServers.endOf(row);
+    }
+
+    private boolean awaitsMaintenance(Page row, Sighting seen) {
+      return lastHolders != null
+          && seen.finding().holds() != Truth.FALSE
+          && LastHolders.areRestingFor(row, catalog);
+    }
+
+    /** Holders that took the series into maintenance get a row, though no wait has begun. */
+    private void nameHolders(Page row, Sighting seen, List<String> holders) {
+      Page next = writes.getOrDefault(row.labels(), row);
+      if (holders.isEmpty() || seen.fires() || next.isActive() || !next.servers().isEmpty()) {
+        return;
+      }
+      boolean isWaiting = next.phase() == Page.Phase.WAITING;
+      long instantUs = seen.instantUs();
+      Page naming =
+          (isWaiting ? next : row.waiting(instantUs, instantUs, Page.Waited.NOTHING))
+              .naming(holders);
+      if (isWaiting
+          || (!row.isActive() && !lacksRoom(row) && LastHolders.areRestingFor(naming, catalog))) {
+        writes.put(row.labels(), naming);
+      }
     }
 
     /** A page names the servers that hold it, which also tells other coordinators whom to ask. */
@@ -409,6 +440,9 @@ final class AlertPages {
     }
 
     private void advance(Page row, Sighting seen) {
+      if (awaitsMaintenance(row, seen)) {
+        return;
+      }
       long knownUs = closingSinceUs.getOrDefault(row.version(), Long.MAX_VALUE);
       Page next = PageRules.next(row, seen, knownUs, requireNonNull(query.query().alert()));
       next = seen.fires() ? next : next.counted(answer.members());

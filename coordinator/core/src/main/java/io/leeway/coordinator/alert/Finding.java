@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param series the labels that the group has besides those of its members
  * @param silence null unless the condition fails over the members that reported, the others leave
  *     it in doubt, and their last reports may end its page
- * @param evidence what the group was evaluated from, unless it holds and has no page
+ * @param evidence what the group was evaluated from, if its page or its wait may need that
  * @param gap the beats of the wait about which the series' agent is to be asked, if there are any
  * @param replays those that the wait awaits, if no one agent judges the condition
  * @param failsButLacksData as the {@link Condition} has it

@@ -334,9 +334,19 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     rowlessElsewhere.putAll(now);
   }
 
-  /** Returns the catalog's rows of an alert, and the waits that run here without a row. */
+  /**
+   * Returns the catalog's rows of an alert, and the waits that run here without a row. A waiting
+   * row keeps the names of its {@link LastHolders} only while they are in maintenance.
+   */
   SortedMap<Labels, Page> rowsOf(String query) {
     SortedMap<Labels, Page> rows = replica.catalog().pages().of(query);
+    Page only = rows.size() == 1 ? rows.get(rows.firstKey()) : null;
+    if (only != null
+        && !only.isActive()
+        && !only.servers().isEmpty()
+        && !LastHolders.areRestingFor(only, replica.catalog())) {
+      rows = new TreeMap<>(Map.of(only.labels(), only.naming(List.of())));
+    }
     Followed followed = byQuery.get(query);
     return followed == null ? rows : followed.pages.rowless().beside(rows);
   }

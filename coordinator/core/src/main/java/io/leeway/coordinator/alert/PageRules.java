@@ -194,7 +194,7 @@ final class PageRules {
       // A row that nobody has added to for a window is of a wait that has run out of pauses.
       boolean isDue =
           waited.heldUs() > row.waited().heldUs() + stepUs || instantUs - row.atUs() > forUs;
-      return isDue ? row.waiting(row.sinceUs(), instantUs, waited) : row;
+      return isDue ? row.waiting(row.sinceUs(), instantUs, waited).naming(row.servers()) : row;
     }
     boolean hasLapsed = waited.heldUs() == 0 && instantUs - row.atUs() > 2 * forUs;
     return isWaiting && (!goesOn || hasLapsed) ? row.moved(Page.Phase.GONE, instantUs) : row;

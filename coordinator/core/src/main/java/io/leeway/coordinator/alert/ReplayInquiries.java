@@ -302,7 +302,7 @@ final class ReplayInquiries {
   }
 
   /** An agent whose reply is malformed has told nothing. */
-  private static Map<Long, List<KeyedValue>> decode(Bytes reply) {
+  static Map<Long, List<KeyedValue>> decode(Bytes reply) {
     try {
       return reply.decode(BeatValues::read);
     } catch (MalformedMessageException e) {

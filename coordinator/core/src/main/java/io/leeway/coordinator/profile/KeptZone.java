@@ -16,6 +16,7 @@ import io.leeway.protocol.time.TokenBucket;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -74,6 +75,7 @@ final class KeptZone {
 
   private long followedVersion = -1;
   private @Nullable Zone followed;
+  private boolean isAnyResting;
 
   /** By position in that version, the last beat at which each was heard while any was resting. */
   private long[] heardAtUs = {};
@@ -125,6 +127,7 @@ final class KeptZone {
    */
   void followRoster(
       Zone latest, Zone counting, long beatUs, Predicate<String> isHeard, RestingProfiles resting) {
+    isAnyResting = !resting.isEmpty();
     if (counting.version() == followedVersion) {
       return;
     }
@@ -135,6 +138,14 @@ final class KeptZone {
       if (recordOf(server) == null && hasOnlyGauges(counting.member(counting.positionOf(server)))) {
         change(server, ProfileRecord.of(Profile.EMPTY));
       }
+    }
+    if (followed != null && isAnyResting) {
+      // Nor does it leave a record, unless it is given one as it goes.
+      counting.positionsUnlike(followed).stream()
+          .mapToObj(followed::occupant)
+          .filter(gone -> gone != null && hasOnlyGauges(gone) && recordOf(gone.id()) == null)
+          .filter(gone -> counting.positionOf(gone.id()) < 0)
+          .forEach(gone -> change(gone.id(), ProfileRecord.of(Profile.EMPTY)));
     }
     for (Map.Entry<String, ProfileRecord> entry : current().byServer().entrySet()) {
       String server = entry.getKey();
@@ -203,17 +214,19 @@ final class KeptZone {
         Math.min(
             heardAtUs[position] + 1,
             record.rest() == null ? Long.MAX_VALUE : record.rest().sinceUs());
+    ProfileRecord whole = withGauges(record, member);
     ProfileRecord left =
-        record
+        whole
             .retired(member.labels(), untilUs)
             .forgetting(old -> !resting.wereOutlastedBy(old, Profile.EMPTY));
     if (left.former().isEmpty() || current().retired().size() >= MOST_RETIRED) {
       return null;
     }
     for (Member other : latest.members()) {
-      ProfileRecord its = other.labels().equals(member.labels()) ? recordOf(other.id()) : null;
+      ProfileRecord its =
+          other.labels().equals(member.labels()) ? withGauges(recordOf(other.id()), other) : null;
       if (its != null
-          && record
+          && whole
               .profiles()
               .allMatch(it -> its.listed().includesAll(it) && !its.listed().lacksValuesOf(it))
           && !latest.maintenance().containsKey(other.id())
@@ -222,6 +235,12 @@ final class KeptZone {
       }
     }
     return left;
+  }
+
+  private static ProfileRecord withGauges(@Nullable ProfileRecord record, Member member) {
+    ProfileRecord known = record == null ? ProfileRecord.of(Profile.EMPTY) : record;
+    return new ProfileRecord(
+        known.listed().withGauges(member.metrics().names()), known.former(), known.rest());
   }
 
   private static boolean hasOnlyGauges(Member member) {
@@ -299,7 +318,23 @@ final class KeptZone {
         server,
         old == null || old.labelsIfRetired() != null
             ? ProfileRecord.of(latest.profile())
-            : old.listing(latest.profile(), latest.atUs()));
+            : withLostValues(old.listing(latest.profile(), latest.atUs()), old));
+  }
+
+  /** A change drops a former profile that has lost only values, which one that rests may need. */
+  private ProfileRecord withLostValues(ProfileRecord next, ProfileRecord old) {
+    List<ProfileRecord.Former> former = new ArrayList<>(next.former());
+    for (ProfileRecord.Former dropped : old.former()) {
+      if (isAnyResting
+          && former.size() < ProfileRecord.MAX_FORMER
+          && next.listed().includesAll(dropped.profile())
+          && next.listed().lacksValuesOf(dropped.profile())
+          && !former.contains(dropped)) {
+        former.add(dropped);
+      }
+    }
+    former.sort(Comparator.comparingLong(ProfileRecord.Former::untilUs));
+    return new ProfileRecord(next.listed(), former, next.rest());
   }
 
   private @Nullable ProfileRecord recordOf(String server) {

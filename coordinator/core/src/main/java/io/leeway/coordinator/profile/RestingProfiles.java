@@ -6,7 +6,9 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.profile.Profile;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The profiles of the whole fleet's servers in maintenance. An {@code absent} is excused only for
@@ -48,7 +50,9 @@ final class RestingProfiles {
       if (record != null) {
         // The start of another zone's maintenance may be on its way to the catalog.
         long startUs = record.rest() == null ? Long.MIN_VALUE : record.rest().sinceUs();
-        record.profiles().forEach(it -> sinceUs.merge(it.withoutValues(), startUs, Math::min));
+        List<String> gauges = zone.member(zone.positionOf(server)).metrics().names();
+        Stream.concat(record.profiles(), Stream.of(Profile.EMPTY.withGauges(gauges)))
+            .forEach(it -> sinceUs.merge(it.withoutValues(), startUs, Math::min));
       }
     }
   }

@@ -68,7 +68,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3221: nothing remembers who had a series that only a value tells apart")
   void anAbsentOfAValueWaitsForAServerThatLostItJustBeforeItsMaintenance() {
     run(
         "stepped down before its maintenance",
@@ -859,7 +858,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2760: a server with only gauges leaves no profile")
   void anAbsentOfAGaugeFiresAfterARestartThoughItsLastHolderWasRetired() {
     run(
         "retired gauge",

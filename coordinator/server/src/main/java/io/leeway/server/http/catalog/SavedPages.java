@@ -43,6 +43,11 @@ record SavedPages(
     @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
     private List<String> value = List.of();
 
+    /** Whether it is no page, but names the servers that had the series of an absent last. */
+    @JsonProperty
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    private boolean waiting;
+
     @JsonCreator
     Open(
         @JsonProperty("labels") @JsonSetter(contentNulls = Nulls.FAIL)
@@ -69,6 +74,7 @@ record SavedPages(
               page.members(),
               page.servers(),
               page.number());
+      open.waiting = !page.isActive();
       open.serverLabels = page.serverLabels();
       Range fired = page.value();
       if (fired != null) {
@@ -80,6 +86,9 @@ record SavedPages(
     Page page() {
       if (members < 0 || number < 0) {
         throw new IllegalArgumentException("a page's members and number must not be negative");
+      }
+      if (waiting) {
+        return Page.none(labels).waiting(firedUs, firedUs, Page.Waited.NOTHING).naming(servers);
       }
       Excused list = Excused.of(excused);
       return Page.none(labels)
@@ -101,7 +110,12 @@ record SavedPages(
 
   static SavedPages of(String query, String owner, List<Page> rows) {
     return new SavedPages(
-        query, owner, rows.stream().filter(Page::isActive).map(Open::of).toList());
+        query,
+        owner,
+        rows.stream()
+            .filter(row -> row.isActive() || !row.servers().isEmpty())
+            .map(Open::of)
+            .toList());
   }
 
   List<Command> commands(StandingQuery saved) {

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.FleetChange;
@@ -17,13 +19,18 @@ import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.RandomCommands;
+import io.leeway.catalog.state.RecordProfiles;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.profile.ProfileRecord;
+import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.number.Range;
+import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.time.Clock;
 import io.leeway.server.http.request.Json;
 import java.io.ByteArrayInputStream;
@@ -82,6 +89,34 @@ class RandomBackupsTest {
     Backup backup = Json.read(new ByteArrayInputStream(Json.write(json)), Backup.class);
 
     assertThatThrownBy(backup::commands).hasMessageContaining("profiles are damaged");
+  }
+
+  @Test
+  void aRestoreKeepsWhoHadTheSeriesOfAnAbsentLast() throws IOException {
+    LoneReplica original = newCluster();
+    commit(original, new Command.Enrol("z", List.of(new Member("a", new TreeMap<>()))), NOW_US);
+    ProfileRecord retired =
+        ProfileRecord.of(Profile.EMPTY.withGauges(List.of("load"))).retired(new TreeMap<>(), 5);
+    RecordProfiles.Builder profiles = new RecordProfiles.Builder(any -> false);
+    profiles.add("z", "gone", retired);
+    commit(original, profiles.build(/* isRestore= */ false), NOW_US);
+    Query rule = Query.parse("absent(leader == 1)");
+    commit(original, new Command.PutQuery("q", rule, "", Metadata.NONE), NOW_US);
+    StandingQuery put = requireNonNull(original.replica.catalog().queries().get("q"));
+    Page row = Page.none(new TreeMap<>()).waiting(7, 7, Page.Waited.NOTHING).naming(List.of("a"));
+    commit(original, new PageChange.Write(List.of(PageChange.Row.of(put, row))), NOW_US);
+
+    LoneReplica restored = newCluster();
+    Json.read(new ByteArrayInputStream(save(original)), Backup.class)
+        .commands()
+        .forEach(command -> commit(restored, command, NOW_US));
+
+    Catalog catalog = restored.replica.catalog();
+    Zone zone = requireNonNull(catalog.rosters().homeOf("a"));
+    assertThat(catalog.profiles().of(zone).retired()).isEqualTo(Map.of("gone", retired));
+    assertThat(catalog.pages().of("q").values())
+        .extracting(Page::phase, Page::servers)
+        .containsExactly(tuple(Page.Phase.WAITING, List.of("a")));
   }
 
   @Test
