@@ -9,14 +9,14 @@ import io.leeway.link.RequirementTold;
  * relay that has just started may have required more before, so it vouches for nothing until it is
  * told a current revision.
  */
-final class RequiredRevision {
+public final class RequiredRevision {
   private long foundedAtMs = Long.MIN_VALUE;
   private long losses;
   private long revision;
   private boolean isKnown;
 
   /** A later history replaces this one for good, so its copies are never vouched for again. */
-  void raise(Requirement told) {
+  public void raise(Requirement told) {
     if (told.foundedAtMs() > foundedAtMs
         || (told.foundedAtMs() == foundedAtMs && told.losses() > losses)) {
       foundedAtMs = told.foundedAtMs();
@@ -31,7 +31,7 @@ final class RequiredRevision {
     }
   }
 
-  RequirementTold replyTo(RequirementAsked asked) {
+  public RequirementTold replyTo(RequirementAsked asked) {
     boolean vouches = isKnown && isOf(asked.foundedAtMs(), asked.losses());
     return new RequirementTold(asked.ask(), vouches ? revision : RequirementTold.NONE);
   }

@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -223,6 +224,18 @@ public final class Catalog {
 
   public PendingWrites pending() {
     return pending;
+  }
+
+  /**
+   * Returns a revision that every coordinator has applied, given one for each that is listed. It is
+   * zero while one that has been forgotten may still answer.
+   */
+  public long appliedByAll(ToLongFunction<String> revisionOf) {
+    long least = pending.beingForgotten().isEmpty() ? revision : 0;
+    for (CoordinatorEntry listed : placement.coordinators()) {
+      least = Math.min(least, revisionOf.applyAsLong(listed.id()));
+    }
+    return least;
   }
 
   /** Returns the things that a client's command writes, whose pending writes it must wait for. */

@@ -39,6 +39,10 @@ public record Hold(
     return new Hold(writtenAt, settling, scope, zones, reshapedAt, things);
   }
 
+  Hold inEveryZone() {
+    return new Hold(writtenAt, revision, Scope.EVERY_ZONE, zones, reshapedAt, things);
+  }
+
   void write(WireWriter out) {
     out.unsigned(writtenAt).unsigned(revision).choice(scope).bits(zones);
     out.unsigned(reshapedAt).texts(things);

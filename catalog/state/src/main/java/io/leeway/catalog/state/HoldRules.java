@@ -119,7 +119,7 @@ final class HoldRules {
     Scope scope = scopeOf(command);
     BitSet zones = new BitSet();
     Set<String> things = new LinkedHashSet<>(catalog.thingsOf(command));
-    List<Member> expected = new ArrayList<>();
+    List<Member> strays = new ArrayList<>();
     for (Zone zone : after.zones()) {
       Zone old = before.zone(zone.number());
       if (old == null && !zone.isOfUnenrolled()) {
@@ -128,10 +128,10 @@ final class HoldRules {
       }
       if (old != zone) {
         zones.set(zone.number(), !zone.isOfUnenrolled());
-        compare(before.versionOf(zone), zone, things, expected);
+        compare(before.versionOf(zone), zone, things, strays);
       }
     }
-    for (Member member : expected) {
+    for (Member member : strays) {
       if (scope != Scope.EVERY_ZONE && !addZoneAllowing(member, zones, after)) {
         scope = Scope.EVERY_ZONE;
       }
@@ -141,29 +141,35 @@ final class HoldRules {
     }
   }
 
-  /** Collects the servers whose records differ, and those that are now only expected. */
-  private static void compare(Zone old, Zone zone, Set<String> things, List<Member> expected) {
+  /** Collects the servers whose records differ, and those whose queries may not need this zone. */
+  private void compare(Zone old, Zone zone, Set<String> things, List<Member> strays) {
     for (int position : zone.positionsUnlike(old).stream().toArray()) {
       Member was = old.occupant(position);
       Member now = zone.occupant(position);
       if (was != null && !Objects.equals(was, now)) {
         things.add(Edit.ofSource(was.id()));
+        if (!pinsOf(zone).allows(was)) {
+          strays.add(was);
+        }
       }
       if (now != null && !Objects.equals(was, now)) {
         things.add(Edit.ofSource(now.id()));
       }
       if (now != null && zone.isOfUnenrolled()) {
-        expected.add(now);
+        strays.add(now);
       }
     }
   }
 
-  /** An expected server has no witnesses, but its queries need any zone that could take it. */
-  private boolean addZoneAllowing(Member expected, BitSet zones, Roster roster) {
+  /**
+   * A server may be only expected, or have left a zone whose pins no longer allow it. Its queries
+   * still need any zone that could take it.
+   */
+  private boolean addZoneAllowing(Member stray, BitSet zones, Roster roster) {
     int found =
         IntStream.concat(zones.stream(), IntStream.range(0, roster.zones().size()))
             .filter(number -> !roster.zones().get(number).isOfUnenrolled())
-            .filter(number -> pinsOf(roster.zones().get(number)).allows(expected))
+            .filter(number -> pinsOf(roster.zones().get(number)).allows(stray))
             .findFirst()
             .orElse(-1);
     if (found >= 0) {

@@ -148,6 +148,11 @@ public final class PendingWrites {
     if (holdEverywhere(revision, List.of())) {
       reshapedAt.put(zone, revision);
     }
+    // A copy may now have these pins beside a roster from before a change that they rule out.
+    for (int left = unsettled.size(); left > 0; left--) {
+      Hold hold = unsettled.removeFirst();
+      unsettled.add(hold.zones().get(zone) ? hold.inEveryZone() : hold);
+    }
   }
 
   /** Holds a write that may change any answer, and returns whether it has to wait. */

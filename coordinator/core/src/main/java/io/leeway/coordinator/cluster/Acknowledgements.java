@@ -201,15 +201,11 @@ public final class Acknowledgements {
   }
 
   private void raiseFloor() {
-    if (pending().beingForgotten().isEmpty()) {
-      long least = replica.catalog().revision();
-      for (CoordinatorEntry other : replica.catalog().placement().coordinators()) {
-        if (!other.id().equals(self)) {
-          least = Math.min(least, revisions.getOrDefault(other.id(), 0L));
-        }
-      }
-      floor = Math.max(floor, least);
-    }
+    long least =
+        replica
+            .catalog()
+            .appliedByAll(id -> id.equals(self) ? Long.MAX_VALUE : revisions.getOrDefault(id, 0L));
+    floor = Math.max(floor, least);
     long neededFrom = Math.max(floor + 1, pending().earliestRevision());
     while (!seen.isEmpty() && seen.getFirst().revision() < neededFrom) {
       seen.removeFirst();

@@ -7,16 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Acknowledge;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Edit;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.link.RunRecords;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -173,6 +177,32 @@ class PendingWritesTest {
     heal.run();
     scene.run(8 * SECOND_US);
     assertThat(isReady(held)).isTrue();
+  }
+
+  @Test
+  void aGoodbyeGetsNoReceiptUntilAWitnessOfItsZoneIsRecorded() {
+    chooseWitnesses();
+    outside.get(0).pause();
+    scene.run(4 * BEAT_US);
+    List<Boolean> wasPending = new ArrayList<>();
+    scene
+        .world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, MessageCodec.Message message) {
+                if (message instanceof RunRecords news && !news.endings().isEmpty()) {
+                  wasPending.add(
+                      scene.catalog().pending().isPending(Edit.ofSource("a1"), Long.MAX_VALUE, 0));
+                }
+              }
+            });
+
+    requireNonNull(scene.source("a1").run()).leave();
+    scene.run(2 * BEAT_US);
+
+    assertThat(wasPending).containsOnly(false);
   }
 
   private void chooseWitnesses() {

@@ -224,6 +224,18 @@ final class ScenarioCluster {
     return start(id, site, SourceConfig.builder(id).label("run", "r" + run), value);
   }
 
+  /** Starts an agent of one site that reports to another's relays. */
+  SourceHost startElsewhere(String id, String site, String zone) {
+    SourceConfig.Builder config = SourceConfig.builder(id).label("site", site).gauges(LOAD.name());
+    world.relaysOf(zone).forEach(relay -> config.relay(relay.address()));
+    SourceHost host = world.addSource(id, config.build());
+    host.start();
+    sources.put(id, host);
+    series.put(id, truth.values().open(id, nowUs()));
+    set(id, 100);
+    return host;
+  }
+
   SourceHost startWithDeclaredClock(String id, String site) {
     Duration error = Duration.ofNanos(CLOCK_ERROR_US * 1_000);
     return start(id, site, SourceConfig.builder(id).clockError(error), 100);

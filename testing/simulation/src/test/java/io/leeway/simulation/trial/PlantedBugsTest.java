@@ -17,6 +17,7 @@ import io.leeway.simulation.scenario.TrueWideIncidents;
 import io.leeway.simulation.scenario.UnlistedOffender;
 import io.leeway.simulation.scenario.WritesBeyondACut;
 import io.leeway.simulation.scenario.WritesBeyondARegion;
+import io.leeway.simulation.scenario.WritesInACut;
 import io.leeway.simulation.trial.Mutant.Patch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -465,6 +466,35 @@ layout.apply(
             "coordinator.CoordinatorApi",
             "catalog -> catalog.placement().isEstablished(id)",
             "catalog -> true")),
+    A_RELAY_STARTS_BY_REQUIRING_NOTHING(
+        "AcknowledgementSearch",
+        new Patch("relay.RequiredRevision", "boolean vouches = isKnown &&", "boolean vouches =")),
+    A_NEW_WITNESS_COUNTS_AT_ONCE(
+        "AcknowledgementSearch",
+        new Patch(
+            "catalog.state.ZoneWitnesses", "Math.min(span.until(), revision)", "span.from()")),
+    A_NEW_ZONE_OR_ITS_PINS_COUNT_AT_ONCE(
+        "AcknowledgementSearch",
+        new Patch("catalog.state.PendingWrites", "reshapedAt.put(zone, revision);", "")),
+    A_FORGETTING_COUNTS_AT_ONCE(
+        "AcknowledgementSearch",
+        new Patch(
+            "catalog.state.Catalog",
+            "pending.beingForgotten().isEmpty() ? revision : 0",
+            "revision")),
+    A_ROSTER_IS_ACKNOWLEDGED_BY_COPIES_THAT_LACK_ITS_SETTLING(
+        "AcknowledgementSearch",
+        new Patch(
+            "catalog.state.PendingWrites",
+            "hold.settledAt(revision)",
+            "hold.settledAt(hold.writtenAt())")),
+    A_WRITE_IS_ACKNOWLEDGED_WHILE_IT_IS_PENDING(
+        "CurrentRevision|Usable",
+        new Patch("coordinator.CoordinatorApi", "isOver ? dated :", "true ? dated :")),
+    AN_AGENT_IS_READY_WHILE_ITS_RECORD_IS_PENDING(
+        "ReadyTooSoon",
+        new Patch(
+            "coordinator.zone.RosterUpdater", "isPending.test(Edit.ofSource(source))", "false")),
     ONE_WITNESS_OF_A_ZONE_IS_ENOUGH(
         "CurrentRevision|Usable|ThroughARelayOutside",
         new Patch(
@@ -801,6 +831,10 @@ reports[source] = said = new SourceReport(
               entry(
                   Bug.A_WITNESS_CONFIRMS_A_COPY_THAT_LACKS_ITS_REVISION,
                   new WritesBeyondARegion.JustBeforeTheRelaysAreCut()),
+              entry(Bug.A_WRITE_IS_ACKNOWLEDGED_WHILE_IT_IS_PENDING, new WritesInACut.Tightening()),
+              entry(
+                  Bug.AN_AGENT_IS_READY_WHILE_ITS_RECORD_IS_PENDING,
+                  new WritesInACut.ReadyTooSoon()),
               entry(Bug.ALERTS_ARE_SHED_FIRST, new ShedAlerts()),
               entry(
                   Bug.A_TURN_ENDS_THE_PAGES_OF_SERVERS_THAT_IT_DID_NOT_READ,
@@ -869,6 +903,24 @@ reports[source] = said = new SourceReport(
         .filter(bug -> bug.caughtBy.equals(AnyProposal.class.getSimpleName()));
   }
 
+  /** {@code AcknowledgementSearchTest} shows that the search finds nothing without the bug. */
+  @Tag("planted-bugs")
+  @Execution(ExecutionMode.CONCURRENT)
+  @ParameterizedTest
+  @MethodSource("bugsOfAcknowledgements")
+  void isCaughtInSomeInterleaving(Bug bug, @TempDir Path scratch) throws Exception {
+    try (Mutant mutant = new Mutant(bug.patch, scratch)) {
+      assertThat(mutant.brokenBy(AcknowledgementSearch.class))
+          .as("what catches %s", bug)
+          .hasValue(bug.caughtBy);
+    }
+  }
+
+  static Stream<Bug> bugsOfAcknowledgements() {
+    return Stream.of(Bug.values())
+        .filter(bug -> bug.caughtBy.equals(AcknowledgementSearch.class.getSimpleName()));
+  }
+
   /** {@code RandomTolerancesTest} shows that the same seeds pass without the bug. */
   @Tag("planted-bugs")
   @Execution(ExecutionMode.CONCURRENT)
@@ -921,6 +973,7 @@ reports[source] = said = new SourceReport(
     bugsOfTheLink().forEach(bugs::remove);
     bugsOfTolerances().forEach(bugs::remove);
     bugsOfWindows().forEach(bugs::remove);
+    bugsOfAcknowledgements().forEach(bugs::remove);
     // It has a script, but the seeds must go on reaching it too.
     bugs.add(Bug.AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE);
     // CI divides the bugs among its jobs.
