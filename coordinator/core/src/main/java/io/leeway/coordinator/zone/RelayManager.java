@@ -365,15 +365,20 @@ public final class RelayManager {
     }
   }
 
-  /** If that takes long, the relay's repeated claims get the answer. */
+  /** It waits however long that takes, since a standby repeats no claim. */
   private void answerOnceAcknowledged(OwnedZone ownedZone, List<RunClaim> claims, TimeFix now) {
     acknowledgements.await(
         claims.stream().map(claim -> Edit.ofSource(claim.member().id())).toList(),
         now.monotonicUs(),
         isOver ->
             untold.add(
-                later ->
-                    ownedZone.sendToAll(rosterUpdater.answer(latest(ownedZone), claims, later))));
+                later -> {
+                  if (isOver) {
+                    ownedZone.sendToAll(rosterUpdater.answer(latest(ownedZone), claims, later));
+                  } else if (ownedZones.containsValue(ownedZone)) {
+                    answerOnceAcknowledged(ownedZone, claims, later);
+                  }
+                }));
   }
 
   /**

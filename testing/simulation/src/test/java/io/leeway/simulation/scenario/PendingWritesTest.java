@@ -22,8 +22,10 @@ import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -174,9 +176,25 @@ class PendingWritesTest {
 
     assertThat(isReady(plain)).isTrue();
     assertThat(isReady(held)).isFalse();
+    Set<Host> told = new HashSet<>();
+    scene
+        .world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, MessageCodec.Message message) {
+                if (message instanceof RunRecords news
+                    && !news.whole()
+                    && news.records().stream().anyMatch(run -> run.source().equals("c3"))) {
+                  told.add(to);
+                }
+              }
+            });
     heal.run();
     scene.run(8 * SECOND_US);
     assertThat(isReady(held)).isTrue();
+    assertThat(told).containsAll(scene.world.relaysOf("c"));
   }
 
   @Test
