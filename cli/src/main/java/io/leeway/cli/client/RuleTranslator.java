@@ -205,7 +205,7 @@ final class RuleTranslator {
     }
     boolean isOfUp =
         query.expression().metrics().equals(List.of(Liveness.UP))
-            || syntax.parts().anyMatch(Liveness::saysTargetIsDown);
+            || syntax.partsAtAnyTime().anyMatch(Liveness::saysTargetIsDown);
     if (countsSilence || !isOfUp) {
       return query;
     } else if (isMetByOneServer(query, syntax)) {
@@ -220,7 +220,7 @@ final class RuleTranslator {
     return alert.isMetByOneMember()
         || ResultForm.keepsServerLabel(alert.expression(), Schema.INSTANCE)
         || syntax
-            .parts()
+            .partsAtAnyTime()
             .anyMatch(part -> part instanceof Syntax.Reduce it && it.aggregate() == Aggregate.MIN);
   }
 

@@ -473,7 +473,8 @@ final class FormulaResult {
       return coverage.missing().reason();
     } else if (lacksMembers) {
       return Reason.NO_MEMBERS;
-    } else if (coverage.gaps().leaveDoubt() && reported != null && !reported.isNaN()) {
+    } else if (coverage.gaps().leaveDoubt() && (query.alert() != null || (reported != null && !reported.isNaN()))) {
+      // The steps that are lacking may have had series, so an alert's page must not end for having none.
       return coverage.reason();
     } else if (!isUndefined && (reported == null || isShown(reported) == Truth.FALSE)) {
       return coverage.missing().whyNoSeries();
