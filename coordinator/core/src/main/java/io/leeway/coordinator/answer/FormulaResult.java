@@ -338,7 +338,7 @@ final class FormulaResult {
     Sample certain = overAll.get(labels);
     Sample reported = overReported.get(labels);
     Range range = rangeOf(certain);
-    if (range != null && !range.isOpen() && Objects.equals(certain, reported)) {
+    if (range != null && !range.isOpen() && Sample.presenceOf(certain) != Truth.UNKNOWN && Objects.equals(certain, reported)) {
       return coverage.with(coverage.gaps().withoutDoubt());
     }
     boolean isTolerated =
