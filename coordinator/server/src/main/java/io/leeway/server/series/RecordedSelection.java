@@ -1,5 +1,6 @@
 package io.leeway.server.series;
 
+import io.leeway.coordinator.answer.Reason;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertState;
@@ -141,6 +142,7 @@ public final class RecordedSelection {
 
     @Nullable String edited;
     boolean lacksSeries;
+    boolean lacksSteps;
     int missing;
 
     Evaluation(Recall recall, Steps steps) {
@@ -189,6 +191,7 @@ public final class RecordedSelection {
       }
       if (middle != null && !track.isRanking() && point.alert() != AlertState.UNKNOWN) {
         missing = Math.max(missing, point.missing());
+        lacksSteps |= point.reason() == Reason.WINDOW_INCOMPLETE;
         sampling.add(ofRule.computeIfAbsent(labels, first -> new ArrayList<>()), atUs, middle);
       }
     }
@@ -203,6 +206,9 @@ public final class RecordedSelection {
             ("values from before a rule with labels was changed or restored are left out;"
                     + " leeway_query_hi{query=\"%s\"} has them")
                 .formatted(edited));
+      }
+      if (lacksSteps) {
+        own.add("a window lacked some steps or servers; the rule's answer says for how long");
       }
       if (missing > 0) {
         own.add("up to %d servers were missing".formatted(missing));
