@@ -814,7 +814,7 @@ class ApplyRulesTest {
 
   private void exportersGive(String... metrics) {
     coordinator.reply(
-        "GET /api/v1/label/__name__/values",
+        "GET /api/v1/label/__name__/values?recorded=false",
         200,
         JSON.valueToTree(Map.of("data", metrics)).toString());
   }

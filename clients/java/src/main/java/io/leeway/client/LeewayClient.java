@@ -212,7 +212,7 @@ public final class LeewayClient implements AutoCloseable {
 
   /** Returns the names of the metrics that are declared, or that a sample of the servers have. */
   public List<String> listMetricNames() {
-    return requests.getOfFleet("/api/v1/label/__name__/values", Names.class).data();
+    return requests.getOfFleet("/api/v1/label/__name__/values?recorded=false", Names.class).data();
   }
 
   public void putMetric(Metric metric) {

@@ -106,6 +106,9 @@ class HistoryApiTest {
       assertThat(http.get("/api/v1/label/kind/values?match%5B%5D=site:load").text())
           .contains("[\"k\",\"k-2\"]");
       assertThat(http.get("/api/v1/label/__name__/values").text()).contains("\"site:load\"");
+      assertThat(http.get("/api/v1/label/__name__/values?recorded=false").text())
+          .contains("\"load\"")
+          .doesNotContain("site:load");
 
       agent.close();
       await(() -> instant(http, "site:load").path("error").asText(), it -> it.contains("act on"));

@@ -338,7 +338,10 @@ final class FormulaResult {
     Sample certain = overAll.get(labels);
     Sample reported = overReported.get(labels);
     Range range = rangeOf(certain);
-    if (range != null && !range.isOpen() && Sample.presenceOf(certain) != Truth.UNKNOWN && Objects.equals(certain, reported)) {
+    if (range != null
+        && !range.isOpen()
+        && Sample.presenceOf(certain) != Truth.UNKNOWN
+        && Objects.equals(certain, reported)) {
       return coverage.with(coverage.gaps().withoutDoubt());
     }
     boolean isTolerated =
@@ -473,8 +476,10 @@ final class FormulaResult {
       return coverage.missing().reason();
     } else if (lacksMembers) {
       return Reason.NO_MEMBERS;
-    } else if (coverage.gaps().leaveDoubt() && (query.alert() != null || (reported != null && !reported.isNaN()))) {
-      // The steps that are lacking may have had series, so an alert's page must not end for having none.
+    } else if (coverage.gaps().leaveDoubt()
+        && (query.alert() != null || (reported != null && !reported.isNaN()))) {
+      // The steps that are lacking may have had series, so an alert's page must not end for having
+      // none.
       return coverage.reason();
     } else if (!isUndefined && (reported == null || isShown(reported) == Truth.FALSE)) {
       return coverage.missing().whyNoSeries();

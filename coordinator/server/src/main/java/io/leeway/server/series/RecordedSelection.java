@@ -1,9 +1,9 @@
 package io.leeway.server.series;
 
-import io.leeway.coordinator.answer.Reason;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.server.series.Recall.Shown;

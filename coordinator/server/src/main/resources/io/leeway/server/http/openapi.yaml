@@ -962,7 +962,7 @@ paths:
     get: {operationId: promLabels, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
     post: {operationId: promLabelsByForm, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
   /api/v1/label/{id}/values:
-    description: The values of one of their labels.
+    description: The values of one of their labels. With recorded=false, those of __name__ leave out the names that only rules record.
     parameters: [$ref: "#/components/parameters/Id"]
     get: {operationId: promLabelValues, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
   /api/v1/query_exemplars:

@@ -89,7 +89,7 @@ record NameEndpoints(
     String label = ExportedLabels.unescape(written);
     Future<List<Words>> ofFleet =
         form.all("match[]").isEmpty()
-            ? valuesOf(request, label)
+            ? valuesOf(request, label, !form.all("recorded").contains("false"))
             : askEach(form, selector -> valuesOf(request, label, selector));
     // The answers of registered queries have their labels' names escaped.
     return words(
@@ -100,12 +100,12 @@ record NameEndpoints(
             Stream.ofNullable(match.labels().getOrDefault(written, match.labels().get(label))));
   }
 
-  private Future<List<Words>> valuesOf(ApiRequest request, String label) {
+  private Future<List<Words>> valuesOf(ApiRequest request, String label, boolean withRecorded) {
     return fleet
         .valuesOf(request, label)
         .compose(
             values ->
-                label.equals(FleetNames.NAME_LABEL)
+                withRecorded && label.equals(FleetNames.NAME_LABEL)
                     ? recorded.asker().recordedNames(request).map(names -> List.of(values, names))
                     : Future.succeededFuture(List.of(values)));
   }
