@@ -20,14 +20,18 @@ import java.util.stream.Stream;
  * Gathers digests, so that {@link Workers} can apply them to their sessions side by side. The
  * frames are then handled one at a time, in the order of each link.
  *
- * <p>A beat's digests come one by one. So large ones are kept until each thread can have one, but
- * only while the partial would wait for other zones anyway, and no other frame is behind them.
+ * <p>A beat's digests come one by one. So if they are much work, they are kept until there is enough for every thread, but only while the partial would wait for other zones anyway, and no other frame is behind them.
  */
 public final class DigestBatch {
   /** No heartbeat is sent while the workers are waited for, so they take only so many at once. */
   private static final int DIGESTS_PER_THREAD = 8;
 
-  /** Says how long an instant's evidence is not needed. */
+  /** Digests are kept only if one such part of a beat's is worth a helper. */
+  private static final int PARTS_OF_A_BEAT = 32;
+
+  private static final int DIGESTS_REMEMBERED = 8;
+
+ /** Says how long an instant's evidence is not needed. */
   public interface Waits {
     /** Returns until when, on the monotonic clock, more than so many zones are waited for. */
     long awaitsMoreZonesUntilUs(long instantUs, int zones);
@@ -46,7 +50,7 @@ public final class DigestBatch {
   private long heldSinceUs;
   private boolean mayWait;
 
-  /** About how much work the last of a beat's first digests was. */
+  /** About how much work a zone's first digest of an instant lately was. */
   private long stepsOfOne;
 
   public DigestBatch(RelayManager relays, Workers workers, WallClock clock, Progress progress) {
@@ -67,7 +71,7 @@ public final class DigestBatch {
       if (held.isEmpty()) {
         instantUs = digest.instantUs();
         heldSinceUs = clock.read().monotonicUs();
-        mayWait = workers.helpersFor(stepsOfOne) > 0;
+        mayWait = workers.helpersFor(stepsOfOne * relays.relaySessions().size() / PARTS_OF_A_BEAT) > 0;
       }
       mayWait &= digest.instantUs() == instantUs;
       held.put(link, new ArrayDeque<>(List.of(frame)));
@@ -81,7 +85,10 @@ public final class DigestBatch {
     if (held.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    if (mayWait && held.size() <= workers.count()) {
+    boolean areEnough =
+        held.size() > workers.count()
+            && workers.helpersFor(held.size() * stepsOfOne) == workers.count();
+    if (mayWait && !areEnough) {
       long untilUs =
           Math.min(
               heldSinceUs + AnswerTimes.DIGEST_GAP_US,
@@ -131,7 +138,9 @@ public final class DigestBatch {
     for (Map.Entry<Link, Queue<Frame>> ofLink : wave) {
       Digest digest = (Digest) ofLink.getValue().element();
       EarlyRead read = relays.readEarly(ofLink.getKey(), digest, nowUs);
-      stepsOfOne = read != null && digest.first() ? read.expectedSteps() : stepsOfOne;
+      if (read != null && digest.first()) {
+        stepsOfOne += (read.expectedSteps() - stepsOfOne) / DIGESTS_REMEMBERED;
+      }
       tasks.add(read == null ? () -> {} : read);
       steps += read == null ? 0 : read.expectedSteps();
     }
