@@ -16,6 +16,9 @@ import java.util.List;
 final class Lanes {
   static final int TERMS_PER_BLOCK = 32;
 
+  /** A term is as much work as so many cells, besides its own. */
+  private static final long CELLS_PER_TERM = 10;
+
   private static final int NOT_MADE = -1;
 
   /** The work of a lane. It may write only to its arguments, and to what is its terms' own. */
@@ -54,7 +57,7 @@ final class Lanes {
       List<Request> requests, Summariser summariser, int cells, int mostExtraKeys, Work work) {
     Workers workers = summariser.workers();
     int helpers =
-        workers.helpersFor(requests.stream().mapToLong(one -> one.term().lastCellsAdded).sum());
+        workers.helpersFor(requests.stream().mapToLong(one -> CELLS_PER_TERM + one.term().lastCellsAdded).sum());
     if (helpers == 0) {
       return none();
     }

@@ -46,6 +46,11 @@ final class PublishedSummaries {
     entryByTerm.defaultReturnValue(-1);
   }
 
+  /** Makes room for at least so many entries. */
+  void expect(int entries) {
+    entryByTerm.ensureCapacity(entries);
+  }
+
   /** Returns a term's entry, and makes one if it has none. */
   int entryOf(ResolvedTerm term) {
     int entry = entryByTerm.putIfAbsent(term.key(), terms.size());

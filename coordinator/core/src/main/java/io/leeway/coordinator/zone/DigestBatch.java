@@ -29,7 +29,8 @@ public final class DigestBatch {
   /** Digests are kept only if one such part of a beat's is worth a helper. */
   private static final int PARTS_OF_A_BEAT = 32;
 
-  private static final int DIGESTS_REMEMBERED = 8;
+  /** A subject that a digest covers is as much work as so many cells, and a byte as one. */
+  private static final int CELLS_PER_SUBJECT = 5;
 
  /** Says how long an instant's evidence is not needed. */
   public interface Waits {
@@ -50,10 +51,9 @@ public final class DigestBatch {
   private long heldSinceUs;
   private boolean mayWait;
 
-  /** About how much work a zone's first digest of an instant lately was. */
-  private long stepsOfOne;
+  private long cells;
 
-  public DigestBatch(RelayManager relays, Workers workers, WallClock clock, Progress progress) {
+public DigestBatch(RelayManager relays, Workers workers, WallClock clock, Progress progress) {
     this.progress = progress;
     this.relays = relays;
     this.workers = workers;
@@ -71,10 +71,12 @@ public final class DigestBatch {
       if (held.isEmpty()) {
         instantUs = digest.instantUs();
         heldSinceUs = clock.read().monotonicUs();
-        mayWait = workers.helpersFor(stepsOfOne * relays.relaySessions().size() / PARTS_OF_A_BEAT) > 0;
+        mayWait = true;
+ cells = 0;
       }
       mayWait &= digest.instantUs() == instantUs;
-      held.put(link, new ArrayDeque<>(List.of(frame)));
+ cells += cellsOf(digest);
+ held.put(link, new ArrayDeque<>(List.of(frame)));
       return true;
     }
     return false;
@@ -85,11 +87,10 @@ public final class DigestBatch {
     if (held.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    boolean areEnough =
-        held.size() > workers.count()
-            && workers.helpersFor(held.size() * stepsOfOne) == workers.count();
-    if (mayWait && !areEnough) {
-      long untilUs =
+    long ofAllZones = cells * relays.relaySessions().size() / held.size();
+    boolean areEnough = held.size() > workers.count() && workers.helpersFor(cells) == workers.count();
+    if (mayWait && !areEnough && workers.helpersFor(ofAllZones / PARTS_OF_A_BEAT) > 0) {
+long untilUs =
           Math.min(
               heldSinceUs + AnswerTimes.DIGEST_GAP_US,
               waits.awaitsMoreZonesUntilUs(instantUs, held.size()));
@@ -134,16 +135,20 @@ public final class DigestBatch {
   private long[] applyNextDigests(List<Map.Entry<Link, Queue<Frame>>> wave) {
     long nowUs = clock.read().monotonicUs();
     List<Runnable> tasks = new ArrayList<>();
-    long steps = 0;
+    long inAll = 0;
     for (Map.Entry<Link, Queue<Frame>> ofLink : wave) {
       Digest digest = (Digest) ofLink.getValue().element();
       EarlyRead read = relays.readEarly(ofLink.getKey(), digest, nowUs);
-      if (read != null && digest.first()) {
-        stepsOfOne += (read.expectedSteps() - stepsOfOne) / DIGESTS_REMEMBERED;
-      }
-      tasks.add(read == null ? () -> {} : read);
-      steps += read == null ? 0 : read.expectedSteps();
+      
+
+tasks.add(read == null ? () -> {} : read);
+      inAll += read == null ? 0 : cellsOf(digest);
     }
-    return workers.runAll(tasks, workers.helpersFor(steps));
+    return workers.runAll(tasks, workers.helpersFor(inAll));
+  }
+
+  private static long cellsOf(Digest digest) {
+    return (long) CELLS_PER_SUBJECT * digest.covered().cardinality()
+        + digest.changes().updates().length();
   }
 }

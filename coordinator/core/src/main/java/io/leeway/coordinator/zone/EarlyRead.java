@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
 /** Applies a digest on any thread, and keeps the outcome until the digest's turn has come. */
 final class EarlyRead implements Runnable {
   private final RelaySession session;
-  private final long expectedSteps;
+  
   private final Supplier<Claims> applying;
   private @Nullable Claims claims;
   private @Nullable RuntimeException failure;
 
-  EarlyRead(RelaySession session, long expectedSteps, Supplier<Claims> applying) {
+  EarlyRead(RelaySession session,  Supplier<Claims> applying) {
     this.session = session;
-    this.expectedSteps = expectedSteps;
+    
     this.applying = applying;
   }
 
@@ -25,9 +25,7 @@ final class EarlyRead implements Runnable {
     return session;
   }
 
-  long expectedSteps() {
-    return expectedSteps;
-  }
+  
 
   @Override
   public void run() {

@@ -99,8 +99,6 @@ public final class OwnedZone {
   private Timetable timetable = Timetable.DEFAULT;
 
   private @Nullable EarlyRead earlyRead;
-  private long stepsOfFirstDigest;
-  private long stepsOfLaterDigest;
   private long assignedAtUs;
   private long soughtAtBeatUs;
   private long agentsFoundAtUs = Long.MIN_VALUE / 2;
@@ -336,8 +334,7 @@ public final class OwnedZone {
 
   /** Returns the task that does the costly part of the next {@link #read}, of the same digest. */
   EarlyRead readEarly(RelaySession session, Digest digest, long nowUs) {
-    long steps = digest.first() ? stepsOfFirstDigest : stepsOfLaterDigest;
-    earlyRead = new EarlyRead(session, steps, () -> apply(session, digest, nowUs));
+    earlyRead = new EarlyRead(session, () -> apply(session, digest, nowUs));
     return earlyRead;
   }
 
@@ -346,10 +343,7 @@ public final class OwnedZone {
     require(digestBudget.tryTake(nowUs), "the zone's digests take too much work");
     long stepsBefore = session.steps();
     Claims claims = session.apply(digest);
-    long steps = session.steps() - stepsBefore;
-    digestBudget.take(steps, nowUs);
-    stepsOfFirstDigest = digest.first() ? steps : stepsOfFirstDigest;
-    stepsOfLaterDigest = digest.first() ? stepsOfLaterDigest : steps;
+    digestBudget.take(session.steps() - stepsBefore, nowUs);
     return claims;
   }
 
