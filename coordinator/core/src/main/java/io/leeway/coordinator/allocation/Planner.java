@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.terms.TermStatistics;
@@ -15,9 +16,13 @@ import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Draws up the rules of this coordinator's zones, after each beat, and sends out those that have
@@ -107,14 +112,10 @@ public final class Planner {
       tasks.forSome(plans.all(), ZONES_PER_TASK, zones -> sweep(zones, isReview));
     }
     List<SumRules> sums = new ArrayList<>();
-    tasks.forEach(
+    tasks.forSome(
         List.copyOf(registry.terms()),
-        TERMS_PER_TASK,
-        term -> {
-          if (isDue(term, hasTurn)) {
-            plan(term, roster, sums);
-          }
-        });
+        TERMS_PER_TASK * plans.threads(),
+        some -> planThoseDue(some, hasTurn, roster, sums));
     tasks.then(() -> share(sums, timetable.beatUs()));
     moves.plan(tasks, roster, settings);
     tasks.forSome(plans.all(), ZONES_PER_TASK, plans::send);
@@ -141,13 +142,49 @@ public final class Planner {
             : statistics.hasUnplannedNews());
   }
 
-  /** Sums share their cells' widths, so they are only collected here. */
-  private void plan(LiveTerm term, Roster roster, List<SumRules> sums) {
-    if (plans.ofTerms().of(term).isEmpty()) {
-      term.skipPlan(plannedBeatUs);
-      return;
+  private void planThoseDue(
+      List<LiveTerm> terms, Predicate<LiveTerm> hasTurn, Roster roster, List<SumRules> sums) {
+    List<LiveTerm> due = new ArrayList<>();
+    LongList values = new LongArrayList();
+    tasks.attemptEach(
+        terms,
+        term -> {
+          if (!isDue(term, hasTurn)) {
+            return;
+          } else if (plans.ofTerms().of(term).isEmpty()) {
+            term.skipPlan(plannedBeatUs);
+          } else {
+            values.add(term.prepareAllowance());
+            due.add(term);
+          }
+        });
+    @Nullable Allowance[] ahead = findAllowances(due, values.longStream().sum());
+    for (int place = 0; place < ahead.length; place++) {
+      LiveTerm term = due.get(place);
+      Allowance found = ahead[place];
+      tasks.attempt(() -> plan(term, found == null ? term.findAllowance() : found, roster, sums));
     }
-    term.beginPlan(plannedBeatUs);
+  }
+
+  /** Returns those that the workers have found, if that is worth their while. */
+  private @Nullable Allowance[] findAllowances(List<LiveTerm> terms, long values) {
+    @Nullable Allowance[] found = new Allowance[terms.size()];
+    int lanes = plans.lanesFor(values);
+    IntConsumer ofLane =
+        lane -> {
+          for (int place = lane; place < found.length; place += lanes) {
+            found[place] = terms.get(place).findAllowance();
+          }
+        };
+    if (lanes > 1 && found.length > 1) {
+      tasks.attempt(() -> plans.forEach(lanes, values, ofLane));
+    }
+    return found;
+  }
+
+  /** Sums share their cells' widths, so they are only collected here. */
+  private void plan(LiveTerm term, Allowance allowance, Roster roster, List<SumRules> sums) {
+    term.beginPlan(plannedBeatUs, allowance);
     planned.add(term);
     if (term.isPickedFrom()) {
       // With so many keys, one would nearly always leave its filter, and the group be reported.

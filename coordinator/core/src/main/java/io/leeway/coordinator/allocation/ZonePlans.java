@@ -170,6 +170,11 @@ public final class ZonePlans implements SubjectNumbers {
     context.workers().forEach(tasks, CELLS_PER_SUBJECT * subjects, task);
   }
 
+  /** Returns how many threads can share some work. */
+  int threads() {
+    return 1 + context.workers().count();
+  }
+
   /** Returns among how many threads it is worth sharing some work on so many subjects. */
   int lanesFor(long subjects) {
     return 1 + context.workers().helpersFor(CELLS_PER_SUBJECT * subjects);

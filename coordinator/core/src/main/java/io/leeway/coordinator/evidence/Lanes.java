@@ -57,7 +57,8 @@ final class Lanes {
       List<Request> requests, Summariser summariser, int cells, int mostExtraKeys, Work work) {
     Workers workers = summariser.workers();
     int helpers =
-        workers.helpersFor(requests.stream().mapToLong(one -> CELLS_PER_TERM + one.term().lastCellsAdded).sum());
+        workers.helpersFor(
+            requests.stream().mapToLong(one -> CELLS_PER_TERM + one.term().lastCellsAdded).sum());
     if (helpers == 0) {
       return none();
     }

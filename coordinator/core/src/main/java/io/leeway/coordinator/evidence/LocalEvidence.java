@@ -254,7 +254,7 @@ public final class LocalEvidence {
     int cells = requests.stream().mapToInt(request -> request.term().lastCells).sum();
     Summaries fresh = new Summaries(summariser.keys(), requests.size(), cells + cells / 8);
     extraKeys = 0;
- summaries.expect(requests.size());
+    summaries.expect(requests.size());
     Lanes lanes =
         mayShareWork()
             ? Lanes.run(requests, summariser, cells, MAX_EXTRA_KEYS, new LaneWork())

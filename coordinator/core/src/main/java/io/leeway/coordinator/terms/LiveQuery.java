@@ -37,8 +37,11 @@ public final class LiveQuery {
   private Grouping grouping;
   private final Map<GroupId, LiveGroup> groups = new LinkedHashMap<>();
 
-  /** By the roster's version. Empty where there are too many. */
+  /** By the roster's version, unless all have the same. Empty where there are too many. */
   private final Map<Long, Optional<List<LiveGroup>>> byRoster = new HashMap<>();
+
+  /** What every roster in use has, as is usual, or else null. */
+  private @Nullable List<LiveGroup> inEveryRoster;
 
   /* The groups that were last found, by their labels, until any group is dropped. */
   private List<SortedMap<String, String>> lastLabels = List.of();
@@ -90,6 +93,9 @@ public final class LiveQuery {
   public Optional<List<LiveGroup>> groupsIn(Roster roster) {
     if (suspended || registry.isOnlySummarised(this)) {
       return Optional.empty();
+    }
+    if (inEveryRoster != null && registry.hasAdmitted(roster)) {
+      return Optional.of(inEveryRoster);
     }
     return ungrouped == null
         ? requireNonNull(byRoster.get(roster.version()), "the roster was not admitted")
@@ -152,13 +158,24 @@ public final class LiveQuery {
   /**
    * Keeps the groups that have members in any of these rosters, which are by version, and no
    * others.
+   *
+   * @param added the one that is new since the last call, if any is
    */
-  void regroup(Map<Long, Roster> rosters) {
+  void regroup(Map<Long, Roster> rosters, @Nullable Roster added) {
     if (suspended || ungrouped != null) {
       return;
     }
-    byRoster.keySet().retainAll(rosters.keySet());
     int before = groups.size();
+    if (inEveryRoster != null) {
+      Optional<List<LiveGroup>> usual = Optional.of(inEveryRoster);
+      Optional<List<LiveGroup>> next = added == null ? usual : expand(added);
+      if (next.equals(usual)) {
+        return;
+      }
+      rosters.forEach((version, roster) -> byRoster.put(version, roster == added ? next : usual));
+      inEveryRoster = null;
+    }
+    byRoster.keySet().retainAll(rosters.keySet());
     int mostInOne = 0;
     for (Roster roster : rosters.values()) {
       Optional<List<LiveGroup>> present =
@@ -175,13 +192,18 @@ public final class LiveQuery {
     if (hasChanged) {
       listTerms();
     }
+    Optional<List<LiveGroup>> any = byRoster.values().stream().findAny().orElse(Optional.empty());
+    if (any.isPresent() && byRoster.values().stream().allMatch(any::equals)) {
+      inEveryRoster = any.get();
+      byRoster.clear();
+    }
   }
 
   void resume(Map<Long, Roster> rosters) {
     suspended = false;
     ungrouped = followsRoster() ? null : List.of(group(EVERYONE, false));
     listTerms();
-    regroup(rosters);
+    regroup(rosters, null);
   }
 
   void fail() {
@@ -194,6 +216,7 @@ public final class LiveQuery {
     suspended = true;
     List.copyOf(groups.values()).forEach(this::drop);
     byRoster.clear();
+    inEveryRoster = null;
     grouping = registry.newGrouping(expression());
     ungrouped = null;
     listTerms();

@@ -223,8 +223,9 @@ public final class LiveTerm extends ResolvedTerm {
     TermResult latest = statistics.latest();
     if (latest != null && hasKeys()) {
       TermSummary kept = trim(latest.summary());
-      statistics.onTrimmed(
-          kept.values() == latest.summary().values() ? latest : latest.withOnly(kept));
+      if (kept.values() != latest.summary().values()) {
+        statistics.onTrimmed(latest.withOnly(kept));
+      }
     }
     return statistics.latest();
   }
@@ -372,9 +373,27 @@ public final class LiveTerm extends ResolvedTerm {
     return allowance;
   }
 
-  /** Works out its allowance anew, for a plan that is about to be made. */
-  public void beginPlan(long beatUs) {
-    statistics.setAllowance(findAllowance());
+  /**
+   * Does all the writing that {@link #findAllowance} would, so that threads can then call that for
+   * many terms at once. It returns about how many values that will read.
+   */
+  public int prepareAllowance() {
+    int values = 0;
+    TermResult own = trimLatest();
+    if (own != null && !isPickedFrom()) {
+      for (LiveGroup group : groups) {
+        for (LiveTerm term : group.terms()) {
+          TermResult latest = term.trimLatest();
+          values += latest == null ? 0 : latest.overReported().size();
+        }
+      }
+    }
+    return values;
+  }
+
+  /** Takes an allowance that has just been found, for a plan that is about to be made. */
+  public void beginPlan(long beatUs, Allowance found) {
+    statistics.setAllowance(found);
     statistics.onPlanned(beatUs);
   }
 
@@ -395,7 +414,7 @@ public final class LiveTerm extends ResolvedTerm {
   }
 
   /** Returns what the strictest of its queries allows each of its latest values. */
-  private Allowance findAllowance() {
+  public Allowance findAllowance() {
     TermResult latest = trimLatest();
     if (latest == null || groups.isEmpty() || isPickedFrom()) {
       return Allowance.NONE;

@@ -215,7 +215,7 @@ public final class TermRegistry {
         rosters.remove(rosters.keySet().iterator().next());
       }
       review();
-      regroup();
+      regroup(roster);
     }
   }
 
@@ -226,7 +226,7 @@ public final class TermRegistry {
   public void keepOnly(Collection<Roster> inUse) {
     long oldest = inUse.stream().mapToLong(Roster::version).min().orElseThrow();
     if (rosters.keySet().removeIf(admitted -> admitted < oldest)) {
-      regroup();
+      regroup(null);
     }
     review();
   }
@@ -347,8 +347,12 @@ public final class TermRegistry {
     closeIfUnused(term);
   }
 
-  private void regroup() {
-    grouped.forEach(query -> contain(query, () -> query.regroup(rosters)));
+  boolean hasAdmitted(Roster roster) {
+    return rosters.containsKey(roster.version());
+  }
+
+  private void regroup(@Nullable Roster added) {
+    grouped.forEach(query -> contain(query, () -> query.regroup(rosters, added)));
   }
 
   /**

@@ -20,7 +20,9 @@ import java.util.stream.Stream;
  * Gathers digests, so that {@link Workers} can apply them to their sessions side by side. The
  * frames are then handled one at a time, in the order of each link.
  *
- * <p>A beat's digests come one by one. So if they are much work, they are kept until there is enough for every thread, but only while the partial would wait for other zones anyway, and no other frame is behind them.
+ * <p>A beat's digests come one by one. So if they are much work, they are kept until there is
+ * enough for every thread, but only while the partial would wait for other zones anyway, and no
+ * other frame is behind them.
  */
 public final class DigestBatch {
   /** No heartbeat is sent while the workers are waited for, so they take only so many at once. */
@@ -32,7 +34,7 @@ public final class DigestBatch {
   /** A subject that a digest covers is as much work as so many cells, and a byte as one. */
   private static final int CELLS_PER_SUBJECT = 5;
 
- /** Says how long an instant's evidence is not needed. */
+  /** Says how long an instant's evidence is not needed. */
   public interface Waits {
     /** Returns until when, on the monotonic clock, more than so many zones are waited for. */
     long awaitsMoreZonesUntilUs(long instantUs, int zones);
@@ -53,7 +55,7 @@ public final class DigestBatch {
 
   private long cells;
 
-public DigestBatch(RelayManager relays, Workers workers, WallClock clock, Progress progress) {
+  public DigestBatch(RelayManager relays, Workers workers, WallClock clock, Progress progress) {
     this.progress = progress;
     this.relays = relays;
     this.workers = workers;
@@ -72,11 +74,11 @@ public DigestBatch(RelayManager relays, Workers workers, WallClock clock, Progre
         instantUs = digest.instantUs();
         heldSinceUs = clock.read().monotonicUs();
         mayWait = true;
- cells = 0;
+        cells = 0;
       }
       mayWait &= digest.instantUs() == instantUs;
- cells += cellsOf(digest);
- held.put(link, new ArrayDeque<>(List.of(frame)));
+      cells += cellsOf(digest);
+      held.put(link, new ArrayDeque<>(List.of(frame)));
       return true;
     }
     return false;
@@ -88,9 +90,10 @@ public DigestBatch(RelayManager relays, Workers workers, WallClock clock, Progre
       return Long.MAX_VALUE;
     }
     long ofAllZones = cells * relays.relaySessions().size() / held.size();
-    boolean areEnough = held.size() > workers.count() && workers.helpersFor(cells) == workers.count();
+    boolean areEnough =
+        held.size() > workers.count() && workers.helpersFor(cells) == workers.count();
     if (mayWait && !areEnough && workers.helpersFor(ofAllZones / PARTS_OF_A_BEAT) > 0) {
-long untilUs =
+      long untilUs =
           Math.min(
               heldSinceUs + AnswerTimes.DIGEST_GAP_US,
               waits.awaitsMoreZonesUntilUs(instantUs, held.size()));
@@ -139,9 +142,8 @@ long untilUs =
     for (Map.Entry<Link, Queue<Frame>> ofLink : wave) {
       Digest digest = (Digest) ofLink.getValue().element();
       EarlyRead read = relays.readEarly(ofLink.getKey(), digest, nowUs);
-      
 
-tasks.add(read == null ? () -> {} : read);
+      tasks.add(read == null ? () -> {} : read);
       inAll += read == null ? 0 : cellsOf(digest);
     }
     return workers.runAll(tasks, workers.helpersFor(inAll));

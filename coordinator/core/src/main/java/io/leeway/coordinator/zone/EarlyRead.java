@@ -10,22 +10,20 @@ import org.jspecify.annotations.Nullable;
 /** Applies a digest on any thread, and keeps the outcome until the digest's turn has come. */
 final class EarlyRead implements Runnable {
   private final RelaySession session;
-  
+
   private final Supplier<Claims> applying;
   private @Nullable Claims claims;
   private @Nullable RuntimeException failure;
 
-  EarlyRead(RelaySession session,  Supplier<Claims> applying) {
+  EarlyRead(RelaySession session, Supplier<Claims> applying) {
     this.session = session;
-    
+
     this.applying = applying;
   }
 
   RelaySession session() {
     return session;
   }
-
-  
 
   @Override
   public void run() {

@@ -251,7 +251,11 @@ class ThreadIsolationTest {
   private ScenarioCluster watchOneOwnerOfAllZones() {
     ScenarioCluster cluster = new SeriesCluster(0, workers).cluster;
     cluster.world.coordinators().stream().skip(1).forEach(CoordinatorHost::kill);
-    cluster.run(6 * BEAT_US);
+    cluster.run(3 * BEAT_US);
+    // Two lanes of a plan read the terms and the formula of this query.
+    cluster.put(
+        "ratio", "sum by (customer) (sessions) / sum by (customer) (sessions * 2) within 5%");
+    cluster.run(3 * BEAT_US);
     cluster.source("a1").kill();
     workers.roots = List.of(cluster.world.coordinators().get(0).coordinatorApi());
     return cluster;
