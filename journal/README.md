@@ -264,7 +264,7 @@ These explain today's design.
 | [separate-machines](separate-machines.md) | Runs on up to 1,000 machines, and what they missed. |
 | [far-machines](far-machines.md) | Long, lossy links, power failures and cut regions, on two dozen separate machines. |
 | [a-million-living-servers](a-million-living-servers.md) | Seven runs of a million servers on separate machines, and two smaller ones. They hold 5,000 queries, but not 50,000. |
-| [A million, with threads](a-million-with-threads.md) | What a quarter of the million and the whole do with threads and shedding. |
+| [a-million-with-threads](a-million-with-threads.md) | What a quarter of the million and the whole do with threads and shedding. |
 | [a-thousand-small-machines](a-thousand-small-machines.md) | Living series on 66 and 1,000 machines. Late coordinators, and not the small machines, miss the targets. |
 | [one-coordinator-of-a-million](one-coordinator-of-a-million.md) | A rig times one coordinator of 16. A beat with most zones silent no longer costs more than a calm one, but both cost too much. |
 | [busy-coordinators](busy-coordinators.md) | What set off the collapses at scale, and what fed them: lazy indexes, far coordinators that shared nothing, and standing down while busy. |
