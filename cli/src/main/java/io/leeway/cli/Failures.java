@@ -40,9 +40,8 @@ final class Failures {
     return Exit.BAD_INPUT.code();
   }
 
-  static int explain(Exception thrown, CommandLine command) {
+  static int explain(Exception thrown, PrintWriter err) {
     CommandFailure failure = interpret(thrown);
-    PrintWriter err = command.getErr();
     err.println("leeway: " + failure.getMessage());
     if (failure.exit() == Exit.BUG) {
       thrown.printStackTrace(err);

@@ -147,7 +147,7 @@ public final class Leeway {
         .setUsageHelpWidth(HELP_COLUMNS)
         .setParameterExceptionHandler((mistake, args) -> Failures.explainUsage(mistake))
         .setExecutionExceptionHandler(
-            (failure, command, parsed) -> Failures.explain(failure, command));
+            (failure, command, parsed) -> Failures.explain(failure, command.getErr()));
     line.getCommandSpec().usageMessage().exitCodeList(Exit.meanings());
     spaceOutHelp(line);
     return line;

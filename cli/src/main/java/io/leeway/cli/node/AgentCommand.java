@@ -59,6 +59,13 @@ public final class AgentCommand implements Callable<Integer> {
 
   private volatile @Nullable Daemon daemon;
 
+  /** Returns the command that {@code leeway agent --config FILE} is. */
+  public static AgentCommand runningFrom(Path file) {
+    AgentCommand command = new AgentCommand();
+    command.file = file;
+    return command;
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     DaemonConfig config = ConfigFile.read(file);
