@@ -26,6 +26,12 @@ record JvmOptions(int cores, boolean hasSeries) {
           "-XX:MaxInlineLevel=6",
           "-XX:LoopUnrollLimit=0");
 
+  private static final List<String> WITHOUT_REFINEMENT =
+      List.of(
+          "-XX:-G1UseAdaptiveConcRefinement",
+          "-XX:G1ConcRefinementGreenZone=100000000",
+          "-XX:G1ConcRefinementThreads=0");
+
   private static final List<String> OF_A_RELAY =
       List.of(
           "-XX:+UseParallelGC",
@@ -111,6 +117,7 @@ record JvmOptions(int cores, boolean hasSeries) {
     List<String> options = new ArrayList<>(OF_EVERY_SERVER);
     if (duty == ProcessRole.COORDINATORS) {
       options.add("-XX:+UseG1GC");
+      options.addAll(Runtime.version().feature() == 17 ? WITHOUT_REFINEMENT : List.of());
       options.addAll(hugePages());
     } else if (duty == ProcessRole.RELAYS || duty == ProcessRole.LONE_RELAYS) {
       options.addAll(OF_A_RELAY);

@@ -43,6 +43,7 @@ class JvmOptionsTest {
     Files.setPosixFilePermissions(
         Files.writeString(bin.resolve("java"), "#!/bin/sh\nprintf '%s\\n' \"$@\"\n"),
         PosixFilePermissions.fromString("rwx------"));
+    Files.copy(Path.of(System.getProperty("java.home"), "release"), bin.resolveSibling("release"));
     String service =
         Files.readString(ROOT.resolve("packaging/systemd/leeway-" + command + ".service"));
     ProcessBuilder script = new ProcessBuilder("bash", bin.resolve("leeway").toString(), command);
