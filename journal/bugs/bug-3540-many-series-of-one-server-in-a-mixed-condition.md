@@ -1,11 +1,22 @@
 # Bug 3540: over 500 series of one server page nobody if the condition also needs an aggregate
 
-It is open, and is what is left of bugs [3060](bug-3060-wide-incident-of-a-mixed-condition.md) and [3301](bug-3301-over-500-at-fault-on-one-server.md). `is_down == 1 and on() sum(is_down) > 5` raises only `LeewayAlertUnknown` for a proxy with 600 origins down.
+**Partly open,** for a formula with two lists of series, or one that compares series with each other. It is what was left of bugs [3060](bug-3060-wide-incident-of-a-mixed-condition.md) and [3301](bug-3301-over-500-at-fault-on-one-server.md). `is_down == 1 and on() sum(is_down) > 5` raised only `LeewayAlertUnknown` for a proxy with 600 origins down.
 
 Long labels bring it on sooner. With real agents, 200 series of about 220 characters each were enough, and Prometheus paged for all of them.
 
 **Cause.** Such a condition's series are keys of an ordinary aggregate, so the server is missing from it. Its agent could give them when asked, but a verdict needs the rest of the formula at the same beat, and at each beat of a `for`.
 
-**Options.** The series could be added to a beat as a forgotten sender's are. That would serve a rule without a wait, if every part of the list were of one beat, which it is not. Nothing was built.
+**The fix.** The agent is asked for its list in parts, as for a rule on each series. The coordinator keeps the other terms of the last 64 beats while a server overflows, and evaluates the formula again with each part (`SupposedSeries`).
+The parts are of different beats, which does not matter as long as no series' verdict needs another's.
 
-**Test.** `WideIncidentsTest.aProxyWith600OriginsDownPagesUnderAConditionThatAlsoNeedsAnAggregate`, which is expected to fail.
+| option for a `for` | outcome |
+| --- | --- |
+| Judge a series only at the beats at which it is read. | Not built. It would page across a dip between two reads. |
+| Go by the agent's streak, and the coordinator's of the aggregate. | It serves `x == 1 and on() ...`, but not `x > scalar(avg(x))`, where the agent has no threshold. |
+| **The agent also gives an interval of each series' recent values, and every beat since the last read is judged by that.** | It serves both, and is never early. A series that has just crossed is undecided until its old values leave the interval, in 16 to 32 beats. |
+
+A page does not end by such a pass while the other terms lack a server that it has not excused.
+
+**What is left.** Two lists are read at different beats, so a formula that joins them has no beat at which both are known. Intervals of both could serve, and that was not built. Nothing was timed.
+
+**Tests.** In `WideIncidentsTest`, `aProxyWith600OriginsDownPagesUnderAConditionThatAlsoNeedsAnAggregate` and the two that begin with `suchPages`. `soDoesAConditionThatHoldsEachSeriesAgainstTwoAggregates` is expected to fail.

@@ -228,7 +228,13 @@ final class ExpressionReporter {
         request,
         incarnation,
         () -> {
-          ListedSeries part = streaksOf(request.expression()).listFrom(request.fromUs());
+          boolean isForAFormula =
+              Optional.ofNullable(byId.get(request.expression()))
+                  .flatMap(ordered -> ordered.decoded().expression())
+                  .filter(Streak::isForAFormula)
+                  .isPresent();
+          ListedSeries part =
+              streaksOf(request.expression()).listFrom(request.fromUs(), isForAFormula);
           return part == null ? null : part.toBytes();
         });
   }

@@ -25,6 +25,9 @@ public final class Streaks {
   /** A part of a list takes about 19 datagrams, so that five coordinators may ask in one second. */
   private static final int BYTES_PER_PART = 22_000;
 
+  /** A series' recent values reach back by between one and two of these. */
+  private static final int BEATS_PER_BLOCK = 16;
+
   private static final class OfSeries {
     final long id;
     final long failedAtUs;
@@ -34,9 +37,24 @@ public final class Streaks {
     double lo;
     double hi;
 
+    // These hold its values in the present block of beats, and in that and the one before.
+    double blockLo = Double.POSITIVE_INFINITY;
+    double blockHi = Double.NEGATIVE_INFINITY;
+    double recentLo = Double.POSITIVE_INFINITY;
+    double recentHi = Double.NEGATIVE_INFINITY;
+
     OfSeries(Key key, long failedAtUs) {
       this.id = StreakRequest.idOf(key);
       this.failedAtUs = failedAtUs;
+    }
+
+    void take(double newLo, double newHi, boolean beginsBlock) {
+      lo = newLo;
+      hi = newHi;
+      recentLo = Math.min(beginsBlock ? blockLo : recentLo, lo);
+      recentHi = Math.max(beginsBlock ? blockHi : recentHi, hi);
+      blockLo = beginsBlock ? lo : Math.min(blockLo, lo);
+      blockHi = beginsBlock ? hi : Math.max(blockHi, hi);
     }
   }
 
@@ -44,6 +62,8 @@ public final class Streaks {
   private final Map<Key, OfSeries> byKey = new HashMap<>();
 
   private long readAtUs = NEVER;
+  private long blockFromUs = NEVER;
+  private long recentFromUs = NEVER;
 
   /** Takes the row that has the condition's series at a beat. */
   public void note(Rows rows, int row, long beatUs, Timetable timetable) {
@@ -52,11 +72,16 @@ public final class Streaks {
       byKey.clear();
       readAtUs = NEVER;
     }
+    boolean beginsBlock =
+        readAtUs == NEVER || beatUs - blockFromUs >= BEATS_PER_BLOCK * timetable.beatUs();
+    if (beginsBlock) {
+      recentFromUs = readAtUs == NEVER ? beatUs : blockFromUs;
+      blockFromUs = beatUs;
+    }
     for (int cell = rows.start(row); cell < rows.end(row); cell++) {
       OfSeries series = byKey.computeIfAbsent(rows.keyOf(cell), key -> new OfSeries(key, readAtUs));
       series.listedAtUs = beatUs;
-      series.lo = rows.lo(cell);
-      series.hi = rows.hi(cell);
+      series.take(rows.lo(cell), rows.hi(cell), beginsBlock);
       if (rows.surely(cell) > 0) {
         boolean goesOn = series.heldAtUs == beatUs - timetable.beatUs();
         series.heldFromUs = goesOn ? series.heldFromUs : beatUs;
@@ -75,7 +100,7 @@ public final class Streaks {
   }
 
   /** Returns the series of the latest beat from an id on, or null if no beat has been read. */
-  public @Nullable ListedSeries listFrom(long firstId) {
+  public @Nullable ListedSeries listFrom(long firstId, boolean withRecentValues) {
     if (readAtUs == NEVER) {
       return null;
     }
@@ -92,7 +117,12 @@ public final class Streaks {
         return new ListedSeries(readAtUs, part, one.id);
       }
       long heldFromUs = one.heldAtUs == readAtUs ? one.heldFromUs : Long.MAX_VALUE;
-      part.add(new ListedSeries.Series(next.getKey(), new Range(one.lo, one.hi), heldFromUs));
+      ListedSeries.Recent recent =
+          withRecentValues
+              ? new ListedSeries.Recent(new Range(one.recentLo, one.recentHi), recentFromUs)
+              : null;
+      part.add(
+          new ListedSeries.Series(next.getKey(), new Range(one.lo, one.hi), heldFromUs, recent));
       part.get(part.size() - 1).write(written);
     }
     return new ListedSeries(readAtUs, part, ListedSeries.FIRST_ID);

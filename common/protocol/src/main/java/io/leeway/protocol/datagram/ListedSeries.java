@@ -5,6 +5,7 @@ import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A part of the series that one expression had at a beat, for a server whose reports have no room
@@ -24,15 +25,27 @@ public record ListedSeries(long beatUs, List<Series> series, long nextId) {
    *
    * @param heldFromUs the beat from which the server has certainly had it at every one, or the
    *     greatest long if it only may have it
+   * @param recent what it has been lately, which is given only for a formula
    */
-  public record Series(Key key, Range value, long heldFromUs) {
+  public record Series(Key key, Range value, long heldFromUs, @Nullable Recent recent) {
     public void write(WireWriter out) {
       key.write(out);
-      out.range(value).signed(heldFromUs);
+      out.range(value).signed(heldFromUs).optional(recent, Recent::write);
     }
 
     private static Series read(WireReader in) {
-      return new Series(Key.read(in), in.range(), in.signed());
+      return new Series(Key.read(in), in.range(), in.signed(), in.optional(Recent::read));
+    }
+  }
+
+  /** An interval that holds a series' value at each beat from some beat on at which it had one. */
+  public record Recent(Range values, long fromUs) {
+    private void write(WireWriter out) {
+      out.range(values).signed(fromUs);
+    }
+
+    private static Recent read(WireReader in) {
+      return new Recent(in.range(), in.signed());
     }
   }
 

@@ -4,9 +4,11 @@ import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -30,7 +32,13 @@ public record Streak(StreakRequest request, long incarnation, long failedAtUs, l
 
   /** Returns whether an expression lists series. Agents keep their streaks once they are asked. */
   public static boolean mayBeKeptOf(ServerExpression expression) {
-    return isList(expression, root -> true);
+    return isList(expression, root -> true) || isForAFormula(expression);
+  }
+
+  /** Returns whether an expression lists series of which only the coordinators know the verdict. */
+  public static boolean isForAFormula(ServerExpression expression) {
+    return expression instanceof Aggregation root
+        && root.by().equals(LabelChoice.only(List.of(PackedLabels.NAME)));
   }
 
   private static boolean isList(ServerExpression expression, Predicate<Aggregation> test) {

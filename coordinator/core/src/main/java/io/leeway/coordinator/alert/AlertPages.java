@@ -130,6 +130,10 @@ final class AlertPages {
     }
   }
 
+  @Nullable SupposedSeries supposed() {
+    return unlistedSeries == null ? null : unlistedSeries.supposed();
+  }
+
   RowlessPages rowless() {
     return rowless;
   }
@@ -207,7 +211,9 @@ final class AlertPages {
   /** Takes note of the firings of the series that answers do not list. */
   private void rememberUnlisted(
       StandingQuery query, Answer answer, Catalog catalog, Sightings sightings) {
-    if (unlistedSeries == null || sightings.hidesGroups()) {
+    // A formula has no value at all if every server with its series overflows.
+    if (unlistedSeries == null
+        || (sightings.hidesGroups() && answer.reason() != Reason.OVER_LIMIT)) {
       return;
     }
     List<Offender> found = unlistedSeries.follow(answer, catalog);
@@ -275,7 +281,12 @@ final class AlertPages {
         if (row.equals(overflow) && !sightings.hidesGroups()) {
           advance(row, isOverflowClear ? Sighting.clear(instantUs) : sightings.undecided());
         } else if (!decisions.containsKey(row.labels())) {
-          advance(row, sightings.ofAbsent(row));
+          OptionalLong endUs =
+              answer.reason() == Reason.OVER_LIMIT && supposed() != null
+                  ? ownServers.endOf(row)
+                  : OptionalLong.empty();
+          advance(
+              row, endUs.isPresent() ? Sighting.clear(endUs.getAsLong()) : sightings.ofAbsent(row));
           lackedAGroupAtUs = showsGroups ? instantUs : lackedAGroupAtUs;
         }
       }

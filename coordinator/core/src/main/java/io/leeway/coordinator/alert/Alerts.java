@@ -6,6 +6,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerAssembler;
 import io.leeway.coordinator.answer.Assessment;
+import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
@@ -36,6 +37,11 @@ public final class Alerts {
   public Answer decide(Assessment assessment) {
     if (!byLastKnownRule.isEmpty() && !assessment.parts().isEmpty()) {
       byLastKnownRule.remove(assessment.standing().id());
+    }
+    Silence evidence =
+        assessment.parts().size() == 1 ? assessment.parts().get(0).evaluation().silence() : null;
+    if (evidence != null) {
+      pages.onEvidence(assessment.standing(), evidence, assessment.instantUs());
     }
     return decide(assessment, byQuery);
   }

@@ -61,6 +61,7 @@ final class OverflowingServers {
     final int zone;
     final EncodedExpression expression;
     final Set<Labels> groups = new HashSet<>();
+    final Set<String> lacked = new HashSet<>(0);
     long nextId = ListedSeries.FIRST_ID;
     long firstBeatUs = Long.MAX_VALUE;
 
@@ -78,13 +79,20 @@ final class OverflowingServers {
     }
   }
 
-  /** A whole pass. Any other group was absent at some beat from its first on. */
-  private record Pass(long firstBeatUs, long endedAtUs, Set<Labels> groups) {}
+  /**
+   * A whole pass. Any other group was absent at some beat from its first on, though perhaps only
+   * since a formula lacked some servers.
+   */
+  private record Pass(long firstBeatUs, long endedAtUs, Set<Labels> groups, Set<String> lacked) {}
 
   private final Expression alert;
   private final Term term;
   private final Subjects subjects;
   private final SeriesTurns turns;
+
+  /** Null if the agents judge the whole condition. */
+  private final @Nullable SupposedSeries supposed;
+
   private final NavigableMap<String, Read> reads = new TreeMap<>();
   private final Map<String, Pass> passes = new HashMap<>();
 
@@ -93,7 +101,13 @@ final class OverflowingServers {
   private String lastWithPages = "";
   private boolean isTurnOfPages;
 
-  OverflowingServers(Expression alert, Term term, Subjects subjects, SeriesTurns turns) {
+  OverflowingServers(
+      Expression alert,
+      Term term,
+      Subjects subjects,
+      SeriesTurns turns,
+      @Nullable SupposedSeries supposed) {
+    this.supposed = supposed;
     this.alert = alert;
     this.term = term;
     this.subjects = subjects;
@@ -110,7 +124,10 @@ final class OverflowingServers {
     long beatUs = timetable.beatAtOrBefore(answer.timestampUs());
     long oldestUs = beatUs - PATIENCE_BEATS * timetable.beatUs();
     List<Offender> offenders = new ArrayList<>(0);
-    reads.values().removeIf(read -> !takeReply(read, beatUs, offenders) || read.dueAtUs < oldestUs);
+    reads
+        .values()
+        .removeIf(
+            read -> !takeReply(read, beatUs, timetable, offenders) || read.dueAtUs < oldestUs);
     passes.values().removeIf(pass -> pass.endedAtUs() < oldestUs);
     offenders.removeIf(one -> one.instantUs() < oldestUs || one.instantUs() > answer.expiresUs());
     beginReads(missing, catalog.pages().of(answer.query()).values(), beatUs, catalog);
@@ -126,7 +143,9 @@ final class OverflowingServers {
   /** Returns a recent beat since which a row's server has said that it had no such series. */
   OptionalLong recoveryOf(Page row, String server) {
     Pass pass = passes.get(server);
-    return pass == null || pass.groups().contains(row.labels())
+    return pass == null
+            || pass.groups().contains(row.labels())
+            || !pass.lacked().stream().allMatch(row.excused()::contains)
         ? OptionalLong.empty()
         : OptionalLong.of(pass.firstBeatUs());
   }
@@ -182,7 +201,7 @@ final class OverflowingServers {
   }
 
   /** Returns whether the read goes on. A reply that its server could not have made ends it. */
-  private boolean takeReply(Read read, long beatUs, List<Offender> offenders) {
+  private boolean takeReply(Read read, long beatUs, Timetable timetable, List<Offender> offenders) {
     Bytes reply = read.reply;
     if (reply == null) {
       return true;
@@ -197,6 +216,29 @@ final class OverflowingServers {
     if (!part.series().stream().allMatch(one -> keys.accepts(one.key(), read.server))) {
       return false;
     }
+    if (supposed == null) {
+      takeSeries(read, part, offenders);
+    } else {
+      SupposedSeries.Judged judged = supposed.judge(read.server, part, timetable);
+      if (judged == null) {
+        return false;
+      }
+      offenders.addAll(judged.offenders());
+      read.groups.addAll(judged.groups());
+      read.lacked.addAll(judged.lacked());
+    }
+    read.firstBeatUs = Math.min(read.firstBeatUs, Math.min(beatUs, part.beatUs()));
+    if (part.nextId() == ListedSeries.FIRST_ID) {
+      passes.put(read.server.id(), new Pass(read.firstBeatUs, beatUs, read.groups, read.lacked));
+    }
+    boolean goesOn = part.nextId() > read.nextId && read.groups.size() <= MOST_SERIES;
+    read.nextId = part.nextId();
+    read.dueAtUs = Math.max(beatUs, read.dueAtUs + 1);
+    read.reply = null;
+    return goesOn;
+  }
+
+  private void takeSeries(Read read, ListedSeries part, List<Offender> offenders) {
     for (ListedSeries.Series one : part.series()) {
       List<String> key = new ArrayList<>(one.key().values());
       key.add(0, read.server.id());
@@ -207,14 +249,5 @@ final class OverflowingServers {
         offenders.add(new Offender(group, series, one.value(), part.beatUs(), one.heldFromUs()));
       }
     }
-    read.firstBeatUs = Math.min(read.firstBeatUs, Math.min(beatUs, part.beatUs()));
-    if (part.nextId() == ListedSeries.FIRST_ID) {
-      passes.put(read.server.id(), new Pass(read.firstBeatUs, beatUs, read.groups));
-    }
-    boolean goesOn = part.nextId() > read.nextId && read.groups.size() <= MOST_SERIES;
-    read.nextId = part.nextId();
-    read.dueAtUs = Math.max(beatUs, read.dueAtUs + 1);
-    read.reply = null;
-    return goesOn;
   }
 }

@@ -90,6 +90,7 @@ final class OwnServers {
    */
   boolean firesUnlisted(Result rest) {
     return series != null
+        && series.supposed() == null
         && !hasAWait
         && rest.coverage().missing().living().stream().anyMatch(MissingMembers.Part::overflow)
         && catalog.pages().of(answer.query()).values().stream()

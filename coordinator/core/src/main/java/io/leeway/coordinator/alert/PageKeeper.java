@@ -13,6 +13,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evidence.LastReportStore;
@@ -260,7 +261,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     }
     return hasUnwritten(query)
         || (!replica.catalog().pages().of(query.id()).isEmpty()
-            && (alert.forUs() > 0 || UnlistedSeries.termOf(query.query()) != null));
+            && (alert.forUs() > 0 || UnlistedSeries.areReadOf(query.query())));
   }
 
   /** Returns whether this thread has seen a firing or a failure that no row records yet. */
@@ -349,6 +350,16 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     }
     Followed followed = byQuery.get(query);
     return followed == null ? rows : followed.pages.rowless().beside(rows);
+  }
+
+  /** Takes what an alert without groups of servers was evaluated from, before its review. */
+  void onEvidence(StandingQuery query, Silence evidence, long instantUs) {
+    Followed followed = byQuery.get(query.id());
+    SupposedSeries supposed =
+        followed == null || followed.sinceUs != query.sinceUs() ? null : followed.pages.supposed();
+    if (supposed != null) {
+      supposed.onEvidence(evidence, instantUs, replica.catalog().settings().timetable());
+    }
   }
 
   private void standInForRows() {

@@ -39,17 +39,21 @@ record Replayer(Query query, List<Witnesses> terms, Map<Term, Pick> picks) {
    */
   Function<Labels, Truth> conditionAt(
       long beatUs, List<Heard> heard, List<Map<String, Given>> given) {
-    List<TermResult> results = new ArrayList<>();
+    List<TermResult> results = resultsAt(beatUs, heard, given);
     for (int index = 0; index < terms.size(); index++) {
-      TermResult result =
-          resultOf(
-              query.expression().terms().get(index), beatUs, heard.get(index), given.get(index));
-      if (result.members() == 0 && heard.get(index).members() > 0) {
+      if (results.get(index).members() == 0 && heard.get(index).members() > 0) {
         return series -> Truth.UNKNOWN;
       }
-      results.add(result);
     }
     return Silence.conditionOf(query, results);
+  }
+
+  List<TermResult> resultsAt(long beatUs, List<Heard> heard, List<Map<String, Given>> given) {
+    List<TermResult> results = new ArrayList<>();
+    for (Term term : query.expression().terms().subList(0, terms.size())) {
+      results.add(resultOf(term, beatUs, heard.get(results.size()), given.get(results.size())));
+    }
+    return results;
   }
 
   private TermResult resultOf(Term term, long beatUs, Heard heard, Map<String, Given> given) {

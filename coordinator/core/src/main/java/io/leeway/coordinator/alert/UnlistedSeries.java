@@ -74,24 +74,33 @@ final class UnlistedSeries {
   private final SeriesTurns turns;
   private final OverflowingServers overflowing;
 
+  /**
+   * Null if the agents judge the whole condition. Otherwise no list is cut, and no relay is asked.
+   */
+  private final @Nullable SupposedSeries supposed;
+
   /* These are by the zone's number. */
   private final Map<Integer, SeriesTold> unread = new TreeMap<>();
   private final Map<Integer, Reading> readings = new HashMap<>();
   private final Map<Integer, Integer> nextPositions = new HashMap<>();
   private final Map<Integer, Long> soughtAtUs = new HashMap<>();
 
-  private UnlistedSeries(Expression expression, Term term, SeriesTurns turns) {
+  private UnlistedSeries(
+      Expression expression, Term term, SeriesTurns turns, @Nullable SupposedSeries supposed) {
+    this.supposed = supposed;
     this.expression = expression;
     this.term = term;
     this.subjects = new Subjects(term);
     this.turns = turns;
-    this.overflowing = new OverflowingServers(expression, term, subjects, turns);
+    this.overflowing = new OverflowingServers(expression, term, subjects, turns, supposed);
   }
 
-  /** Returns null unless each of the alert's series is judged by its own agent alone. */
+  /** Returns null unless each of the alert's series can be judged apart from the others. */
   static @Nullable UnlistedSeries of(Query query, SeriesTurns turns) {
     Term term = termOf(query);
-    return term == null ? null : new UnlistedSeries(query.expression(), term, turns);
+    SupposedSeries supposed = term == null ? SupposedSeries.of(query) : null;
+    term = supposed == null ? term : supposed.term();
+    return term == null ? null : new UnlistedSeries(query.expression(), term, turns, supposed);
   }
 
   /** Returns the term whose series are the alert's groups, if one term's are. */
@@ -109,6 +118,14 @@ final class UnlistedSeries {
             && !expression.replacedLabels().contains(Schema.INSTANCE)
         ? term
         : null;
+  }
+
+  static boolean areReadOf(Query query) {
+    return termOf(query) != null || SupposedSeries.termOf(query) >= 0;
+  }
+
+  @Nullable SupposedSeries supposed() {
+    return supposed;
   }
 
   Term term() {
@@ -157,7 +174,8 @@ final class UnlistedSeries {
 
   private void ask(Zone zone, Answer answer, Catalog catalog) {
     long instantUs = answer.timestampUs();
-    if (!catalog.settings().timetable().isBeat(instantUs)
+    if (supposed != null
+        || !catalog.settings().timetable().isBeat(instantUs)
         || !turns.isOwn(zone, catalog.placement())
         || Objects.equals(soughtAtUs.put(zone.number(), instantUs), instantUs)) {
       return;

@@ -253,8 +253,16 @@ public final class Silence {
   }
 
   private static Outcome outcomeOf(Query query, List<TermResult> completed) {
+    return outcomeOf(supposing(query, completed));
+  }
+
+  /** Evaluates an alert over terms that lack nobody. */
+  public static Evaluation supposing(Query query, List<TermResult> completed) {
     int members = completed.stream().mapToInt(TermResult::members).sum();
-    Evaluation again = Evaluation.supposing(query, completed, members, true);
+    return Evaluation.supposing(query, completed, members, true);
+  }
+
+  public static Outcome outcomeOf(Evaluation again) {
     Map<Labels, Truth> holds = new TreeMap<>();
     again.values().forEach(value -> holds.put(value.labels(), truthOf(value)));
     Truth ofRest = truthOf(again.rest());

@@ -202,11 +202,70 @@ class WideIncidentsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3540: an agent is asked for its list only if it judges the whole condition")
   void aProxyWith600OriginsDownPagesUnderAConditionThatAlsoNeedsAnAggregate() {
     showOrigins(fleet.addServer("proxy", "a"), 600);
     fleet.put("q", "is_down == 1 and on() sum(is_down) > 5");
     fleet.runBeats(10);
+
+    assertThat(pages().size()).isEqualTo(600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "is_down == 1 and on() sum(is_down) > 5",
+        "is_down / on() group_left sum(is_down) > 0.001"
+      })
+  void suchPagesWaitInFullAndEndOneByOne(String condition) {
+    SourceHost proxy = fleet.addServer("proxy", "a");
+    showOrigins(proxy, 600);
+    fleet.put("q", condition + " for 54s");
+    fleet.runBeats(25);
+    showOrigins(proxy, 550);
+    fleet.runBeats(1);
+    showOrigins(proxy, 600);
+    fleet.runBeats(3);
+    assertThat(pages().size()).isZero();
+
+    fleet.runBeats(24);
+    assertThat(pages().size()).isEqualTo(550);
+    fleet.runBeats(70);
+    assertThat(pages().size()).isEqualTo(600);
+
+    showOrigins(proxy, 520);
+    fleet.runBeats(30);
+    assertThat(pages().size()).isEqualTo(520);
+  }
+
+  @Test
+  void suchPagesFollowTheAggregateAndOutlastTheServerThatMadeItHold() {
+    showOrigins(fleet.addServer("proxy", "a"), 600);
+    SourceHost busy = fleet.addServer("busy", "a");
+    fleet.show(fleet.addServer("idle", "a"), "load", "cpu", Map.of("0", 1.0));
+    fleet.show(busy, "load", "cpu", Map.of("0", 1.0));
+    fleet.put("q", "is_down == 1 and on() sum(load) > 5 tolerate 1 missing");
+    fleet.runBeats(12);
+    assertThat(pages().size()).isZero();
+
+    fleet.show(busy, "load", "cpu", Map.of("0", 9.0));
+    fleet.runBeats(8);
+    assertThat(pages().size()).isEqualTo(600);
+    busy.kill();
+    fleet.runBeats(12);
+    assertThat(pages().size()).isEqualTo(600);
+
+    busy.start();
+    fleet.show(busy, "load", "cpu", Map.of("0", 1.0));
+    fleet.runBeats(16);
+    assertThat(pages().size()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3540: a server's list is judged only if the formula has no other series")
+  void soDoesAConditionThatHoldsEachSeriesAgainstTwoAggregates() {
+    showOrigins(fleet.addServer("proxy", "a"), 600);
+    fleet.put("q", "is_down > scalar(avg(is_down)) or is_down < scalar(min(is_down))");
+    fleet.runBeats(12);
 
     assertThat(pages().size()).isEqualTo(600);
   }
