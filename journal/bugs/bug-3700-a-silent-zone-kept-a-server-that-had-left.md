@@ -33,9 +33,11 @@ All have one cause: a word about a run was taken for the present, though it had 
 | --- | --- | --- |
 | A stalled owner passed on a standby's word of a run, after the active relay had forgotten that the run had ended. | in the replay | The owner leaves out a run that the catalog has ended since. |
 | A standby was never told that a retired server's record had gone, if that write was pending when it was applied. It listed the server when it took over. | in the replay, of a later build | The owner tells it again once the write may be acknowledged. |
+| The active relay listed such a server too, until it was told, and the list then stayed in force for up to a minute. | in three of 23 seeds of that build | A retirement ends a dead run at once, though its record is still known. |
+| Lists that only add to the last kept a run for as long as no roster was certain, each under a later date. | in one of those | A run that is taken over keeps the date on which it was last listed. |
 | A peer handed on its last list of a zone, under the present beat. | by reading | It is sent with the instant for which the zone gave it, and is ignored beside a later whole list. |
 | A silent zone's last list named a server that had since joined and left. | by reading | Such a run is left out once the catalog has the goodbye or the retirement. |
 
 A relay that connects between a goodbye's commit and its settling may still give its receipt that much early. It goes on claiming, so the zone is amended if the catalog is then lost.
 
-**Tests.** Two in `GoodbyeReceiptTest`, one in `ZoneListsTest`, and `CrowdedHostTest`, which runs more seeds with `-Dcrowded.seeds`.
+**Tests.** Two in `GoodbyeReceiptTest`, two in `ZoneListsTest`, one in `HeardRunsTest`, and `CrowdedHostTest`, which runs more seeds with `-Dcrowded.seeds`.

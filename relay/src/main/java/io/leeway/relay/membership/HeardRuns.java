@@ -256,6 +256,15 @@ public final class HeardRuns {
                     || run.leaving
                     || !run.isAlive(now.monotonicUs(), timetable))
         .forEach(run -> run.end(now.monotonicAfter(ending.atUs())));
+    RunsOfId ofId = byId.get(ending.run().source());
+    if (ofId != null && ending.run().number() == RunId.UNKNOWN) {
+      // The end of a retired server's record may be told later than that of its place on the
+      // roster.
+      ofId.runs().stream()
+          .filter(run -> !run.leaving && !run.isAlive(now.monotonicUs(), timetable))
+          .filter(ofId::isRecorded)
+          .forEach(run -> run.end(now.monotonicAfter(ending.atUs())));
+    }
   }
 
   private Stream<Run> named(RunId name) {

@@ -211,6 +211,22 @@ class HeardRunsTest {
     assertThat(claims).extracting(RunClaim::number).containsOnly(1L);
   }
 
+  /** Bug 3702. The end of its record waits until the retirement may be acknowledged. */
+  @Test
+  void aDeadRunIsNotListedOnceItsServerIsRetiredThoughItsRecordIsStillKnown() {
+    enrolFirstRun();
+    pass(5);
+    assertThat(states()).isNotEmpty();
+
+    RunRecords.Ending ending = new RunRecords.Ending(RunId.anyOf("s"), now().time().latestUs());
+    runs.onRecords(new RunRecords(false, List.of(), List.of(ending), List.of()), now(), nowUs);
+    pass(10);
+    assertThat(states()).isEmpty();
+
+    greet(1, inPool("p", 7), false, 0);
+    assertThat(states()).isNotEmpty();
+  }
+
   @Test
   void moreTwinsThanAreToldApartAreStillCounted() {
     IntStream.rangeClosed(1, 64)

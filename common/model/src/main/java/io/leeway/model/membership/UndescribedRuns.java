@@ -80,10 +80,22 @@ public record UndescribedRuns(
     }
     Map<Member, UndescribedRun> both = new LinkedHashMap<>();
     Stream.concat(named.stream(), others.named.stream())
-        .forEach(run -> both.putIfAbsent(run.member(), run));
+        .forEach(
+            run ->
+                both.merge(
+                    run.member(),
+                    run,
+                    (own, other) ->
+                        own.listedUs() < other.listedUs() ? own.listedAt(other.listedUs()) : own));
     return naming(List.copyOf(both.values()))
         .withUnnamed(others.unnamed, others.labelsOfUnnamed)
         .namingAtMost(MAX_NAMED);
+  }
+
+  /** Returns the list of an instant as a later one takes it over, with a date on each run. */
+  public UndescribedRuns datedAt(long instantUs) {
+    return naming(
+        named.stream().map(run -> run.listedAt(Math.min(run.listedUs(), instantUs))).toList());
   }
 
   /** Returns the same list without some of the runs that it names. */

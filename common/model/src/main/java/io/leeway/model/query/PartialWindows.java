@@ -1,5 +1,7 @@
 package io.leeway.model.query;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.leeway.model.reduction.Reduction;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
@@ -12,9 +14,12 @@ import io.leeway.protocol.expression.WindowCall;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the terms that count the members whose windows are {@linkplain Need#PARTIAL partial}. */
 final class PartialWindows {
@@ -35,7 +40,7 @@ final class PartialWindows {
 
   private PartialWindows() {}
 
-  /** Returns a count for each of some terms that looks back, unless another's includes it. */
+  /** Returns a count for each set of members of which some term looks back. */
   static List<Term> countsFor(List<Term> terms) {
     List<Longest> kept = new ArrayList<>();
     for (Longest one : terms.stream().flatMap(PartialWindows::longestIn).toList()) {
@@ -44,7 +49,10 @@ final class PartialWindows {
         kept.add(one);
       }
     }
-    return kept.stream().map(PartialWindows::countFor).toList();
+    Map<Selector, List<Longest>> byMembers = new LinkedHashMap<>();
+    kept.forEach(
+        one -> byMembers.computeIfAbsent(one.term.selector(), first -> new ArrayList<>()).add(one));
+    return byMembers.values().stream().flatMap(some -> countsFor(some, terms)).toList();
   }
 
   /** Returns selectors that have series while a term's means omit the samples of a restart. */
@@ -71,29 +79,75 @@ final class PartialWindows {
   }
 
   /**
-   * The count has the term's own expression in it, made empty. A member is then missing from both
-   * or from neither, which a value over the members that reported needs. If that is too much for an
-   * agent, the count has only the one selector, and such a value is given less often.
+   * A count has every term's expression in it, made empty. A member is then missing from it if it
+   * is missing from any, so it is not counted as both, and a value over the members that reported
+   * can be given. If that is too much for an agent, each count has only its own term, or failing
+   * that only the one selector.
    */
-  private static Term countFor(Longest longest) {
-    ServerExpression own = longest.term.expression().operands().get(0);
-    ServerExpression nothing =
-        Binary.of(Operator.LESS, Aggregation.of(Aggregation.Function.GROUP, own), new Constant(0));
-    ServerExpression partial = longest.selector.whilePartial(longest.reach);
-    ServerExpression any =
-        meansIn(longest.term).stream().reduce(partial, (a, b) -> Binary.of(Operator.OR, a, b));
-    ServerExpression count =
-        Aggregation.of(Aggregation.Function.GROUP, Binary.of(Operator.OR, any, nothing));
+  private static Stream<Term> countsFor(List<Longest> some, List<Term> terms) {
+    Term together = countOf(some, terms);
+    return together != null
+        ? Stream.of(together)
+        : some.stream()
+            .map(
+                one ->
+                    requireNonNullElseGet(
+                        countOf(List.of(one), List.of(one.term)), () -> bareCountFor(one)));
+  }
+
+  /** Returns null if an agent could not evaluate it. */
+  private static @Nullable Term countOf(List<Longest> some, List<Term> terms) {
+    Selector members = some.get(0).term.selector();
+    Stream<ServerExpression> partial =
+        some.stream()
+            .flatMap(
+                one ->
+                    Stream.concat(
+                        Stream.of(one.selector.whilePartial(one.reach)),
+                        meansIn(one.term).stream()));
+    Stream<ServerExpression> nothing = terms.stream().flatMap(term -> emptied(term, members));
     try {
+      ServerExpression any =
+          Stream.concat(partial, nothing)
+              .distinct()
+              .reduce((a, b) -> Binary.of(Operator.OR, a, b))
+              .orElseThrow();
+      ServerExpression count = Aggregation.of(Aggregation.Function.GROUP, any);
       ServerExpressionCodec.encode(count);
-      return new Term(Reduction.SUM, count, longest.term.selector());
+      return new Term(Reduction.SUM, count, members);
     } catch (IllegalArgumentException tooLarge) {
-      List<Matcher> tests =
-          longest.term.selector().matchers().stream()
-              .filter(test -> !test.passesAbsent() || Specialiser.hasTest(partial, test))
-              .toList();
-      return new Term(
-          Reduction.SUM, Aggregation.of(Aggregation.Function.GROUP, partial), new Selector(tests));
+      return null;
     }
+  }
+
+  /**
+   * Returns an expression with no series, which is unknown where a term is. There is none for a
+   * term that agents do not evaluate, or whose expression does not tell its members from others. A
+   * gauge that has no value is unknown whatever its selector is.
+   */
+  private static Stream<ServerExpression> emptied(Term term, Selector members) {
+    ServerExpression own =
+        term.isOfGauge() ? Specialiser.of(term, term.selector().openLabels()) : term.expression();
+    if (own == null
+        || own.metrics().contains(Liveness.SOURCE_UP)
+        || !term.selector().matchers().stream()
+            .allMatch(
+                test ->
+                    members.matchers().contains(test)
+                        || (!term.isOfGauge() && Specialiser.hasTest(own, test)))) {
+      return Stream.empty();
+    }
+    ServerExpression any = Aggregation.of(Aggregation.Function.GROUP, own.operands().get(0));
+    return Stream.of(Binary.of(Operator.LESS, any, new Constant(0)));
+  }
+
+  private static Term bareCountFor(Longest longest) {
+    ServerExpression partial = longest.selector.whilePartial(longest.reach);
+    List<Matcher> tests =
+        longest.term.selector().matchers().stream()
+            .filter(test -> !test.passesAbsent() || Specialiser.hasTest(partial, test))
+            .toList();
+    return new Term(
+        Reduction.SUM, Aggregation.of(Aggregation.Function.GROUP, partial), new Selector(tests));
   }
 }

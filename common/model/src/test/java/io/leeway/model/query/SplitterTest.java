@@ -95,7 +95,7 @@ class SplitterTest {
       sum(rate(m{a="b"}[1s])) / sum(rate(m[1s])) within 1 allow partial windows
         sum(sum(rate(m{__partial__!="no", a="b"}[1s])))
         sum(sum(rate(m{__partial__!="no"}[1s])))
-        sum(group(m{__partial__="1000"} or (group(rate(m{__partial__!="no"}[1s])) < 0)))
+        sum(group((m{__partial__="1000"} or (group(rate(m{__partial__!="no", a="b"}[1s])) < 0)) or (group(rate(m{__partial__!="no"}[1s])) < 0)))
 
       sort_desc(time() - {__name__="boot"}) within 1
         topk(100, max without () (time() - boot))

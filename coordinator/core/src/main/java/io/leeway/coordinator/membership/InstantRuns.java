@@ -33,19 +33,20 @@ public record InstantRuns(
     return new InstantRuns(members, members.since(atBeat), false);
   }
 
-  /** A silent zone's last list stays in force, but not for a server that has left since. */
+  /** An earlier list may stay in force, but not for a server that has left since. */
   private static SortedMap<Integer, UndescribedRuns> listsAt(
       long instantUs, ZoneLists lists, Catalog catalog) {
     long lifetimeUs = catalog.settings().timetable().answerLifetimeUs();
     SortedMap<Integer, UndescribedRuns> inForce = lists.at(instantUs);
     inForce.replaceAll(
         (zone, list) ->
-            lists.givenUs(zone) >= instantUs
-                ? list
-                : list.besides(
-                    run ->
-                        catalog.fleet().runs().leftAtUs(run.member().id(), instantUs)
-                            > lists.givenUs(zone) + lifetimeUs));
+            list.besides(
+                run -> {
+                  long listedUs = Math.min(run.listedUs(), lists.givenUs(zone));
+                  return listedUs < instantUs
+                      && catalog.fleet().runs().leftAtUs(run.member().id(), instantUs)
+                          > listedUs + lifetimeUs;
+                }));
     return inForce;
   }
 

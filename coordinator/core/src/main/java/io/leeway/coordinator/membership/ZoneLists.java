@@ -59,7 +59,8 @@ public final class ZoneLists {
   public void add(
       int zone, long instantUs, long asOfUs, UndescribedRuns runs, Timetable timetable) {
     if (asOfUs > wholeUs.getOrDefault(zone, Long.MIN_VALUE) || asOfUs == instantUs) {
-      learn(zone, instantUs, asOfUs, runs.asAddition(), timetable);
+      UndescribedRuns dated = asOfUs < instantUs ? runs.datedAt(asOfUs) : runs;
+      learn(zone, instantUs, asOfUs, dated.asAddition(), timetable);
     }
   }
 
@@ -97,11 +98,11 @@ public final class ZoneLists {
       UndescribedRuns list, NavigableMap<Long, Listed> earlier) {
     UndescribedRuns all = list;
     UndescribedRuns last = list;
-    Iterator<Listed> newest = earlier.descendingMap().values().iterator();
+    Iterator<Map.Entry<Long, Listed>> newest = earlier.descendingMap().entrySet().iterator();
     while (last.extent() != UndescribedRuns.Extent.WHOLE && newest.hasNext()) {
-      Listed one = newest.next();
-      last = newest.hasNext() ? one.given() : one.inForce();
-      all = all.and(last);
+      Map.Entry<Long, Listed> one = newest.next();
+      last = newest.hasNext() ? one.getValue().given() : one.getValue().inForce();
+      all = all.and(last.datedAt(one.getKey()));
     }
     return all;
   }

@@ -328,25 +328,36 @@ public final class RelayManager {
       gone.removeIf(id -> !ownedZone.mayKnow(id, latest(ownedZone)));
       if (!gone.isEmpty()) {
         ownedZone.forget(gone);
-        untold.add(now -> tellOfRetirements(ownedZone, gone, atUs, now));
+        untold.add(
+            now -> {
+              tellOfRetirements(ownedZone, gone, atUs, now);
+              tellAgainOnceAcknowledged(ownedZone, gone, atUs, now);
+            });
       }
     }
   }
 
-  /**
-   * The end of a record is told only once it may be acknowledged. A standby makes no claim that
-   * would get it later, and would list the server as a new one when it took over.
-   */
   private void tellOfRetirements(OwnedZone ownedZone, List<String> gone, long atUs, TimeFix now) {
-    RunRecords news = rosterUpdater.describeRetirements(latest(ownedZone), gone, atUs, now);
-    ownedZone.sendToAll(news);
+    ownedZone.sendToAll(rosterUpdater.describeRetirements(latest(ownedZone), gone, atUs, now));
+  }
+
+  /** The end of a record is held until then, and a standby makes no claim that would get it. */
+  private void tellAgainOnceAcknowledged(
+      OwnedZone ownedZone, List<String> gone, long atUs, TimeFix now) {
     List<String> held = gone.stream().filter(rosterUpdater::isHeld).toList();
-    if (!held.isEmpty() && ownedZones.containsValue(ownedZone)) {
-      acknowledgements.await(
-          held.stream().map(Edit::ofSource).toList(),
-          now.monotonicUs(),
-          isOver -> untold.add(later -> tellOfRetirements(ownedZone, held, atUs, later)));
+    if (held.isEmpty() || !ownedZones.containsValue(ownedZone)) {
+      return;
     }
+    Consumer<TimeFix> again =
+        later -> {
+          List<String> free = held.stream().filter(id -> !rosterUpdater.isHeld(id)).toList();
+          if (!free.isEmpty()) {
+            tellOfRetirements(ownedZone, free, atUs, later);
+          }
+          tellAgainOnceAcknowledged(ownedZone, held, atUs, later);
+        };
+    acknowledgements.await(
+        held.stream().map(Edit::ofSource).toList(), now.monotonicUs(), isOver -> untold.add(again));
   }
 
   /** Some claims have been applied. */

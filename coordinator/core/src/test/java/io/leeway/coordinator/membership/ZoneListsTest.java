@@ -61,6 +61,19 @@ class ZoneListsTest {
   }
 
   @Test
+  void aRunThatLaterListsOnlyTakeOverKeepsItsDate() {
+    ZoneLists lists = new ZoneLists();
+    lists.learn(1, BEAT_US, listOf("old"), Timetable.DEFAULT);
+    for (int beat = 2; beat <= 20; beat++) {
+      lists.learn(1, beat * BEAT_US, UndescribedRuns.NONE.asAddition(), Timetable.DEFAULT);
+    }
+
+    assertThat(lists.at(20 * BEAT_US).values().stream().flatMap(list -> list.named().stream()))
+        .extracting(UndescribedRun::listedUs)
+        .containsExactly(BEAT_US);
+  }
+
+  @Test
   void aListOfATimeThatHasNotComeIsForgotten() {
     ZoneLists lists = new ZoneLists();
     lists.learn(1, 100 * BEAT_US, listOf("ahead"), Timetable.DEFAULT);

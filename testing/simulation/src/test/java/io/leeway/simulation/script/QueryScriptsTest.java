@@ -307,7 +307,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 2302: members are counted as partial without their names")
   void aMissingMemberIsNotCountedAsPartial() {
     run(
         "partial and missing",
@@ -321,6 +320,26 @@ class QueryScriptsTest {
         source b site=ams fans=NaN
         beat 4
         expect early: missing b, partial 0
+        """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2302: a count cannot hold a gauge of fewer servers than its own")
+  void norIsOneThatIsMissingFromAGaugeOfFewerServers() {
+    run(
+        "partial and missing from fewer",
+        """
+        metric fans 0 100 1
+        page a temp=10
+        source a site=ams fans=50
+        query early sum(avg_over_time(temp[20s])) / sum(fans{site="ams"}) within 1% tolerate 1 missing allow partial windows
+        beat 16
+        page b temp=5
+        page c temp=5
+        source b site=ams fans=NaN
+        source c site=fra fans=NaN
+        beat 4
+        expect early: missing b, partial 1
         """);
   }
 
