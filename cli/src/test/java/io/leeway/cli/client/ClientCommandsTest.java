@@ -229,6 +229,12 @@ class ClientCommandsTest {
   }
 
   @Test
+  void onlyTheForgettingOfACoordinatorCanBeForced() {
+    assertThat(coordinator.leeway("drain", "c1", "--force").exit()).isEqualTo(2);
+    assertThat(coordinator.leeway("drain", "ams/b", "--forget", "--force").exit()).isEqualTo(2);
+  }
+
+  @Test
   void theStatusSaysWhichRegionsCouldAnswerAlone() {
     coordinator.reply(
         "GET /v1/status",

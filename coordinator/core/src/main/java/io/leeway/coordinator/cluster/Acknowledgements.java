@@ -26,6 +26,8 @@ import java.util.function.Consumer;
  * is late, witnesses are told instead, and their word is recorded in the catalog.
  */
 public final class Acknowledgements {
+  private static final int MOST_SEEN = 1_000;
+
   private record Wait(List<String> things, long revision, long untilUs, Consumer<Boolean> done) {}
 
   /** When this coordinator applied the holds up to a revision. */
@@ -196,6 +198,11 @@ public final class Acknowledgements {
     }
     seenRevision = pending().latestRevision();
     seen.add(new Seen(seenRevision, nowUs));
+    if (seen.size() > MOST_SEEN) {
+      // The oldest two count from the same time, so a long cut costs no more memory.
+      long firstAtUs = seen.removeFirst().atUs();
+      seen.addFirst(new Seen(seen.removeFirst().revision(), firstAtUs));
+    }
     LogPosition position = peerLog.position(replica.catalog().revision());
     waiting.forEach(peer -> peers.send(peer, position));
   }

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -126,6 +127,20 @@ class PendingWritesTest {
 
     concerningSiteA()
         .forEach(command -> assertThat(outcomeOf(command, 2 * SECOND_US)).isEqualTo(Kind.DONE));
+  }
+
+  @Test
+  void bothRelaysOfAZoneCanBeReplacedInTurnWhileACoordinatorIsDead() {
+    chooseWitnesses();
+    inside.kill();
+    for (Host old : scene.world.relaysOf("a")) {
+      old.kill();
+      scene.world.addRelay("a", OptionalLong.empty()).start();
+      scene.run(3 * BEAT_US);
+      recordRelays();
+    }
+
+    assertThat(outcomeOf(tighten("a"), SECOND_US / 2)).isEqualTo(Kind.DONE);
   }
 
   @Test
