@@ -1,5 +1,6 @@
 package io.leeway.simulation.replay;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -48,6 +49,8 @@ final class Clients {
   private final int[] turns = IntStream.range(0, Workload.CLIENTS).toArray();
   private final long[] heardAtUs = new long[Workload.CLIENTS];
 
+  private Optional<Regions> regions = Optional.empty();
+
   Clients(World world, Workload workload) {
     this.world = world;
     this.sites = new ZoneSites(workload.fleet(), workload.zones(Zone.DEFAULT_LEAST_SOURCES));
@@ -55,7 +58,9 @@ final class Clients {
     this.clientByQuery = workload.clientByQuery();
   }
 
-  void start() {
+  /** Starts them, in the regions that a network.json gives them. */
+  void start(Optional<Regions> layout) {
+    regions = layout;
     Arrays.fill(heardAtUs, nowUs());
     world
         .timeline()
@@ -112,13 +117,13 @@ final class Clients {
 
   private void checkOn(int client) {
     CoordinatorHost host = coordinatorOf(client);
-    boolean quiet = host.isAlive() && !host.isRunning();
-    if (host.isHealthy()) {
+    boolean quiet = (host.isAlive() && !host.isRunning()) || !reaches(client, host);
+    if (host.isHealthy() && !quiet) {
       heardAtUs[client] = nowUs();
     } else if (!quiet || nowUs() - heardAtUs[client] >= PATIENCE_US) {
       turns[client]++;
       heardAtUs[client] = nowUs();
-      if (coordinatorOf(client).isHealthy()) {
+      if (coordinatorOf(client).isHealthy() && reaches(client, coordinatorOf(client))) {
         coordinatorOf(client).request(coordinatorApi -> resume(client, coordinatorApi));
       }
     }
@@ -204,7 +209,13 @@ final class Clients {
   }
 
   private boolean isWatchedAt(CoordinatorHost host, String query) {
-    return !StandingQuery.isIdOfQuestion(query) && coordinatorOf(clientOf(query)) == host;
+    return !StandingQuery.isIdOfQuestion(query)
+        && coordinatorOf(clientOf(query)) == host
+        && reaches(clientOf(query), host);
+  }
+
+  private boolean reaches(int client, CoordinatorHost host) {
+    return regions.isEmpty() || regions.get().reaches(client, host);
   }
 
   private int clientOf(String query) {

@@ -17,7 +17,7 @@ import java.util.Map;
 /**
  * Carries out a workload's network.json. Packets between hosts cross their regions' link. The
  * catalog's log is only delayed, by the way to its leader and by the leader's quorum. Clients'
- * links are not simulated.
+ * links have no delay, and only a cut stops them.
  */
 final class Regions {
   /** How long the catalog takes no writes when its leader is cut off. */
@@ -28,6 +28,7 @@ final class Regions {
   private final Map<Host, String> regionOf = new IdentityHashMap<>();
   private final Map<List<String>, Conditions> links = new HashMap<>();
   private final List<Runnable> catalogDelays = new ArrayList<>();
+  private final List<List<String>> cuts = new ArrayList<>();
   private String catalogLeader;
 
   Regions(World world, Network network) {
@@ -56,8 +57,15 @@ final class Regions {
     return catalogLeader;
   }
 
+  /** Returns whether no cut lies between a coordinator and the client with some number. */
+  boolean reaches(int client, Host coordinator) {
+    String region = network.clients().get(client % network.clients().size());
+    return cuts.stream().noneMatch(cutOff -> crosses(region, regionOf(coordinator), cutOff));
+  }
+
   /** Cuts each of these regions off from all others. Returns what heals the cut. */
   Runnable cut(List<String> cutOff) {
+    cuts.add(cutOff);
     Runnable healLinks =
         world
             .network()
@@ -74,6 +82,7 @@ final class Regions {
       delayCatalog();
     }
     return () -> {
+      cuts.remove(cutOff);
       healLinks.run();
       healCatalog.run();
     };

@@ -228,7 +228,7 @@ public final class Replay {
     List<TrafficRow> totals = new ArrayList<>(List.of(traffic.totals(startUs)));
     operations.schedule(startUs, outline.stepUs());
     faults.schedule(startUs);
-    clients.start();
+    clients.start(deployment.regions());
     timeline.every(SECOND_US, () -> totals.add(traffic.totals(timeline.nowUs())));
     timeline.at(startUs + outline.warmupUs(), traffic::restartBreakdown);
 
