@@ -45,6 +45,7 @@ final class SecureCluster implements AutoCloseable {
 
   final KeyFolder keys;
   final Authority authority;
+  final CatalogMember catalog;
   final CoordinatorHost coordinator;
   final EventLoops relayLoops = new EventLoops("relay", 1);
   final RelayHost relay;
@@ -69,7 +70,7 @@ final class SecureCluster implements AutoCloseable {
             dir.resolve("catalog"),
             true,
             Credentials.open(keys.catalog(), Role.CATALOG));
-    own(CatalogMember.start(catalog));
+    this.catalog = own(CatalogMember.start(catalog));
     members = catalog.connectString();
     this.alerting = alerting;
     coordinator = startCoordinator("c1", null);
@@ -107,8 +108,12 @@ final class SecureCluster implements AutoCloseable {
   }
 
   RelayHost relay(String id, Path folder) throws IOException {
+    return relay(ZONE, id, folder);
+  }
+
+  RelayHost relay(String zone, String id, Path folder) throws IOException {
     RelayConfig config =
-        new RelayConfig(ZONE, id, List.of(coordinator.address()), ClockError.UNKNOWN);
+        new RelayConfig(zone, id, List.of(coordinator.address()), ClockError.UNKNOWN);
     Credentials credentials = Credentials.open(folder, Role.RELAY);
     return own(RelayHost.start(config, ANY_PORT, credentials, relayLoops, TrafficMeter.inMemory()));
   }
