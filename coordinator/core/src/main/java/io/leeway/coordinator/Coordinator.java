@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -516,7 +517,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
         });
     long nextUs = rounds.poll(now);
     long patienceUs =
-        health.isCutOff() ? 0 : AnswerTimes.witnessPatienceUs(health.catalogRoundTripUs());
+        health.isCutOff() ? 0 : CatalogTimes.hedgeUs(health.catalogRoundTripUs());
     return Math.min(
         nextUs, witnesses.poll(now, rounds.witnessesDueUs(witnesses.askedUs(), patienceUs)));
   }

@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
     name = "replay",
     description = {
       "Run a workload on a simulated cluster, faster than real time, and count its messages.",
-      "It carries out network.json, except for the links to clients.",
+      "It carries out network.json, except for the delay and loss on the links to clients.",
       "Computing is free there, so use `bench` for CPU, memory and the real age of answers."
     })
 public final class ReplayCommand implements Callable<Integer> {

@@ -62,6 +62,9 @@ public record AnswerTimes(
   /** Witnesses are asked at least this far apart, and one question serves all earlier instants. */
   public static final long WITNESS_GAP_US = 50_000;
 
+  /** A beat's witnesses are asked by then, so that their word arrives before its evidence is due. */
+  public static final long WITNESSES_ASKED_US = LOCAL_DUE_US / 2;
+
   /** How often a term that is too wide may be probed at one instant, if there is time. */
   public static final int PROBE_PASSES = 3;
 
@@ -146,14 +149,6 @@ public record AnswerTimes(
   /** A confirmation of the catalog is overdue after this long, given how long the last one took. */
   public static long confirmationOverdueUs(long lastTookUs) {
     return Math.min(LOCAL_DUE_US + lastTookUs, LATEST_DEADLINE_US);
-  }
-
-  /**
-   * Returns how long another confirmation is waited for before witnesses are asked, given the least
-   * that the catalog's takes. Their word then still arrives before the evidence is due.
-   */
-  public static long witnessPatienceUs(long catalogRoundTripUs) {
-    return Math.min(CatalogTimes.hedgeUs(catalogRoundTripUs), LOCAL_DUE_US / 2);
   }
 
   /** How long after a beat all its evidence has arrived, unless something is lost or has failed. */

@@ -302,7 +302,7 @@ final class Round {
    * A change of the roster that is not settled is passed over only by a word that is late enough.
    *
    * @param askedUs when they were last asked
-   * @param patienceUs how long the other proofs are waited for first
+   * @param patienceUs how long the other proofs are waited for first, if there is time
    */
   long witnessesDueUs(long askedUs, long patienceUs) {
     if (!begun || evaluator.isWhollyConfirmed()) {
@@ -313,7 +313,8 @@ final class Round {
         unsettledUs > instantUs
             ? instantUs
             : Math.max(instantUs, unsettledUs + CatalogTimes.SETTLING_WAIT_US);
-    return askedUs >= neededUs ? Long.MAX_VALUE : Math.max(neededUs, begunUs + patienceUs);
+    long waitUs = isBeat() ? Math.min(patienceUs, AnswerTimes.WITNESSES_ASKED_US) : patienceUs;
+    return askedUs >= neededUs ? Long.MAX_VALUE : Math.max(neededUs, begunUs + waitUs);
   }
 
   void onFeedback(Feedback feedback) {

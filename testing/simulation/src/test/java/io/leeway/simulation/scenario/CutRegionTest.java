@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.simulation.world.Conditions;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -318,7 +319,20 @@ class CutRegionTest {
   }
 
   @Test
-  void noWitnessIsAskedWhileTheCatalogOrAllTheCoordinatorsAnswer() {
+  void noWitnessIsAskedBetweenBeatsForACatalogThatIsOnlyFar() {
+    ScenarioCluster far =
+        new PinnedSites(
+                world -> world.log().impair((host, way) -> true, Conditions.delayed(180_000, 0)))
+            .scene;
+    far.put("often", "sum(load{site=\"a\"}) within 5% every 600ms");
+    far.run(6 * BEAT_US);
+    assertThat(far.catalog().witnessesOf("a")).hasSize(2);
+    List<MessageCodec.Message> sent = tapAll(far);
+    assertBounded("often", far.run(3 * BEAT_US), far.world.coordinators().get(0), 12);
+    assertThat(sent).filteredOn(RequirementAsked.class::isInstance).isEmpty();
+  }
+
+  private static List<MessageCodec.Message> tapAll(ScenarioCluster scene) {
     List<MessageCodec.Message> sent = new ArrayList<>();
     scene
         .world
@@ -330,6 +344,12 @@ class CutRegionTest {
                 sent.add(message);
               }
             });
+    return sent;
+  }
+
+  @Test
+  void noWitnessIsAskedWhileTheCatalogOrAllTheCoordinatorsAnswer() {
+    List<MessageCodec.Message> sent = tapAll(scene);
     scene.run(3 * BEAT_US);
     Runnable restore = scene.world.log().impair((host, way) -> true, CUT);
     scene.run(3 * BEAT_US);
