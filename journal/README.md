@@ -143,6 +143,7 @@ These explain today's design.
 | [writes-name-what-they-replace](writes-name-what-they-replace.md) | A write that replaces or deletes names the sequence that its client saw, and no coordinator guesses or retries. |
 | [catalog-growth](catalog-growth.md) | Everything that clients' writes make the catalog hold has a limit. |
 | [without-the-catalog](without-the-catalog.md) | Coordinators that all agree answer and page without the catalog, and owners amend the roster meanwhile. |
+| [cut-regions](cut-regions.md) | A region that is cut off confirms its own queries by its relays, stands in for owners beyond the cut, and pages. |
 | [pending-writes](pending-writes.md) | A write that a cut-off region could miss is saved, and stays pending until no answer can go without it. |
 
 ## Scale and speed

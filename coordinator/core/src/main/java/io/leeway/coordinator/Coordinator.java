@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -92,6 +91,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.datagram.BudgetShare;
 import io.leeway.protocol.time.AnswerTimes;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.StateMachine;
@@ -516,8 +516,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
           rounds.onWitnessed(word, now);
         });
     long nextUs = rounds.poll(now);
-    long patienceUs =
-        health.isCutOff() ? 0 : CatalogTimes.hedgeUs(health.catalogRoundTripUs());
+    long patienceUs = health.isCutOff() ? 0 : CatalogTimes.hedgeUs(health.catalogRoundTripUs());
     return Math.min(
         nextUs, witnesses.poll(now, rounds.witnessesDueUs(witnesses.askedUs(), patienceUs)));
   }

@@ -62,7 +62,9 @@ public record AnswerTimes(
   /** Witnesses are asked at least this far apart, and one question serves all earlier instants. */
   public static final long WITNESS_GAP_US = 50_000;
 
-  /** A beat's witnesses are asked by then, so that their word arrives before its evidence is due. */
+  /**
+   * A beat's witnesses are asked by then, so that their word arrives before its evidence is due.
+   */
   public static final long WITNESSES_ASKED_US = LOCAL_DUE_US / 2;
 
   /** How often a term that is too wide may be probed at one instant, if there is time. */

@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.simulation.world.Conditions;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -24,6 +23,7 @@ import io.leeway.link.RequirementAsked;
 import io.leeway.model.membership.Pins;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
