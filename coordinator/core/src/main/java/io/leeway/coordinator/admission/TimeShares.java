@@ -57,7 +57,7 @@ final class TimeShares {
   }
 
   boolean serves(String id) {
-    return !suspended.contains(id);
+    return suspended.isEmpty() || !suspended.contains(id);
   }
 
   long servedOf(String owner) {

@@ -28,6 +28,9 @@ import java.util.function.IntFunction;
 final class MissingValues {
   private record Assumed(Range range, boolean surelyCounts, boolean hasOneValue) {}
 
+  /** So many ranges are added to each key in turn, which is quicker than looking the keys up. */
+  private static final int FEW_RANGES = 4;
+
   private final ResolvedTerm term;
   private final Summariser summariser;
   private final Map<Assumed, Integer> membersByRange = new LinkedHashMap<>(2);
@@ -99,10 +102,15 @@ final class MissingValues {
     parts.add(reported);
     membersByRange.forEach((assumed, members) -> parts.add(summaryOf(assumed, members)));
     Combination combination = term.question().combination();
-    KeyedValue ofAnyKey = parts.size() == 2 ? parts.get(1).unlisted() : null;
-    return ofAnyKey != null && !combination.keepsServersApart()
-        ? reported.withUnlisted(combination, ofAnyKey)
-        : summariser.combine(combination, parts).withPossibleKeys();
+    if (parts.size() > 1 + FEW_RANGES || combination.keepsServersApart() || hasOneKey()) {
+      return summariser.combine(combination, parts).withPossibleKeys();
+    }
+    KeyedSummary all = reported;
+    for (KeyedSummary part : parts.subList(1, parts.size())) {
+      KeyedValue ofAnyKey = part.unlisted();
+      all = ofAnyKey == null ? all : all.withUnlisted(combination, ofAnyKey);
+    }
+    return all.withPossibleKeys();
   }
 
   private KeyedSummary quantileWith(KeyedSummary reported, Quantile quantile) {
