@@ -189,7 +189,7 @@ These explain today's design.
 | [near-clients](near-clients.md) | Clients prefer the nearest coordinator, and wait by its round trip. |
 | [client-memory](client-memory.md) | Clients forget old notices and TLS sessions. |
 | [questions](questions.md) | A one-off question is a hidden query that its coordinator puts and deletes, and Prometheus's API is served by such questions. |
-| [windows-over-answers](windows-over-answers.md) | A subquery is a hidden query whose steps are probed exact, and a window is an operand with a certain, a reported and a tolerated view. |
+| [windows-over-answers](windows-over-answers.md) | A subquery is a hidden query whose steps are probed exact, and a window is an operand that has a view for each use. |
 | [timeline](timeline.md) | Answers are kept in plain logs and sorted tables, summaries are made as a log is sealed, and a read asks the peers only for what it lacks. |
 | [console](console.md) | The console redraws from its data five times a second, so it cannot show an expired answer. |
 | [lost-redundancy](lost-redundancy.md) | The status surveys the cluster when it is asked, and the catalog remembers each zone's pair of relays. |

@@ -1,7 +1,7 @@
 # The language and the value of a window over answers
 
-**Each subquery is a hidden query that the catalog derives from its readers, and its steps are probed exact. A window is one more operand of a formula, in three views:
-certain, reported and tolerated.** How steps are kept is a separate decision. [The manual](../docs/windows.md) has the rules.
+**Each subquery is a hidden query that the catalog derives from its readers, and its steps are probed exact. A window is one more operand of a formula, in four views:
+certain, reported, tolerated, and as last heard.** How steps are kept is a separate decision. [The manual](../docs/windows.md) has the rules.
 
 ## The problem
 
@@ -32,6 +32,9 @@ one group's gaps do not cost the others, and `a and b` is clear by `a` alone.
   So a rewritten rate must fill, as it had to on the agents, unless it is divided by another.
 - **A window with no series was thought to be harmless.** A query with no series and no members has its page ended, as if an operator had removed its servers, and a window has no members.
   So a page ended when its one firing step had left, while three others were missing. `windows-through-gaps.test` has the case.
+- **A tolerated step was thought to be enough for a clear verdict.** Then the page of a window ended once the server at fault had been dead for the window's length, which no other page does (bug 3881).
+  A step now also has its value with the missing as they last reported, and a clear verdict must hold over both. That is stricter than for other alerts, which ask it only of an open page, but no answer may read a page.
+  Making such steps unusable would have needed no further value, but one death would then spoil a month's budget.
 - **A reader's tests were thought always to move onto metrics.** Sloth tests labels that its month's ratio took from the rule that it reads. A test of a fixed `label_replace` is now decided as the rule is written out.
 
 ## Measured
@@ -48,6 +51,7 @@ The random expressions leave out rates, rankings and nested counts, which `promt
 
 ## What is left
 
+- A `quantile` over servers has no value as last heard, since its result cannot be combined with further values. Deaths within the tolerance can move it, and so end a page.
 - A plan does not know a window's value, so the terms of `live / window` get no filters.
 - An answer's missing time is for its worst group, and the timeline does not keep it.
 - A restore from a backup starts `early_us` again, so with partial windows the time that the cluster was down is excused and not missing.

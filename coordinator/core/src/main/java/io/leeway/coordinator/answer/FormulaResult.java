@@ -32,6 +32,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -60,6 +61,9 @@ final class FormulaResult {
 
   /** It differs from {@link #overReported} only where windows lack more steps than is tolerated. */
   private final Vector overTolerated;
+
+  /** It also allows for missing servers to be as they last reported, in a step or at a window's. */
+  private final Vector overLastHeard;
 
   private final List<Found> found;
 
@@ -109,6 +113,7 @@ final class FormulaResult {
         coverage.gaps().leaveDoubt()
             ? evaluate(Operand::overReported, Found::overTolerated, false)
             : overReported;
+    this.overLastHeard = evaluateAsLastHeard();
     boolean hasBuckets = expression.hasHistogram() && !expression.isRanking();
     this.buckets = hasBuckets ? evaluate(Operand::overAll, Found::overAll, true) : Vector.EMPTY;
   }
@@ -172,6 +177,30 @@ final class FormulaResult {
         && operands.stream().anyMatch(other -> other.overAll().hasSeries());
   }
 
+  /**
+   * An alert's own terms are left as they are, since its pages hold those to their last reports.
+   */
+  private Vector evaluateAsLastHeard() {
+    if (query.tolerance().isNone() || coverage.isWhole()) {
+      return overTolerated;
+    } else if (query.manner().isOfSteps()) {
+      if (operands.stream().anyMatch(one -> one.result().lastReported().pending() > 0)) {
+        return new Vector(Map.of(), Sample.possible(null));
+      }
+      List<Vector> terms =
+          IntStream.range(0, operands.size())
+              .mapToObj(index -> operands.get(index).overLastHeard(expression, index))
+              .toList();
+      List<Vector> given = found.stream().map(Found::overLastHeard).toList();
+      return expression
+          .formula()
+          .evaluate(new Formula.Inputs(terms, given, instantUs, meter, false));
+    }
+    return query.alert() != null && coverage.gaps().leaveDoubt()
+        ? evaluate(Operand::overReported, Found::overLastHeard, false)
+        : overTolerated;
+  }
+
   private Vector evaluate(
       Function<Operand, Vector> part, Function<Found, Vector> view, boolean wholeBuckets) {
     Vector result = expression.formula().evaluate(inputsOf(part, view, wholeBuckets));
@@ -206,6 +235,13 @@ final class FormulaResult {
       if (sample.presence() != Truth.FALSE
           || (query.alert() != null && (sample.range() != null || lacksDivisor(sample)))) {
         listed.add(overReported.labels(place));
+      }
+    }
+    for (int place = 0; query.manner().isOfSteps() && place < overLastHeard.size(); place++) {
+      Labels group = overLastHeard.labels(place);
+      if (overLastHeard.sample(place).presence() != Truth.FALSE
+          && Sample.presenceOf(overReported.get(group)) == Truth.FALSE) {
+        listed.add(group);
       }
     }
     listed.sort(null);
@@ -265,16 +301,20 @@ final class FormulaResult {
     }
     Alert alert = query.alert();
     if (alert == null) {
-      return new Value(labels, result, null);
+      return new Value(
+          labels, query.manner().isOfSteps() ? withLastHeard(result, labels) : result, null);
     }
     Sample reported = overReported.get(labels);
     Truth ofReported =
         !termsAgree || (isAnyBlank() && reported == null) ? Truth.UNKNOWN : alert.holdsOf(reported);
-    // A tolerant alert may fire with half of its steps, but needs more of them to be clear.
+    // A tolerant alert may fire with half of its steps, but needs more of them to be clear, and
+    // must
+    // not be clear only because the servers at fault have fallen silent.
     if (coverage.gaps().leaveDoubt()
         && ofReported != Truth.UNKNOWN
         && (ofReported == Truth.FALSE || query.tolerance().isNone())
-        && alert.holdsOf(overTolerated.get(labels)) != ofReported) {
+        && (alert.holdsOf(overTolerated.get(labels)) != ofReported
+            || alert.holdsOf(overLastHeard.get(labels)) != ofReported)) {
       ofReported = Truth.UNKNOWN;
     }
     Condition condition = Condition.of(alert.holdsOf(overAll.get(labels)), ofReported, coverage);
@@ -331,6 +371,16 @@ final class FormulaResult {
     }
     return measure(
         own, range == null ? Range.ALL : range, termsAgree ? ofReported : null, List.of());
+  }
+
+  private Result withLastHeard(Result result, Labels labels) {
+    Sample heard = overLastHeard.get(labels);
+    return heard == null
+            || heard.presence() == Truth.FALSE
+            || heard.isNaN()
+            || heard.equals(overReported.get(labels))
+        ? result
+        : result.withLastHeard(requireNonNullElse(heard.range(), Range.ALL));
   }
 
   /** What windows lack may be of other groups, or make no difference to this one. */
@@ -525,6 +575,9 @@ final class FormulaResult {
     boolean hasAll = expression.formula() instanceof Ranking && !listed.isEmpty();
     List<Sample> others = hasAll ? List.of() : overAll.samplesBesides(listed);
     List<Sample> reported = hasAll ? List.of() : overTolerated.samplesBesides(listed);
+    if (!hasAll && query.alert() != null && coverage.gaps().leaveDoubt()) {
+      reported.addAll(overLastHeard.samplesBesides(listed));
+    }
     boolean isUnknown = isAnyBlank() || !termsAgree;
     Result result =
         Result.ofUnlisted(

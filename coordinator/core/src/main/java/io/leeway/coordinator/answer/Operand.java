@@ -7,6 +7,8 @@ import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Sample;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.formula.Vector;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
@@ -117,6 +119,26 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
         && use.aggregate().isZeroWhenEmpty()
         && use.need() == Need.REQUIRED
         && !expression.formula().mayHaveResult(term -> term != index);
+  }
+
+  /**
+   * Returns its values with the missing as they last reported. Those that never did are left out.
+   */
+  Vector overLastHeard(Expression expression, int index) {
+    Combination combination = expression.terms().get(index).reduction().combination();
+    if (result.missing() == 0 || combination == Combination.DISTRIBUTION) {
+      return overReported;
+    }
+    Combiner all = new Combiner(combination);
+    all.add(result.overReported());
+    all.add(result.lastReported().values());
+    KeyedSummary values = all.uncut();
+    boolean averages = expression.uses().get(index).aggregate() == Aggregate.AVG;
+    int unheard =
+        result.lastReported().withoutReport().stream().mapToInt(it -> it.sources().size()).sum();
+    Range count = result.counts().overReported().plus(Range.exactly(result.missing() - unheard));
+    return new Reader(result, expression.terms().get(index), expression)
+        .vectorOf(values, averages ? count : null);
   }
 
   /** Returns the most that a term can have counted, if each server adds one to it or nothing. */

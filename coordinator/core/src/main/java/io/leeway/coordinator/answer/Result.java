@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param ranking for topk and bottomk, the leading members in order; otherwise empty
  * @param alertDecision null unless the query is an alert
  * @param late whether a member reported only after its lease had run out, whatever the reason says
+ * @param lastHeard only in a query of steps, its value with the missing as they last reported, if
+ *     it then has one that differs
  */
 public record Result(
     Status status,
@@ -39,7 +41,8 @@ public record Result(
     @Nullable Range bucket,
     List<Ranked> ranking,
     @Nullable AlertDecision alertDecision,
-    boolean late) {
+    boolean late,
+    @Nullable Range lastHeard) {
 
   /** Makes one that has no late member. */
   public Result(
@@ -68,7 +71,8 @@ public record Result(
         bucket,
         ranking,
         alertDecision,
-        /* late= */ false);
+        /* late= */ false,
+        null);
   }
 
   public static Result unavailable(Reason reason) {
@@ -132,7 +136,8 @@ public record Result(
         null,
         List.of(),
         null,
-        late);
+        late,
+        null);
   }
 
   /**
@@ -210,7 +215,8 @@ public record Result(
         bucket,
         ranking,
         alertDecision,
-        late);
+        late,
+        lastHeard);
   }
 
   /** Returns the same result, which lacks too many members to be acted on. */
@@ -228,7 +234,8 @@ public record Result(
         bucket,
         ranking,
         alertDecision,
-        late);
+        late,
+        lastHeard);
   }
 
   /**
@@ -275,7 +282,8 @@ public record Result(
         bucket,
         ranking,
         alertDecision,
-        late);
+        late,
+        lastHeard);
   }
 
   /** Returns the same result, which shows that a lease ran out. It keeps any other reason. */
@@ -293,7 +301,8 @@ public record Result(
         bucket,
         ranking,
         alertDecision,
-        /* late= */ true);
+        /* late= */ true,
+        lastHeard);
   }
 
   /** See {@link Answer#withLateZone}. */
@@ -311,7 +320,8 @@ public record Result(
         bucket,
         ranking,
         isTolerated || alert() != AlertState.CLEAR ? alertDecision : AlertDecision.UNKNOWN,
-        late);
+        late,
+        lastHeard);
   }
 
   /** Returns the same result, which blames the clocks if it is too wide. */
@@ -347,7 +357,26 @@ public record Result(
         edges,
         ranking,
         alertDecision,
-        late);
+        late,
+        lastHeard);
+  }
+
+  Result withLastHeard(Range value) {
+    return new Result(
+        status,
+        range,
+        allowedWidth,
+        coverage,
+        reason,
+        reported,
+        withinBound,
+        actOn,
+        peak,
+        bucket,
+        ranking,
+        alertDecision,
+        late,
+        value);
   }
 
   public Result withAlert(AlertDecision decision) {
@@ -364,7 +393,8 @@ public record Result(
         bucket,
         ranking,
         decision,
-        late);
+        late,
+        lastHeard);
   }
 
   /**
@@ -389,7 +419,8 @@ public record Result(
         null,
         ranking.stream().map(leader -> leader.unconfirmed(coverage.isComplete())).toList(),
         null,
-        late);
+        late,
+        lastHeard);
   }
 
   int doubts() {

@@ -20,7 +20,7 @@ import java.util.SortedMap;
  *
  * <pre>
  * step:  | unlisted value | count | labels' length, labels, value | ... |
- * value: | flags | certain (16), unless all | reported (16), unless the same | members | missing |
+ * value: | 3 and last heard (16), if it has that | flags | certain (16), unless all | reported (16), unless the same | members | missing |
  * flags: | is NaN | reported differs | certain is not all | tolerated | reported exists (2) | exists (2) |
  * </pre>
  */
@@ -29,6 +29,10 @@ final class StepCodec {
   static final Step GAP = new Step(List.of(), Value.UNKNOWN);
 
   private static final int MOST_LABELS_SHARED = 4_000;
+
+  /** No flags have this value, so it can come before them. */
+  private static final int HAS_LAST_HEARD = 3;
+
   private static final int TOLERATED = 1 << 4;
   private static final int HAS_CERTAIN = 1 << 5;
   private static final int HAS_REPORTED = 1 << 6;
@@ -83,6 +87,9 @@ final class StepCodec {
   private static void write(Value value, WireWriter out) {
     boolean hasCertain = !value.certain().equals(Range.ALL);
     boolean hasReported = !value.reported().equals(value.certain());
+    if (value.lastHeard() != null) {
+      out.octet(HAS_LAST_HEARD).range(value.lastHeard());
+    }
     out.octet(
         TRUTHS.indexOf(value.exists())
             | TRUTHS.indexOf(value.reportedExists()) << 2
@@ -100,7 +107,9 @@ final class StepCodec {
   }
 
   private static Value readValue(WireReader in) {
-    int flags = in.octet();
+    int first = in.octet();
+    Range lastHeard = first == HAS_LAST_HEARD ? in.range() : null;
+    int flags = lastHeard == null ? first : in.octet();
     Range certain = (flags & HAS_CERTAIN) == 0 ? Range.ALL : in.range();
     return new Value(
         TRUTHS.get(flags & 3),
@@ -110,6 +119,7 @@ final class StepCodec {
         in.index(),
         in.index(),
         (flags & TOLERATED) != 0,
-        (flags & IS_NAN) != 0);
+        (flags & IS_NAN) != 0,
+        lastHeard);
   }
 }

@@ -73,7 +73,8 @@ public final class StepMaker {
         result.members(),
         result.missing(),
         result.coverage().tolerated(),
-        /* isNaN= */ false);
+        /* isNaN= */ false,
+        result.lastHeard());
   }
 
   private static Value absent(Result result, boolean knowsMembers, boolean isNaN) {
@@ -86,7 +87,8 @@ public final class StepMaker {
         result.members(),
         result.missing(),
         result.coverage().tolerated(),
-        isNaN);
+        isNaN,
+        result.lastHeard());
   }
 
   private static Value unknown(Result result) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is known of a query at the last beat at or before a step's time.
@@ -28,6 +29,8 @@ public record Step(List<Group> groups, Value unlisted) {
    * @param tolerated whether the step's own query tolerated the missing members. A reader may be
    *     stricter
    * @param isNaN whether it is known to be no number, as 0/0 is
+   * @param lastHeard its value with the missing as they last reported, if it then has one that
+   *     differs
    */
   public record Value(
       Truth exists,
@@ -37,7 +40,21 @@ public record Step(List<Group> groups, Value unlisted) {
       int members,
       int missing,
       boolean tolerated,
-      boolean isNaN) {
+      boolean isNaN,
+      @Nullable Range lastHeard) {
+    /** Makes one to which the last reports of the missing make no difference. */
+    public Value(
+        Truth exists,
+        Range certain,
+        Truth reportedExists,
+        Range reported,
+        int members,
+        int missing,
+        boolean tolerated,
+        boolean isNaN) {
+      this(exists, certain, reportedExists, reported, members, missing, tolerated, isNaN, null);
+    }
+
     public static final Value UNKNOWN =
         new Value(Truth.UNKNOWN, Range.ALL, Truth.UNKNOWN, Range.ALL, 0, 0, false, false);
     public static final Value ABSENT =
@@ -68,7 +85,8 @@ public record Step(List<Group> groups, Value unlisted) {
           best.members,
           best.missing,
           best.tolerated,
-          best.isNaN);
+          best.isNaN,
+          best.lastHeard);
     }
   }
 

@@ -6,6 +6,7 @@ import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Grouping;
+import io.leeway.protocol.number.Range;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +24,14 @@ record Fold(Map<Labels, Group> groups, Group others, boolean overflows) {
    * One group over the run.
    *
    * @param reported is over the usable steps only
+   * @param lastHeard is over those too, and also allows for the missing to be as they last reported
    * @param unusable how many steps lacked more members than is tolerated, or had no reported value
    * @param incomplete how many of the others leave the truth in doubt
    * @param undefined how many were 0 / 0
    */
-  record Group(Run certain, Run reported, int unusable, int incomplete, int undefined) {
-    static final Group EMPTY = new Group(Run.EMPTY, Run.EMPTY, 0, 0, 0);
+  record Group(
+      Run certain, Run reported, Run lastHeard, int unusable, int incomplete, int undefined) {
+    static final Group EMPTY = new Group(Run.EMPTY, Run.EMPTY, Run.EMPTY, 0, 0, 0);
 
     static Group of(Step.Value value, Tolerance tolerance) {
       Run certain = Run.of(value.exists(), value.certain());
@@ -36,16 +39,23 @@ record Fold(Map<Labels, Group> groups, Group others, boolean overflows) {
           || !tolerance.allows(value.missing(), value.members())
           || value.reportedExists() == Truth.UNKNOWN
           || (value.reportedExists() == Truth.TRUE && value.reported().isOpen())) {
-        return new Group(certain, Run.EMPTY, 1, 0, 0);
+        return new Group(certain, Run.EMPTY, Run.EMPTY, 1, 0, 0);
       }
       boolean isCertain =
           value.exists() == value.reportedExists() && value.certain().equals(value.reported());
-      return new Group(
-          certain,
-          isCertain ? certain : Run.of(value.reportedExists(), value.reported()),
-          0,
-          isCertain ? 0 : 1,
-          value.isNaN() ? 1 : 0);
+      Run reported = isCertain ? certain : Run.of(value.reportedExists(), value.reported());
+      Range heard = value.lastHeard();
+      Run lastHeard = reported;
+      if (heard != null && heard.isOpen()) {
+        // Some last reports had yet to come, so the steps around this one speak for it.
+        lastHeard = Run.EMPTY;
+      } else if (heard != null) {
+        lastHeard =
+            value.reportedExists() == Truth.TRUE
+                ? Run.of(Truth.TRUE, heard.hull(value.reported()))
+                : Run.of(Truth.UNKNOWN, heard);
+      }
+      return new Group(certain, reported, lastHeard, 0, isCertain ? 0 : 1, value.isNaN() ? 1 : 0);
     }
 
     Group then(Group later) {
@@ -54,6 +64,7 @@ record Fold(Map<Labels, Group> groups, Group others, boolean overflows) {
       return new Group(
           both,
           isCertain ? both : reported.then(later.reported),
+          isCertain ? both : lastHeard.then(later.lastHeard),
           unusable + later.unusable,
           incomplete + later.incomplete,
           undefined + later.undefined);

@@ -66,10 +66,16 @@ final class WindowValue {
     return gaps.leaveDoubt()
         ? new Found(
             certain,
-            vectorOf(group -> hasHalf(group) ? reportedOf(group) : certainOf(group)),
-            vectorOf(group -> isTolerated(group) ? reportedOf(group) : certainOf(group)),
+            vectorOf(
+                group -> hasHalf(group) ? valueOver(group.reported(), group) : certainOf(group)),
+            vectorOf(
+                group ->
+                    isTolerated(group) ? valueOver(group.reported(), group) : certainOf(group)),
+            vectorOf(
+                group ->
+                    isTolerated(group) ? valueOver(group.lastHeard(), group) : certainOf(group)),
             gaps)
-        : new Found(certain, certain, certain, gaps);
+        : new Found(certain, certain, certain, certain, gaps);
   }
 
   private Vector vectorOf(Function<Group, @Nullable Sample> sampleOf) {
@@ -84,17 +90,16 @@ final class WindowValue {
   }
 
   /** What is certain is never tolerated away, even if only an unusable step shows it. */
-  private @Nullable Sample reportedOf(Group group) {
+  private @Nullable Sample valueOver(Run usable, Group group) {
     Sample certain = certainOf(group);
-    Sample reported =
-        group.reported().valueOf(window.function(), length - excused - lackedBy(group));
+    Sample reported = usable.valueOf(window.function(), length - excused - lackedBy(group));
     if (reported == null || certain == null) {
       return Sample.presenceOf(certain) == Truth.TRUE ? certain : null;
     }
     boolean isExtreme =
         window.function() == Lookup.Function.MAX || window.function() == Lookup.Function.MIN;
     return isExtreme && certain.range() != null && reported.range() != null
-        ? Sample.certain(Run.within(certain.range(), reported.range()))
+        ? new Sample(Run.within(certain.range(), reported.range()), reported.exists(), Truth.TRUE)
         : reported;
   }
 
