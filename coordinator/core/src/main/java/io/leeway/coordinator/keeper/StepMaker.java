@@ -35,6 +35,7 @@ public final class StepMaker {
     Result whole = answer.result();
     boolean isUnavailable = whole.status() == Status.UNAVAILABLE;
     if (whole.reason() == Reason.CATALOG_UNCONFIRMED
+        || (whole.reason() == Reason.ZONE_SILENT && whole.missing() >= whole.members())
         || (isUnavailable && OF_COORDINATOR.contains(whole.reason()))) {
       return null;
     }

@@ -67,14 +67,22 @@ public record Step(List<Group> groups, Value unlisted) {
             .thenComparingDouble(value -> value.reported.width());
 
     /**
-     * Copies contradict each other only if a rule was edited at that beat. Either is then right, so
-     * this one is kept.
+     * Copies can contradict each other if a rule or the roster was changed at that beat, or a clock
+     * was wrong. The result then allows for both.
      */
     Value merge(Value other) {
       double lo = Math.max(certain.lo(), other.certain.lo());
       double hi = Math.min(certain.hi(), other.certain.hi());
       if (lo > hi || (exists != Truth.UNKNOWN && exists == other.exists.not())) {
-        return this;
+        return new Value(
+            exists == other.exists ? exists : Truth.UNKNOWN,
+            certain.hull(other.certain),
+            reportedExists == other.reportedExists ? reportedExists : Truth.UNKNOWN,
+            reported.hull(other.reported),
+            Math.min(members, other.members),
+            Math.max(missing, other.missing),
+            tolerated && other.tolerated,
+            /* isNaN= */ false);
       }
       Value best = BEST_REPORTED_FIRST.compare(this, other) <= 0 ? this : other;
       return new Value(

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.keeper;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.leeway.coordinator.keeper.Keepers.KEY;
 import static io.leeway.coordinator.keeper.Keepers.STEP_US;
 import static io.leeway.coordinator.keeper.Keepers.windowOf;
@@ -160,6 +161,20 @@ class KeeperTest {
     assertThat(all.node(0).read(LONG))
         .extracting(Folded::gaps, Folded::lost)
         .containsExactly(0, 10);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3900: a disk that hangs cannot erase its mark")
+  void stepsThatAHungDiskDidNotTakeAreLostAtARestart() {
+    Keepers all = new Keepers(1, LONG);
+    all.run(10);
+    all.node(0).takesNoWrite = true;
+    all.run(10);
+    all.node(0).takesNoWrite = false;
+    all.node(0).start();
+    all.run(2);
+
+    assertThat(all.node(0).read(LONG).gaps()).isZero();
   }
 
   @Test

@@ -53,6 +53,7 @@ final class Keepers {
     long markUs = StepDisk.NO_MARK;
     boolean isFull;
     boolean isUnreadable;
+    boolean takesNoWrite;
     boolean isCutOff;
 
     /** Whether the others wait for it even while it is out of touch. */
@@ -142,6 +143,9 @@ final class Keepers {
 
     @Override
     public void write(List<StepRecord> brief, List<StepRecord> lasting, long markUs, long atUs) {
+      if (node.takesNoWrite) {
+        return;
+      }
       node.markUs = node.isFull ? NO_MARK : markUs;
       if (!node.isFull) {
         node.stored.addAll(brief);

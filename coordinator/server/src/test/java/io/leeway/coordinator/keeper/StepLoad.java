@@ -1,5 +1,6 @@
 package io.leeway.coordinator.keeper;
 
+import io.leeway.server.timeline.Timelines;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.catalog.state.StepSources;
 import io.leeway.coordinator.step.Step;
@@ -43,18 +44,6 @@ public final class StepLoad implements Keeper.Front {
   private static final int STEPS = 30 * 1_440;
   private static final int LIVE_STEPS = 2 * Block.SIZE;
   private static final List<String> PEERS = List.of("c2", "c3", "c4");
-  private static final Peers ALONE =
-      new Peers() {
-        @Override
-        public SortedSet<String> ids() {
-          return new TreeSet<>();
-        }
-
-        @Override
-        public CompletableFuture<byte[]> ask(String id, byte[] request) {
-          return new CompletableFuture<>();
-        }
-      };
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Keeper.Wanted> wanted = new ArrayList<>();
@@ -86,9 +75,8 @@ public final class StepLoad implements Keeper.Front {
 
   public static void main(String[] arguments) throws Exception {
     Path folder = Path.of(arguments[0]);
-    try (Timeline timeline =
-            new Timeline("c1", null, 0, ALONE, () -> HistoryId.UNKNOWN, Clock.SYSTEM);
-        StepHost files = timeline.newStepHost(folder)) {
+    try (Timelines timelines = new Timelines(folder.resolve("timeline"));
+        StepHost files = timelines.start(Timelines.FIRST).newStepHost(folder)) {
       new StepLoad(folder, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), files)
           .measure();
     }

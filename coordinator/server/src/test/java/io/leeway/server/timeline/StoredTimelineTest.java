@@ -35,7 +35,7 @@ class StoredTimelineTest {
   @ValueSource(strings = "timeline-1.zip")
   void everyVersionOpensWhole(String name, @TempDir Path folder) throws IOException {
     try (Timelines all = new Timelines(folder)) {
-      unzip(name, all.folderOf("c1"));
+      Timelines.unzip(name, all.folderOf("c1"));
       Timeline timeline = all.start("c1");
       all.give("c1", List.of(Answers.answer("other", START + 25 * HOUR, Answers.bounded(0))));
       all.settle();
@@ -64,20 +64,6 @@ class StoredTimelineTest {
               tuple(START + HOUR, AlertState.FIRING, 1),
               tuple(START + 2 * HOUR, AlertState.CLEAR, 0));
       assertThat(timeline.troubles()).isEmpty();
-    }
-  }
-
-  private static void unzip(String name, Path folder) throws IOException {
-    try (ZipInputStream zip =
-        new ZipInputStream(
-            requireNonNull(StoredTimelineTest.class.getResourceAsStream("/stored/" + name)))) {
-      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        if (!entry.isDirectory()) {
-          Path file = folder.resolve(entry.getName());
-          Files.createDirectories(file.getParent());
-          Files.copy(zip, file);
-        }
-      }
     }
   }
 }

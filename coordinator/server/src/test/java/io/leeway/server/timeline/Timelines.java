@@ -1,5 +1,9 @@
 package io.leeway.server.timeline;
 
+import static java.util.Objects.requireNonNull;
+import java.nio.file.Files;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipEntry;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.work.WorkMeter;
@@ -41,6 +45,21 @@ public final class Timelines implements AutoCloseable {
 
   public Timelines(Path folder) {
     this.folder = folder;
+  }
+
+  /** Copies a stored sample into a folder. */
+  public static void unzip(String name, Path folder) throws IOException {
+    try (ZipInputStream zip =
+        new ZipInputStream(
+            requireNonNull(Timelines.class.getResourceAsStream("/stored/" + name)))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        if (!entry.isDirectory()) {
+          Path file = folder.resolve(entry.getName());
+          Files.createDirectories(file.getParent());
+          Files.copy(zip, file);
+        }
+      }
+    }
   }
 
   Path folderOf(String id) {
