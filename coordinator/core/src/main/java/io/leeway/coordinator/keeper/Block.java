@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Block {
   /** A month of minutes then takes about as much memory in its folds as in its open blocks. */
-  static final int SIZE = 128;
+  static final int SIZE = 256;
 
   final Sequence sequence;
   final long first;

@@ -14,15 +14,15 @@ import org.jspecify.annotations.Nullable;
 public record StepCost(double memoryBytes, double diskBytes, double valuesPerSecond) {
   static final StepCost NONE = new StepCost(0, 0, 0);
 
-  private static final double BYTES_PER_FOLDED_GROUP = 250;
-  private static final double BYTES_PER_OPEN_VALUE = 130;
+  private static final double BYTES_PER_FOLDED_GROUP = 450;
+  private static final double BYTES_PER_OPEN_VALUE = 140;
   private static final double BYTES_PER_STORED_VALUE = 36;
   private static final double ENDS_PER_VALUE = 4;
 
   /** Beside the timeline, as it is at 6,000 queries, this is within 20 GB. */
   private static final double MOST_DISK_BYTES = 12e9;
 
-  private static final int PARTS_OF_HEAP = 8;
+  private static final int PARTS_OF_HEAP = 6;
 
   /** This is 1% of the five values a second that a server would stream. */
   private static final double VALUES_PER_SERVER = 0.05;

@@ -41,7 +41,7 @@ final class CheckedFile {
   record Place(long offset, int length) {}
 
   private final FileChannel channel;
-  private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
+  private ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
   private volatile Path path;
   private volatile long size;
 
@@ -97,7 +97,8 @@ final class CheckedFile {
   /** If this fails, the records that were added are lost, and the next ones take their place. */
   void flush() throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(unwritten.toByteArray());
-    unwritten.reset();
+    // A table stays open for weeks, and must not keep the buffer that it was written with.
+    unwritten = new ByteArrayOutputStream();
     while (bytes.hasRemaining()) {
       channel.write(bytes, size + bytes.position());
     }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.keeper;
 
+import java.util.Arrays;
 import io.leeway.server.timeline.Timelines;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.catalog.state.StepSources;
@@ -42,7 +43,7 @@ import java.util.stream.Stream;
 public final class StepLoad implements Keeper.Front {
   private static final long MINUTE_US = 60_000_000;
   private static final int STEPS = 30 * 1_440;
-  private static final int LIVE_STEPS = 2 * Block.SIZE;
+  private static final int LIVE_STEPS = Block.SIZE;
   private static final List<String> PEERS = List.of("c2", "c3", "c4");
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -123,15 +124,17 @@ public final class StepLoad implements Keeper.Front {
 
     double before = secondsOf("timeline-");
     long mostBytes = 0;
-    double slowestTick = 0;
+    double[] slowestTicks = new double[LIVE_STEPS];
     for (int step = 0; step < LIVE_STEPS; step++) {
-      slowestTick = Math.max(slowestTick, liveAMinute(keeper));
-      mostBytes = step % 32 == 0 ? Math.max(mostBytes, heapBytes() - emptyBytes) : mostBytes;
+      slowestTicks[step] = liveAMinute(keeper);
+      mostBytes = step % 32 == 31 ? Math.max(mostBytes, heapBytes() - emptyBytes) : mostBytes;
     }
+    Arrays.sort(slowestTicks);
     System.out.printf(
-        "running: %.4f cores, slowest tick %.0f ms, %.0f MB of heap, %.0f bytes and %.2f frames a second sent, %d lost%n",
+        "running: %.4f cores, a minute's slowest tick %.0f ms and at worst %.0f, %.0f MB of heap, %.0f bytes and %.2f frames a second sent, %d lost%n",
         (secondsOf("timeline-") - before) / LIVE_STEPS / 60,
-        slowestTick * 1e3,
+        slowestTicks[LIVE_STEPS / 2] * 1e3,
+        slowestTicks[LIVE_STEPS - 1] * 1e3,
         mostBytes / 1e6,
         sentBytes / 60.0 / LIVE_STEPS,
         sentFrames / 60.0 / LIVE_STEPS,

@@ -92,8 +92,8 @@ class StepFilesTest {
     read("a");
     rival.write(List.of(huge), List.of(), 0, nowUs);
     rival.write(List.of(record("a", nowUs + 5)), List.of(), 0, nowUs);
-    files.close();
-    rival.close();
+    stop(files);
+    stop(rival);
     files = newFiles();
 
     assertThat(requireNonNull(read("b")).markUs()).isEqualTo(nowUs + 6);
@@ -103,7 +103,7 @@ class StepFilesTest {
   @Test
   void damagedStepsAreLeftOutAndReported() throws IOException {
     files.write(List.of(), List.of(record("a", 1), record("a", 2)), 3, clock.wallUs());
-    files.close();
+    stop(files);
     try (Stream<Path> logs = Files.list(folder.resolve("lasting"))) {
       Path log = logs.sorted().findFirst().orElseThrow();
       byte[] bytes = Files.readAllBytes(log);
@@ -129,9 +129,14 @@ class StepFilesTest {
   }
 
   private void restart() {
-    files.whenTidied().join();
-    files.close();
+    stop(files);
     files = newFiles();
+  }
+
+  /** Closing waits only briefly, so all is written first. */
+  private static void stop(StepFiles open) {
+    open.whenTidied().join();
+    open.close();
   }
 
   private void pass(int hours) {

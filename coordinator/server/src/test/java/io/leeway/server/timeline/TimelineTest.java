@@ -1,5 +1,6 @@
 package io.leeway.server.timeline;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.leeway.server.timeline.Answers.BEAT;
 import static io.leeway.server.timeline.Answers.DAY;
 import static io.leeway.server.timeline.Answers.HOUR;
@@ -198,6 +199,38 @@ class TimelineTest {
         assertThat(points(id, finest)).map(Point::hi).containsExactly(3.0);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3646: a folder does not say which cluster it was last given to")
+  void aCoordinatorWithoutItsCatalogListsNoTransitionOfAFormerCluster() {
+    all.give("c1", List.of(answer("q", START, bounded(1))));
+    restartOnNewCatalog("c1");
+    all.give("c1", List.of(answer("q", START + 5 * MINUTE, bounded(2))));
+    all.settle();
+    all.stop("c1");
+    all.history = HistoryId.UNKNOWN;
+    all.start("c1");
+
+    assertThat(transitions("c1")).map(Transition::timestampUs).containsExactly(START + 5 * MINUTE);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3646: a damaged file is not copied again")
+  void whatADamagedFileHeldIsCopiedAgainBeforeTheOtherDiskIsLost() throws IOException {
+    all.start("c2");
+    twoHoursOfChanges("c1");
+    all.give("c1", List.of(answer("other", START + 9 * DAY, bounded(1))));
+    all.settle();
+    all.stop("c1");
+    try (Stream<Path> files = Files.list(all.folderOf("c1").resolve("transitions"))) {
+      Files.write(files.sorted().findFirst().orElseThrow(), new byte[50]);
+    }
+    all.start("c1");
+    all.settle();
+    all.stop("c2");
+
+    assertHasTwoHoursOfChanges("c1");
   }
 
   @Test

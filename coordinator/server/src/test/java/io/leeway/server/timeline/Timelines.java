@@ -104,7 +104,9 @@ public final class Timelines implements AutoCloseable {
     return timeline;
   }
 
+  /** A timeline that closes waits only briefly for its last answers, so they are written first. */
   void stop(String id) {
+    get(id).whenWritten().join();
     get(id).close();
     running.remove(id);
   }
