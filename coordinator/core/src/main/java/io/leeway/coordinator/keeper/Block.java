@@ -158,16 +158,16 @@ final class Block {
     int early = 0;
     for (int place = from; place < until; place++) {
       Step step = get(place);
-      if (step != null && !StepCodec.isGap(step)) {
+      if (step != null && StepCodec.isGap(step)) {
+        gaps++;
+      } else if (step != null) {
         found.add(step);
-      } else if (step == null && (place >= checked || (!isRead && had.get(place)))) {
+      } else if (place >= checked || (!isRead && had.get(place))) {
         unloaded++;
       } else if (first + place < sequence.firstDue()) {
         early++;
-      } else if (step == null) {
-        lost++;
       } else {
-        gaps++;
+        lost++;
       }
     }
     return new Folded<>(folder.fold(found), found.size(), gaps, lost, unloaded, early);

@@ -71,6 +71,11 @@ final class Filler {
       this.until = block.placeOf(block.sequence.overdueUntil());
       this.unasked = peers;
     }
+
+    boolean confirmsGapAt(int place) {
+      return haveAllReplied
+          && 2 * votes.stream().filter(one -> one.get(place)).count() > votes.size();
+    }
   }
 
   private final Context context;
@@ -239,16 +244,17 @@ final class Filler {
   private void finish(Check check) {
     Block block = check.block;
     check.votes.add(context.vouchedIn(block));
+    // The steps begin anew when a backup is restored, and the time since the earlier ones is a gap.
+    boolean followsAStep = block.sequence.hasHadAnyJustBefore(block);
     boolean isAnyLacking = false;
     for (int place = 0; place < check.until; place++) {
-      if (block.get(place) == null && block.first + place >= block.sequence.firstDue()) {
-        int at = place;
-        long vouchers = check.votes.stream().filter(vouched -> vouched.get(at)).count();
-        if (check.haveAllReplied && 2 * vouchers > check.votes.size()) {
-          context.onGap(new StepRecord(block.sequence.id, block.timeOf(place), new byte[0]));
-        } else {
-          isAnyLacking = true;
-        }
+      boolean isDue = block.first + place >= block.sequence.firstDue();
+      if (block.get(place) != null) {
+        followsAStep = true;
+      } else if ((isDue || followsAStep) && check.confirmsGapAt(place)) {
+        context.onGap(new StepRecord(block.sequence.id, block.timeOf(place), new byte[0]));
+      } else {
+        isAnyLacking |= isDue;
       }
     }
     boolean isSure =
@@ -259,7 +265,9 @@ final class Filler {
     }
     running.remove(block);
     bytesInChecks -= check.bytes;
-    block.sequence.onChecked(block);
+    if (block.sequence.onChecked(block)) {
+      add(block.sequence.blockOf(block.first + Block.SIZE));
+    }
     if (check.isDueAgain) {
       add(block);
     }

@@ -204,16 +204,26 @@ final class Sequence {
     return block.first + Block.SIZE > overdueUntil;
   }
 
-  /** Folds a block that has been checked, and closes it unless a window is about to end in it. */
-  void onChecked(Block block) {
+  /**
+   * Folds a block that has been checked, and closes it unless a window is about to end in it.
+   * Returns whether it has just been found to have steps from before they began.
+   */
+  boolean onChecked(Block block) {
+    boolean isOldest = block.first == firstSought;
     block.refold(isNewest(block) ? Set.of() : folders);
-    forgetFolds(
-        block.first == firstSought ? Long.MIN_VALUE : block.first, block.first + Block.SIZE);
-    if (block.first == firstSought && block.hasHadAny()) {
+    forgetFolds(isOldest ? Long.MIN_VALUE : block.first, block.first + Block.SIZE);
+    maybeClose(block);
+    if (isOldest && block.hasHadAny()) {
       firstSought -= Block.SIZE;
       isReviewDue = true;
+      return true;
     }
-    maybeClose(block);
+    return false;
+  }
+
+  boolean hasHadAnyJustBefore(Block block) {
+    Block before = blocks.get(block.first - Block.SIZE);
+    return before != null && before.hasHadAny();
   }
 
   void maybeClose(Block block) {

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.keeper;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.leeway.coordinator.keeper.Keepers.KEY;
 import static io.leeway.coordinator.keeper.Keepers.STEP_US;
 import static io.leeway.coordinator.keeper.Keepers.windowOf;
@@ -15,6 +14,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeeperTest {
   private static final Window<List<Long>> LONG = windowOf(700);
@@ -243,6 +244,24 @@ class KeeperTest {
     all.run(3);
 
     assertWhole(all, LONG, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 250})
+  void theTimeBetweenEarlierStepsAndANewBeginningIsAGap(int steps) {
+    Keepers all = new Keepers(2, LONG);
+    all.run(710);
+    all.nodes.forEach(Node::stop);
+    all.run(steps);
+    all.sinceUs = all.nowUs;
+    all.want(LONG);
+    for (int start = 0; start < 2; start++) {
+      all.nodes.forEach(Node::start);
+      all.run(3);
+
+      assertWhole(all, LONG, steps);
+      assertThat(all.node(0).read(LONG).early()).isZero();
+    }
   }
 
   @Test

@@ -72,8 +72,11 @@ class StoredStepsTest {
         ? StepCodec.GAP
         : new Step(
             List.of(
-                group("ams", new Step.Value(Truth.TRUE, exact, Truth.TRUE, exact, 9, 0, true, false)),
-                group("lon", new Step.Value(Truth.TRUE, wide, Truth.TRUE, exact, 300, 2, false, false)),
+                group(
+                    "ams", new Step.Value(Truth.TRUE, exact, Truth.TRUE, exact, 9, 0, true, false)),
+                group(
+                    "lon",
+                    new Step.Value(Truth.TRUE, wide, Truth.TRUE, exact, 300, 2, false, false)),
                 group("sin", notANumber)),
             minute % 2 == 0 ? Step.Value.ABSENT : Step.Value.UNKNOWN);
   }

@@ -1,6 +1,5 @@
 package io.leeway.server.timeline;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.leeway.server.timeline.Answers.BEAT;
 import static io.leeway.server.timeline.Answers.DAY;
 import static io.leeway.server.timeline.Answers.HOUR;
@@ -51,6 +50,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TimelineTest {
   @TempDir Path folder;

@@ -1,9 +1,7 @@
 package io.leeway.server.timeline;
 
 import static java.util.Objects.requireNonNull;
-import java.nio.file.Files;
-import java.util.zip.ZipInputStream;
-import java.util.zip.ZipEntry;
+
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.work.WorkMeter;
@@ -16,6 +14,7 @@ import io.leeway.server.series.Series;
 import io.leeway.server.series.Steps;
 import io.leeway.server.series.TrackFilter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 
 /**
  * Some real timelines, on real files, that call each other directly and go by the answers' time.
