@@ -534,3 +534,9 @@ These await a second reader.
 
 `QueryScriptsTest.anAbsentOfAGaugeFiresAfterARestartThoughItsLastHolderWasRetired` gave its bystander the gauge and no value for it. That server was rightly missing, so no product could have fired.
 It now lacks the gauge. With that change alone the test still fails, for the bug's own reason.
+
+## From the bench's relays
+
+| check | change |
+| --- | --- |
+| `JvmOptionsTest` | A process that holds many of the bench's relays had exactly a packaged relay's options. It now has those and `-Xms`. Its heap of gigabytes grew by full collections of up to 1.5 s, each of which silenced 40 zones. The bench's lone relays still have exactly the packaged options. |

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,8 +25,14 @@ class JvmOptionsTest {
     assertThat(options(ProcessRole.COORDINATORS, JvmOptions.COORDINATOR_HEAP_MEGABYTES))
         .hasSameElementsAs(packaged("coordinator"));
     assertThat(options(ProcessRole.LONE_RELAYS, JvmOptions.RELAY_HEAP_MEGABYTES))
-        .hasSameElementsAs(packaged("relay"))
-        .isEqualTo(options(ProcessRole.RELAYS, JvmOptions.RELAY_HEAP_MEGABYTES));
+        .hasSameElementsAs(packaged("relay"));
+  }
+
+  @Test
+  void aProcessOfManyRelaysDiffersOnlyByStartingWithItsWholeHeap() throws IOException {
+    assertThat(options(ProcessRole.RELAYS, JvmOptions.RELAY_HEAP_MEGABYTES))
+        .hasSameElementsAs(
+            Stream.concat(packaged("relay").stream(), Stream.of("-Xms256m")).toList());
   }
 
   /** Leaves out the numbers of threads, which a JVM on a machine of its own chooses by itself. */
