@@ -509,7 +509,7 @@ These tests required the wrong answer itself, in a scene whose evidence is that 
 | `LostReportsTest.aRankingThatIsPutAfterADeathStaysUsableThroughATakeover` | It required a usable ranking without the dead server that had its leader. It now requires that only once the server is retired, and a new test requires it beside a dead server without the metric. |
 ## From pending writes
 
-These await a second reader.
+These await a second reader. [The entry](pending-writes.md) tells of the change.
 
 | check | change |
 | --- | --- |

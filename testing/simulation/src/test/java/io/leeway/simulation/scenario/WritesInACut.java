@@ -26,6 +26,16 @@ public final class WritesInACut {
     }
   }
 
+  /** The same, for a client that takes one of the region's servers out of every query. */
+  public static final class Maintenance implements Runnable {
+    @Override
+    public void run() {
+      ScenarioCluster scene = cutOffARegion();
+      scene.submit(new FleetChange.StartMaintenance("w", List.of("a1"), null, 99 * BEAT_US, ""));
+      scene.run(6 * BEAT_US);
+    }
+  }
+
   /** A zone outside is allowed one of the region's sites, and a server of that site joins it. */
   public static final class ReadyTooSoon implements Runnable {
     @Override

@@ -491,6 +491,10 @@ layout.apply(
     A_WRITE_IS_ACKNOWLEDGED_WHILE_IT_IS_PENDING(
         "CurrentRevision|Usable",
         new Patch("coordinator.CoordinatorApi", "isOver ? dated :", "true ? dated :")),
+    A_CHANGE_OF_MEMBERS_WAITS_FOR_NO_ZONE(
+        "Membership",
+        new Patch(
+            "catalog.state.HoldRules", "zones.set(zone.number(), !zone.isOfUnenrolled());", "")),
     AN_AGENT_IS_READY_WHILE_ITS_RECORD_IS_PENDING(
         "ReadyTooSoon",
         new Patch(
@@ -835,6 +839,7 @@ reports[source] = said = new SourceReport(
               entry(
                   Bug.AN_AGENT_IS_READY_WHILE_ITS_RECORD_IS_PENDING,
                   new WritesInACut.ReadyTooSoon()),
+              entry(Bug.A_CHANGE_OF_MEMBERS_WAITS_FOR_NO_ZONE, new WritesInACut.Maintenance()),
               entry(Bug.ALERTS_ARE_SHED_FIRST, new ShedAlerts()),
               entry(
                   Bug.A_TURN_ENDS_THE_PAGES_OF_SERVERS_THAT_IT_DID_NOT_READ,
