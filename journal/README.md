@@ -73,6 +73,7 @@ These explain today's design.
 | [series-on-agents](series-on-agents.md) | An agent evaluates expressions at each scrape, keeps at most 66 rows of a window, and says unknown rather than give a part of a metric. *Its running totals were replaced by exact-agent.* |
 | [exact-agent](exact-agent.md) | The agent calculates in intervals, a wild sample leaves no trace in its windows, and one fuzzer holds it to an exact reference. |
 | [agent-memory](agent-memory.md) | Exact arithmetic cost the fleet its time through the collector, so series share their server's labels and exact values keep one end. |
+| [a-smaller-agent](a-smaller-agent.md) | The daemon does without the parser of the command line. A class archive did not pay. |
 | [split-collections](split-collections.md) | An OTLP collection is used once its requests have stopped, and a series that it leaves out is awaited. *Superseded by otlp-without-guesses.* |
 | [flat-programs](flat-programs.md) | While its series stay the same, an agent runs its expressions as a flat program. Those whose metrics it lacks sleep. |
 | [agents-from-the-first-second](agents-from-the-first-second.md) | Programs run while windows fill, an order changes only what it names, and an agent prefetches its state. |
