@@ -1,5 +1,7 @@
 # Shedding whole queries in an overload
 
+[Pacing by time](pacing-by-time.md) has since replaced the rule for puts, and changed how the load is measured and how the level rises.
+
 ## The problem
 
 Overload was a cliff. Once the simulation charged for work, three coordinators with 2,005 queries showed it in seconds. The table gives

@@ -792,4 +792,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3881](bug-3881-death-ends-a-windows-page.md) | The page of a window over answers ended because the server at fault had died. |
 | [3940](bug-3940-puts-overload-the-cluster.md) | The puts that waited for an overload to end began the next. |
 | [3941](bug-3941-a-little-lateness-shed-half.md) | Answers that were a little late shed half of the work, for a long time. |
+| [3942](bug-3942-sealed-tables-kept-their-buffers.md) | Each sealed table of the history kept its write buffer. |
 | [3960](bug-3960-a-new-server-was-not-told-so.md) | A new server whose record came before its relay had heard it again was missing for a whole window. |

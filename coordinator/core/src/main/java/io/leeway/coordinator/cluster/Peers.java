@@ -237,13 +237,14 @@ public final class Peers {
 
   /**
    * Returns whether a peer's silence may be only its load, as it last reported that, or a rush that
-   * is making this coordinator late too. To move its zones would add to everyone's work.
+   * is making this coordinator late too, or the cluster shed queries. To move its zones would add
+   * to everyone's work.
    */
   public boolean mayOnlyBeBusy(String id, long nowUs) {
     Peer peer = peers.get(id);
     return peer != null
         && peer.isConnected()
-        && (nowUs < strainedUntilUs || peer.load().isStrained());
+        && (nowUs < strainedUntilUs || peer.load().isStrained() || isAnyShedding());
   }
 
   /** Notes that a poll has begun, which is late if a whole heartbeat has been missed. */

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * Gives each query its {@link Rank}, by what all coordinators have said that their clients want.
  */
 final class Ranks {
+  /** Looking at every query takes as long as answering many, and there is no time to spare. */
+  private static final int BEATS_PER_ORDER = 8;
+
+  private static final int BEATS_PER_TELLING = 3;
+
   private final TermRegistry registry;
   private final Peers peers;
   private final Predicate<String> isWantedHere;
@@ -27,6 +32,7 @@ final class Ranks {
 
   private @Nullable ShedOrder order;
   private long orderedAtChange;
+  private long toldAtBeat;
 
   Ranks(TermRegistry registry, Peers peers, Predicate<String> isWantedHere) {
     this.registry = registry;
@@ -40,11 +46,15 @@ final class Ranks {
 
   void onWatched(String peer, WatchedQueries watched) {
     byPeer.put(peer, watched);
-    order = null;
+    orderedAtChange = -1;
   }
 
   /** Tells the peers what this coordinator's clients want, if that has changed. */
-  void tellPeers() {
+  void tellPeers(long beat) {
+    if (Math.abs(beat - toldAtBeat) < BEATS_PER_TELLING) {
+      return;
+    }
+    toldAtBeat = beat;
     WatchedQueries present =
         new WatchedQueries(
             registry.queries().stream()
@@ -54,14 +64,19 @@ final class Ranks {
                 .toList());
     if (!present.equals(own)) {
       own = present;
-      order = null;
+      orderedAtChange = -1;
       peers.broadcast(own);
     }
   }
 
-  /** Has the order worked out afresh when it is next needed, since weights follow the roster. */
-  void forgetOrder() {
-    order = null;
+  /** Weights follow the roster, so all coordinators work the order out afresh at the same beats. */
+  void onBeat(long beat) {
+    order = beat % BEATS_PER_ORDER == 0 ? null : order;
+  }
+
+  /** Returns an order that may lack the latest changes, which is enough for setting a level. */
+  ShedOrder recentOrder() {
+    return order == null ? order() : order;
   }
 
   ShedOrder order() {

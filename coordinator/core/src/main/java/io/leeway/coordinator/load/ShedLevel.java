@@ -63,9 +63,10 @@ final class ShedLevel {
     wasOverloaded = load.isOverloaded();
     lateBeats = wasOverloaded && excusedBeats == 0 ? lateBeats + 1 : 0;
     excusedBeats = Math.max(0, excusedBeats - 1);
-    shortRises = lateBeats == 0 && level != NO_SHEDDING ? shortRises : 0;
-    if (lateBeats == 0 && level != NO_SHEDDING) {
-      raise(load, order.get());
+    long served = Math.min(level, inForce);
+    shortRises = lateBeats == 0 && served != NO_SHEDDING ? shortRises : 0;
+    if (lateBeats == 0 && served != NO_SHEDDING) {
+      raise(load, served, order.get());
     } else if (lateBeats > 0 && lateBeats >= lateBeatsBeforeCutting(inForce, order.get())) {
       lateBeats = 0;
       cut(load, inForce, order.get());
@@ -90,15 +91,17 @@ final class ShedLevel {
   }
 
   /**
-   * Much of the work is the same whatever is shed. So if the load stays under the target after a
+   * A rise starts from the level at which the load was measured, whichever coordinator set it.
+   *
+   * <p>Much of the work is the same whatever is shed. So if the load stays under the target after a
    * rise that should have reached it, the next goes twice as far, and then three times.
    */
-  private void raise(BeatLoad load, ShedOrder order) {
+  private void raise(BeatLoad load, long served, ShedOrder order) {
     shortRises = load.share() < TARGET_SHARE && !load.isLate() ? shortRises + 1 : 0;
     double aimed = Math.pow(TARGET_SHARE / load.share(), Math.max(1, Math.min(3, shortRises)));
     double least = !load.isLate() && load.share() < HIGHEST_SHARE ? LEAST_GROWTH : 1;
     double growth = Math.max(least, Math.min(MOST_GROWTH, aimed));
-    double wanted = Math.max(level, order.unsheddableWeight()) * growth;
+    double wanted = Math.max(served, order.unsheddableWeight()) * growth;
     level = wanted < order.weight() ? (long) wanted : NO_SHEDDING;
   }
 }

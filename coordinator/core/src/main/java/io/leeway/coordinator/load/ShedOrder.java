@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The order in which queries are served when not all can be. It follows from what all coordinators
@@ -49,6 +51,13 @@ final class ShedOrder {
   /** By place in the order, the weight of all the entries before it. */
   private final long[] weightBefore;
 
+  /** By token, the place of its last entry, and of its last critical one. */
+  private final Map<String, Integer> lastPlaces = new HashMap<>();
+
+  private final Map<String, Integer> lastCriticalPlaces = new HashMap<>();
+
+  private int critical;
+
   ShedOrder(Collection<Entry> unordered) {
     Map<Account, Long> weights = new HashMap<>();
     List<Placed> placed = new ArrayList<>();
@@ -59,7 +68,13 @@ final class ShedOrder {
     this.entries = placed.stream().sorted(AMONG_TOKENS).map(Placed::entry).toList();
     this.weightBefore = new long[entries.size() + 1];
     for (int place = 0; place < entries.size(); place++) {
-      weightBefore[place + 1] = weightBefore[place] + entries.get(place).weight();
+      Entry entry = entries.get(place);
+      weightBefore[place + 1] = weightBefore[place] + entry.weight();
+      lastPlaces.put(entry.owner(), place);
+      if (entry.rank() == Rank.CRITICAL) {
+        lastCriticalPlaces.put(entry.owner(), place);
+        critical++;
+      }
     }
   }
 
@@ -68,7 +83,7 @@ final class ShedOrder {
   }
 
   long criticalWeight() {
-    return weightBefore[(int) entries.stream().filter(one -> one.rank() == Rank.CRITICAL).count()];
+    return weightBefore[critical];
   }
 
   long unsheddableWeight() {
@@ -77,10 +92,24 @@ final class ShedOrder {
 
   /** Returns the queries that do not fit within a level. */
   List<Entry> shedAt(long level) {
+    return entries.subList(servedAt(level), entries.size());
+  }
+
+  /** Returns the tokens that lose a query at a level, or those that lose a critical one. */
+  Set<String> ownersShedAt(long level, boolean ofCritical) {
+    int served = servedAt(level);
+    return (ofCritical ? lastCriticalPlaces : lastPlaces)
+        .entrySet().stream()
+            .filter(last -> last.getValue() >= served)
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+  }
+
+  private int servedAt(long level) {
     int served = Math.min(UNSHEDDABLE, entries.size());
     while (served < entries.size() && weightBefore[served + 1] <= level) {
       served++;
     }
-    return entries.subList(served, entries.size());
+    return served;
   }
 }

@@ -1,7 +1,6 @@
 package io.leeway.coordinator.load;
 
 import static io.leeway.coordinator.frame.LoadReport.NO_SHEDDING;
-import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.admission.PutPacer;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -184,7 +182,7 @@ public final class Shedding {
           beatAtUs,
           timetable.beatUs());
       enrolments.onBeat(!registry.queries().isEmpty());
-      pacer.onBeat(ownersOfShed(rank -> true), ownersOfShed(rank -> rank == Rank.CRITICAL));
+      pacer.onBeat(ownersOfShed(/* ofCritical= */ false), ownersOfShed(/* ofCritical= */ true));
     }
   }
 
@@ -194,19 +192,20 @@ public final class Shedding {
 
   private void measure(boolean isLoaded, long nowUs) {
     isBeatMeasured = true;
-    ranks.forgetOrder();
+    long beat = beatUs / timetable.beatUs();
+    ranks.onBeat(beat);
     if (nowUs - meter.measuredAtUs() > timetable.beatUs() + LivenessTimes.LONGEST_TURN_US) {
       level.onPause();
     }
     BeatLoad load = meter.measure(expectedAnswers, busiestEvaluatorUs.getAsLong(), nowUs);
     if (warmBeats == WARM_UP_BEATS) {
-      level.onBeat(load, levelInForce, ranks::order);
+      level.onBeat(load, levelInForce, ranks::recentOrder);
     } else if (isLoaded) {
       warmBeats++;
     }
     own = new LoadReport(load.headroomPercent(), level.get());
     if (own.isStrained() || worst.isStrained() || levelInForce != NO_SHEDDING) {
-      ranks.tellPeers();
+      ranks.tellPeers(beat);
     }
     peers.setLoad(own);
   }
@@ -219,11 +218,8 @@ public final class Shedding {
     registry.setShed(numbers);
   }
 
-  private Set<String> ownersOfShed(Predicate<Rank> isCounted) {
-    return shed.stream()
-        .filter(entry -> isCounted.test(entry.rank()))
-        .map(ShedOrder.Entry::owner)
-        .collect(toSet());
+  private Set<String> ownersOfShed(boolean ofCritical) {
+    return shed.isEmpty() ? Set.of() : ranks.order().ownersShedAt(levelInForce, ofCritical);
   }
 
   private int countServedHere() {

@@ -75,6 +75,13 @@ class ShedLevelTest {
     assertThat(after(4, new BeatLoad(0.5, 0.75, 1))).isEqualTo(NO_SHEDDING);
   }
 
+  @Test
+  void aCoordinatorThatMadeNoCutStillLimitsTheRiseAfterAPeers() {
+    level.onBeat(new BeatLoad(0.5, 0.64, 1), 400, () -> order);
+
+    assertThat(level.get()).isEqualTo(500);
+  }
+
   private long after(int beats, BeatLoad load) {
     for (int beat = 0; beat < beats; beat++) {
       level.onBeat(load, level.get(), () -> order);

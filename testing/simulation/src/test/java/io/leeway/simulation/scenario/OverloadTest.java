@@ -155,6 +155,20 @@ class OverloadTest {
   }
 
   @Test
+  void aCoordinatorWithHeadroomMayPauseWhileAnotherMakesTheClusterShed() {
+    loaded.putAlerts("alert", "team", 400);
+    loaded.run(4);
+    List<CoordinatorHost> hosts = cluster.world.coordinators();
+    hosts.get(0).processor().setStepUs(10 * STEP_US);
+    loaded.run(BEATS_TO_SETTLE);
+
+    cluster.world.timeline().after(1_700_000, hosts.get(1).pause());
+
+    assertThat(answersIn(loaded.run(4))).anyMatch(one -> one.reason() == Reason.OVERLOADED);
+    assertThat(loaded.evictions()).isZero();
+  }
+
+  @Test
   void aShedAlertIsNeverClearAndKeepsItsPage() {
     loaded.putAlerts("alert", "team", 400);
     loaded.run(4);
