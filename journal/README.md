@@ -151,6 +151,7 @@ These explain today's design.
 
 | entry | decision |
 | --- | --- |
+| [the-coordinators-own-thread](the-coordinators-own-thread.md) | Workers take a beat's digests and more of its plans, the evaluators are level, and the collector scans once. What is left is flat. |
 | [threads](threads.md) | Workers apply digests side by side, and evaluators answer the queries of series from copies of their own. |
 | [flat-data-path](flat-data-path.md) | Values are numbered keys and rows of primitive arrays, and a number is retired only with its whole table. |
 | [cheaper-zones](cheaper-zones.md) | A digest's cells are passed over fewer times, and sums are planned in turns. The work by zone fell by a factor of 1.6, where 3 was the aim. |

@@ -90,6 +90,8 @@ parts of plans were given to the workers after that run. They were about a quart
 
 ## What is left on one thread
 
+[Later work](the-coordinators-own-thread.md) shared some of this, and found why the workers had been idle.
+
 - **Folding** (`TermParts.fold`), since a zone adds to the running totals of all its terms.
 - **Following the roster:** prices, groups, homes and `ZonePlans.catchUp`. They fill caches in the roster as they go.
 - **The market, the order of shedding, and encoding a partial for each peer.**
