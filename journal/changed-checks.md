@@ -515,6 +515,7 @@ These await a second reader. [The entry](pending-writes.md) tells of the change.
 | --- | --- |
 | `CurrentRevision`, `Usable` | They dated the change of a query by when any coordinator first read it. A cut-off region may now answer by the old revision while the write is pending. In a run that has recorded both pins and relays, the date is now the earlier of two: when a simulated client was told that the write, or a later one of that query, was done (`Replies`), and when the last living coordinator read it. Every other run keeps the old date, and gains the reply's. |
 | `Membership` and all that use `CatalogHistory.rostersFor` | In those same runs, an answer may go by an earlier roster while its own coordinator has not read that the next is settled. It may not once a client has been told of a change that alters the query's members or any metric, nor from the beat that the reply names. `WhoCounts` is unchanged, and still holds every answer to each agent that said it was ready. |
+| the same, for a coordinator that starts late | Stricter than at first. One that had read nothing by an instant let every earlier roster count for it, even the empty one, by which `ClaimedMembers` then misnamed a twin. It now counts as having always had what it first reads. Seed 3040 showed it, with `--series --large` and the hardships `CUT_REGIONS`, `UNLIKE_HOSTS` and `BUSY_CLIENTS`. |
 | `CatalogHistory.timetablesSince`, `NarrowedRanges` | In those same runs, new settings count from their reply, or from when the last living coordinator read them. A cleared mark has no reply, so it counts from the latter. |
 
 ## Successors on a sender's own server (bug 3661)

@@ -42,7 +42,7 @@ The traffic is from `leeway bench generate w --living --sources 2000 --seconds 1
 ## The search
 
 `AcknowledgementSearch` tries ten kinds of write beside eight other changes, in every order of commits, reads, recorded witnesses and one restart of a relay. With two recorded words of witnesses
-that is 2.2 million states. `-Dsearch.records` and `-Dsearch.restarts` widen it. It runs the real catalog, relay and `NeededZones`. A whole coordinator cannot be copied, so their messages are left to the seeds of `CUT_REGIONS`.
+that is 2.2 million states, and with three (`-Dsearch.records=3`) 23 million, which were searched once. It runs the real catalog, relay and `NeededZones`. A whole coordinator cannot be copied, so their messages are left to the seeds of `CUT_REGIONS`.
 It catches five planted bugs, and scripts catch three more.
 
 It found two gaps in the first build. Both need a server that leaves a zone whose pins no longer allow it. A copy that has read the removal, but not its settling, counts the server

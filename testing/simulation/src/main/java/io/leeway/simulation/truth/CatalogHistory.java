@@ -19,6 +19,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
@@ -67,8 +68,10 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   /** By the time of its commit, when an entry first reached a coordinator that may acknowledge. */
   private final NavigableMap<Long, Long> firstReadUs = new TreeMap<>();
 
-  /** The same for each coordinator by itself. */
+  /** The same for each coordinator by itself, in its present life. */
   private final Map<Host, NavigableMap<Long, Long>> readUs = new LinkedHashMap<>();
+
+  private final Map<Host, Object> lives = new HashMap<>();
 
   private final Replies replies;
 
@@ -100,9 +103,12 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   }
 
   private void onRead(Host reader, long committedUs) {
-    readUs
-        .computeIfAbsent(reader, first -> new TreeMap<>())
-        .putIfAbsent(committedUs, timeline.nowUs());
+    Object life = reader instanceof CoordinatorHost host ? host.coordinatorApi() : reader;
+    if (lives.put(reader, life) != life) {
+      // A coordinator that starts answers nothing until it has read all that was committed by then.
+      readUs.put(reader, new TreeMap<>(Map.of(committedUs, Long.MIN_VALUE)));
+    }
+    requireNonNull(readUs.get(reader)).putIfAbsent(committedUs, timeline.nowUs());
     if (committedUs > firstReadUs.lastKey()
         && catalog().placement().isEstablished(reader.toString())) {
       firstReadUs.put(committedUs, timeline.nowUs());
