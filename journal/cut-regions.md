@@ -51,7 +51,13 @@ Replays of `planet` with 6,000 sources, from cdcffc1eb to a build that also had 
 
 The slow answers of the first seed are of a few single beats away from the cut, which both builds have at different times. The lower shares were not traced.
 
+One replay of 1,200 living servers with series and 600 queries cut a region off for 22 s. The busiest coordinator's beat took up to 238 ms of processor time during the cut and 521 ms
+at the healing, against 339 ms and 461 ms before, and about 70 to 100 ms in a calm. It had no offence. No cut has been tried at 60,000 servers.
+
     ./leeway simulate --seeds 120 --hardship CUT_REGIONS
+
+One seed of those tried fails for another reason: 1084, with `CHURN` too, at 8ba6ae930 or soon after. A standby takes over for its better clock, long after a twin has died, and takes the remaining agent
+for a twin. Answers are widened for two leases, just as the trial demands that they be bounded. A script of those steps did not repeat it.
 
 ## Wrong guesses
 
