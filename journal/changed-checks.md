@@ -541,3 +541,10 @@ It now lacks the gauge. With that change alone the test still fails, for the bug
 | check | change |
 | --- | --- |
 | `JvmOptionsTest` | A process that holds many of the bench's relays had exactly a packaged relay's options. It now has those and `-Xms`. Its heap of gigabytes grew by full collections of up to 1.5 s, each of which silenced 40 zones. The bench's lone relays still have exactly the packaged options. |
+
+## From regions that are cut off
+
+| check | change |
+| --- | --- |
+| The clients of `leeway replay` (b3653007a) | They had no place, so they read a cut-off coordinator's answers, and the judge called 11 true ones offences against the lease. Each is now in its region of `network.json`, and hears nothing across a cut, as in the bench. The judge is unchanged. |
+| `UsableRegion` (a5d9cceba) | **Looser** than its first form, which never landed alone. Two seeds with seven and eight coordinators missed the 5 s, since their relays had to search for the one inside. It allows 1.65 s more for each coordinator beyond two on the larger side, and the guide states that limit. `CutRegionTest` keeps the plain 5 s. |
