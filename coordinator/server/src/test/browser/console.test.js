@@ -113,6 +113,13 @@ test("a bounded answer holds the true value and is drawn as a band", async () =>
   await seeInk("#band", "bounded");
 });
 
+test("a window over answers says how much of it was not seen", async (t) => {
+  await putForNow(t, "day", "max_over_time(sum(load)[1d:2s]) within 1% allow partial windows");
+  await visit("queries/day");
+
+  await see("main", /Windowof 24 h\w*: .* before its first step/);
+});
+
 test("the filter chart says when values are steady", async () => {
   await cluster.put("queries/steady", { query: 'sum(load{id="s3"}) within 1' });
   await visit("queries/steady");
