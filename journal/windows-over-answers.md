@@ -22,6 +22,9 @@ Sloth's budget is a month's mean of a recorded name, and its alerts take rates o
 A window could have been a term without members, which would have carried it everywhere. But a term's result is copied in ten places, and its members choose reasons.
 It is bound to the query for one instant instead. Code that evaluates a formula for another instant, or for a plan, finds it unknown, which is sound.
 
+A query that has only windows still has a term, without members, for each selector inside them. The pins then say which zones it needs, so it is answered in a region that is cut off.
+With one such term for the whole fleet it was `catalog_unconfirmed` there. A query that reads `ALERTS` keeps that term, since the pages can change beyond the cut.
+
 **The tolerance for steps is in the operand.** A group that lacks too many has its certain interval in the tolerated view. A value is tolerated if the formula gives the same in both views, so
 one group's gaps do not cost the others, and `a and b` is clear by `a` alone.
 

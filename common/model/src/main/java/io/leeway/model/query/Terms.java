@@ -1,5 +1,8 @@
 package io.leeway.model.query;
 
+import java.util.stream.Stream;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.HistogramCells;
@@ -32,6 +35,9 @@ final class Terms {
           Operator.GREATER,
           new Arithmetic(Operator.DIVIDE, new Formula.Fixed(1), new Formula.Fixed(0)),
           new Formula.Fixed(0));
+
+  private static final Selector NOBODY =
+      new Selector(List.of(new Matcher(Schema.INSTANCE, Matcher.Operator.EQUALS, "")));
 
   private static final List<String> SERVER = List.of(Schema.INSTANCE);
 
@@ -98,15 +104,35 @@ final class Terms {
 
   /** Adds the terms that follow those of the formula, and come before any guard. */
   void finish() {
-    if (terms.isEmpty()) {
-      // An answer is made when its terms are in, so even a constant needs one.
-      Matcher nobody = new Matcher(Schema.INSTANCE, Matcher.Operator.EQUALS, "");
-      addAnySeries("up", new Selector(List.of(nobody)), Need.OPTIONAL);
+    // An answer is made when its terms are in, so even a constant needs one. The terms also say
+    // which zones a query needs: those of its windows' servers, or all of them for the pages.
+    Set<Selector> reaches = new LinkedHashSet<>();
+    for (Lookup lookup : subqueries.lookups()) {
+      if (!(lookup instanceof Lookup.Window window)) {
+        reaches.add(NOBODY);
+      } else if (terms.isEmpty()) {
+        window.inner().terms().forEach(term -> reaches.add(nobodyOf(term.selector())));
+      }
+    }
+    if (terms.isEmpty() && reaches.isEmpty()) {
+      reaches.add(NOBODY);
     } else if (schema.manner().allowsPartialWindows()) {
       for (Term count : PartialWindows.countsFor(terms)) {
         leaf(count, new Expression.Use(Aggregate.COUNT, Need.PARTIAL), List.of());
       }
     }
+    for (Selector reach : reaches.contains(NOBODY) ? Set.of(NOBODY) : reaches) {
+      addAnySeries("up", reach, Need.OPTIONAL);
+    }
+  }
+
+  /** Returns a selector of no servers, which pins rule out wherever they do the given one. */
+  private static Selector nobodyOf(Selector members) {
+    return new Selector(
+        Stream.concat(
+                members.matchers().stream().filter(test -> Schema.mayBeOfEither(test.label())).map(Matcher::asWritten),
+                NOBODY.matchers().stream())
+            .toList());
   }
 
   private void addAnySeries(String metric, Selector members, Need need) {

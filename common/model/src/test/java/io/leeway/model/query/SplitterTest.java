@@ -202,6 +202,14 @@ class SplitterTest {
   }
 
   @Test
+  void anOffsetOfAlertsIsRefusedButCanStillBeReadIfItWasStored() {
+    String stored = "sum(ALERTS offset 1h) within 5% series ()";
+
+    assertThatThrownBy(() -> Query.parse(stored)).hasMessageContaining("give it a window too");
+    assertThat(Query.parseStored(stored).storedText()).isEqualTo(stored);
+  }
+
+  @Test
   void aQueryThatCannotBeReadAsOneOfSeriesIsRefusedWhenItIsPut() {
     Query query = Query.parse("quantile(0.2, errors) by (pool) within 1");
 

@@ -123,6 +123,24 @@ class CutRegionTest {
     assertBounded("often", scene.run(3 * BEAT_US), hosts.get(0), 12);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aWindowOverTheRegionsServersGoesOnButOneThatReadsThePagesDoesNot(int inside) {
+    scene.put("peak", "max_over_time(sum(load{site=~\"a|b\"})[18s:9s]) within 5%");
+    scene.put("paged", "sum(load{site=\"a\"}) + (count(ALERTS) or vector(0)) within 5%");
+    scene.run(25 * BEAT_US);
+    CoordinatorHost local = hosts.get(inside);
+    sites.cutOff(local);
+    scene.run(18 * BEAT_US);
+
+    List<Told> during = scene.run(6 * BEAT_US);
+
+    assertBounded("peak", during, local, 6);
+    assertThat(answersTo("paged", by(local, during)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED);
+  }
+
   @Test
   void evaluatorsAnswerTheRegionsQueriesOfSeries() {
     PinnedSites threaded = new PinnedSites(world -> world.setEvaluators(() -> 2));
