@@ -14,12 +14,12 @@ import threading
 import time
 from pathlib import Path
 
-from alertmanager import Alertmanager
+from alertmanager import Alertmanager, Page
 from compare import start_agent
 from deploy import REQUESTS_PER_S, Application
 from leeway import Client
 from processes import Cluster, Processes, free_ports, run_in_temporary_folder
-from rules import MOST_APART_S, await_exporters, differences, start_prometheus
+from rules import MOST_APART_S, await_exporters, start_prometheus
 
 RULES = Path(__file__).resolve().with_name("windows.yml")
 SITES = ["ams", "ams", "lon"]
@@ -79,6 +79,19 @@ def make_trouble(servers: list[Server], alertmanager: Alertmanager) -> None:
     until_both_have("it ends", {})
 
 
+def compare(pages: list[Page]) -> None:
+    by_labels = sorted(pages, key=lambda page: sorted(page.labels.items()))
+    ours = [page for page in by_labels if page.monitor == "leeway"]
+    theirs = [page for page in by_labels if page.monitor == "prometheus"]
+    assert len(ours) == len(theirs) == 3, pages
+    for own, twin in zip(ours, theirs):
+        assert (own.labels, own.summary) == (twin.labels, twin.summary), (own, twin)
+        assert own.end_s and twin.end_s, (own, twin)
+        lags = [own.start_s - twin.start_s, own.end_s - twin.end_s]
+        print(" and ".join(f"{lag:+.1f} s" for lag in lags), own.labels)
+        assert max(abs(lag) for lag in lags) <= MOST_APART_S, (own, twin)
+
+
 def run(processes: Processes) -> None:
     alertmanager = Alertmanager(processes, *free_ports(1))
     cluster = Cluster(processes, f"--alertmanager=http://{alertmanager.address}")
@@ -88,9 +101,7 @@ def run(processes: Processes) -> None:
     cluster.command("apply", str(RULES))
     await_verdicts(cluster, alertmanager)
     make_trouble(servers, alertmanager)
-    found = differences(alertmanager.pages)
-    assert not found, "\n".join(found)
-    assert len(alertmanager.pages) == 2 * 3, alertmanager.pages
+    compare(alertmanager.pages)
 
 
 if __name__ == "__main__":

@@ -286,11 +286,14 @@ final class ExpressionParser {
       cursor.expectSymbol("]");
     }
     Duration offset = offset();
-    // An earlier release may have stored this of a server's series, and its catalog must still open.
+    // An earlier release may have stored this of a server's series, and its catalog must still
+    // open.
     if (isOfAlerts && !offset.isZero() && !wasAccepted) {
       throw present.refusal("give it a window too, as in last_over_time(ALERTS[1m] offset 1h)");
     }
-    return offset.isZero() && isOfAlerts ? present : new Series(column, metric, selector, window, offset);
+    return offset.isZero() && isOfAlerts
+        ? present
+        : new Series(column, metric, selector, window, offset);
   }
 
   private Duration offset() {

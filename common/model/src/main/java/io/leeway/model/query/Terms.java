@@ -1,8 +1,5 @@
 package io.leeway.model.query;
 
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.LinkedHashSet;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.HistogramCells;
@@ -24,7 +21,10 @@ import io.leeway.protocol.expression.ServerExpression;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the terms of one expression, and the formulas that read them. */
@@ -130,7 +130,9 @@ final class Terms {
   private static Selector nobodyOf(Selector members) {
     return new Selector(
         Stream.concat(
-                members.matchers().stream().filter(test -> Schema.mayBeOfEither(test.label())).map(Matcher::asWritten),
+                members.matchers().stream()
+                    .filter(test -> Schema.mayBeOfEither(test.label()))
+                    .map(Matcher::asWritten),
                 NOBODY.matchers().stream())
             .toList());
   }
