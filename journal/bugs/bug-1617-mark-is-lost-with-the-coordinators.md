@@ -53,3 +53,5 @@ An overlay of recalled marks in memory, with a frame to share it, was weighed fi
 **What is assumed.** If every disk that had the mark is lost too, or every process dies in the milliseconds before a write ends, nothing differs from a death inside the range. A coordinator on a new machine knows no mark until one with its disk has started.
 
 **Tests.** `UncheckedRangeTest.anOutlierOutlastsItsRelaysToo` and the three after it, and `OutlierFileTest`. The two older tests now empty the disks, so they still try the earlier fix alone.
+
+On real processes, three coordinators each had both marks in the file while the catalog lacked a majority. After the relays, the coordinators and the catalog had all been killed and started again, each gave an open end for the dead server, and each file was empty.

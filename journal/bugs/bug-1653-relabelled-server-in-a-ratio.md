@@ -11,3 +11,11 @@ Found in a replay; see [windows through changes](../windows-through-changes.md).
 **Test.** `RelabelledRatioTest`, which is expected to fail.
 
 **Weighed, and not built.** A last report cannot stand in, since the server is not missing from the other side, and a last report is never evidence. The answer is true, and says that it is not usable.
+
+A correct `reported` needs the odd server's own value in the terms that have it, to take it out. These ways to get that were weighed later, and none was built.
+
+| way | why not |
+| --- | --- |
+| The relay sends it with the server's last report. | It changes at every beat. Each server that is warming up would send about 3 kB a beat to every coordinator. |
+| The coordinator that answers asks for it, as it does for a page's series. | It is the best of these, and costs nothing while all terms agree. But it needs a round trip through the zone's owner within the beat, and a subtraction from a sum in the trusted code. It does nothing for a `max`. |
+| The catalog sets the server aside from all the query's terms. | That is a write for each query and server, and takes two beats. |

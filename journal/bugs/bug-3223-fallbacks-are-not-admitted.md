@@ -13,3 +13,5 @@ An agent with too many names could also list its largest families by their prefi
 That trades an unanswered query, which says so, for a lost page. None of the three was built.
 
 **Test.** `ManyNamesTest.readersThatWereAdmittedAreAnsweredByTheirFallbacksToo`, which is expected to fail.
+
+To reserve room for both forms in a ledger of their own would refuse only a reader whose `else` does not fit. But later queries could still take that room, unless they too were refused for it. That was not built either.
