@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.link.RunClaims;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -134,6 +135,15 @@ class GoodbyeReceiptTest {
     scene.scrap("a3");
     scene.run(10 * BEAT_US);
 
+    // The owner is still too busy to answer the claim that would end the run again.
+    scene.world.relaysOf("a").stream()
+        .filter(relay -> relay != standby)
+        .forEach(
+            relay ->
+                scene
+                    .world
+                    .network()
+                    .corrupt(relay, sent -> sent instanceof RunClaims ? List.of() : List.of(sent)));
     isDue.set(true);
     assertThat(answersTo("all", scene.run(12 * BEAT_US)))
         .isNotEmpty()
