@@ -504,7 +504,7 @@ These tests required the wrong answer itself, in a scene whose evidence is that 
 | check | change |
 | --- | --- |
 | `UnreadInputsTest.aCopyIsMissedOnceAnotherServerShowsWhatItsJobGives` | It required a bounded sum without a copy of Redis whose job was `varnish`. |
-| `UnreadInputsTest.anUnreadInputOfAnotherJobOnAnotherServerCostsNothing` (3100), and the same scene in `testing/prometheus/inputs.py` | It required a bounded sum because a job was called `node`. It now requires that once some server has read that job, and that the server is missing until then. |
+| `UnreadInputsTest.anUnreadInputOfAnotherJobOnAnotherServerCostsNothing` (3100), and the same scene in `testing/prometheus/inputs.py` | It required a bounded sum because a job was called `node`. It now requires that once some server has read that job, and that the server is missing until then. The script now has a server read its job `varnish` too, without which a later sum has a missing member and does not page. |
 | two rows of `NeighbouringInputsTest` | They required a sum beside unread jobs called `varnish` and `prod-shop-exporter`. |
 | `LostReportsTest.aRankingThatIsPutAfterADeathStaysUsableThroughATakeover` | It required a usable ranking without the dead server that had its leader. It now requires that only once the server is retired, and a new test requires it beside a dead server without the metric. |
 ## From pending writes

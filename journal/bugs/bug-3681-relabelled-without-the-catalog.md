@@ -13,4 +13,6 @@ The seat ends when the settled record is another. Three things had to follow:
 
 **Measured.** In one replay of 600 living servers with series for 420 s, with the catalog cut off from the 45th second, 73.1% of answers were usable before and 97.1% after. Neither had an offence. Servers that crash stay missing, since nobody can retire them.
 
+On real processes, with two of the catalog's three members dead, a server that was restarted with new labels counted under them after 4.3 s, in one run.
+
 **Tests.** `ChurnWithoutTheCatalogTest.aRelabelledServerCountsDuringTheOutage` and the five after it.

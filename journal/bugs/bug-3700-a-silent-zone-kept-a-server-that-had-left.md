@@ -40,4 +40,6 @@ All have one cause: a word about a run was taken for the present, though it had 
 
 A relay that connects between a goodbye's commit and its settling may still give its receipt that much early. It goes on claiming, so the zone is amended if the catalog is then lost.
 
+With all of these, 67 new seeds had no offence but answers that a stalled coordinator could not withdraw.
+
 **Tests.** Two in `GoodbyeReceiptTest`, two in `ZoneListsTest`, one in `HeardRunsTest`, and `CrowdedHostTest`, which runs more seeds with `-Dcrowded.seeds`.

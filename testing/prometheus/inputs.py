@@ -93,7 +93,8 @@ def try_unread_inputs(site: Site, edge_port: int) -> None:
     jobs = {"inner": site.start_haproxy("inner", 1)}
     start_agent(site.processes, site.cluster.relay_port, labels, jobs)
     other_kind = int(site.alertmanager.address.split(":")[1])
-    site.start_agent("shop-1", exporter("shop", other_kind) + exporter("node", other_kind))
+    site.start_agent("shop-1", "".join(
+        exporter(job, other_kind) for job in ("shop", "node", "varnish")))
     site.await_that("other servers show that one such job is HAProxy, and the others are not",
                     lambda: missing() == ["lb-1"])
 

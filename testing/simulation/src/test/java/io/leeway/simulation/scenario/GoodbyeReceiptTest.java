@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.link.RunClaims;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.link.OverheardRuns;
 import io.leeway.link.Reassignment;
 import io.leeway.link.RelayHeartbeat;
+import io.leeway.link.RunClaims;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.simulation.world.Conditions;
