@@ -162,7 +162,7 @@ final class StepFiles implements StepDisk {
       }
       return new Reading(found, open().firstMarkUs());
     } catch (IOException | RuntimeException e) {
-      troubles.note(Troubles.Kind.STEPS_WAIT, e.toString());
+      noteFailure(e);
       return null;
     }
   }
@@ -179,7 +179,7 @@ final class StepFiles implements StepDisk {
       }
       open().setMark(Math.max(markUs, droppedUntilUs));
     } catch (IOException | RuntimeException e) {
-      troubles.note(Troubles.Kind.STEPS_WAIT, e.toString());
+      noteFailure(e);
     }
   }
 
@@ -194,7 +194,7 @@ final class StepFiles implements StepDisk {
         run(() -> find("", 0, 0));
       }
     } catch (IOException | RuntimeException e) {
-      troubles.note(Troubles.Kind.STEPS_WAIT, e.toString());
+      noteFailure(e);
     }
   }
 
@@ -205,8 +205,14 @@ final class StepFiles implements StepDisk {
         open.close();
       }
     } catch (IOException e) {
-      troubles.note(Troubles.Kind.STEPS_WAIT, e.toString());
+      noteFailure(e);
     }
+  }
+
+  private void noteFailure(Exception e) {
+    boolean isPlain = e.getClass() == IOException.class;
+    troubles.note(
+        Troubles.Kind.STEPS_WAIT, isPlain ? String.valueOf(e.getMessage()) : e.toString());
   }
 
   private static long bytesOf(List<StepRecord> records) {

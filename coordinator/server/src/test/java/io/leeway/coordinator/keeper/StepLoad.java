@@ -14,6 +14,7 @@ import io.leeway.server.timeline.StepHost;
 import io.leeway.server.timeline.Timelines;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
@@ -37,7 +38,11 @@ import java.util.stream.Stream;
  */
 public final class StepLoad implements Keeper.Front {
   private static final long MINUTE_US = 60_000_000;
-  private static final int STEPS = 30 * 1_440;
+  private static final int WINDOW_STEPS = 30 * 1_440;
+
+  /** The block in which the steps began is then out of the window, and is not asked for again. */
+  private static final int STEPS = WINDOW_STEPS + Block.SIZE;
+
   private static final int LIVE_STEPS = Block.SIZE;
   private static final List<String> PEERS = List.of("c2", "c3", "c4");
 
@@ -64,7 +69,7 @@ public final class StepLoad implements Keeper.Front {
       Window<?> month =
           Lookups.windowOf(
               new StepSources.Span(
-                  "k" + key, MINUTE_US, STEPS * MINUTE_US, 0, Tolerance.parse("5%")));
+                  "k" + key, MINUTE_US, WINDOW_STEPS * MINUTE_US, 0, Tolerance.parse("5%")));
       wanted.add(new Keeper.Wanted(month.key(), nowUs, List.of(month)));
     }
   }
@@ -227,8 +232,12 @@ public final class StepLoad implements Keeper.Front {
     return seconds;
   }
 
+  /** Returns what a collection has left, since other threads go on allocating. */
   private static long heapBytes() {
     ManagementFactory.getMemoryMXBean().gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP)
+        .mapToLong(pool -> pool.getCollectionUsage().getUsed())
+        .sum();
   }
 }
