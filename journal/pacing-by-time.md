@@ -75,7 +75,7 @@ Two more rules came from the throttled runs:
 ## On real processes
 
 All runs were on five cores of a machine whose speed varied twofold with its other work, so runs cannot be compared closely. `testing/tools/throttled-run.py` stops the coordinators for part of every 20 ms, and the bench judges every answer.
-Every run failed the bench for the lag of its replay.
+Every throttled run failed the bench for the lag of its replay.
 
 **The pacer alone did not show a gain.** With 3,000 servers and 6,000 queries, one run with it was 98.4% usable and left 10 puts unacknowledged, and one without was 99.5%. After 50 s, the first was shedding at 1 of 18 looks, and the second at 2.
 The simulation shows the cycle plainly without it: 3, 2, 600, 719, 1,563, 1 and 0 usable answers at successive beats. The full size has not been run on a crowded host with it.
@@ -101,6 +101,9 @@ and 97.2% beside 1,956, against a target of 99%. The rest of the time they had e
 
 **A coordinator's death at 70% load misses its 4 s.** In the first run one of four was killed in the surge. The rest shed up to a third of the queries, and served them all again after about 16 s.
 Three then have 93% of load for good, and new sessions, new subscriptions and the clients' handshakes come on top.
+
+**A cold start misses its 20 s on five cores.** With 6,000 servers of gauges and 500 queries (`--cold-start`, seed 9405), all were bounded after 31.7 s, and the run passed. The processes took 19 s to start, the fleet 1 s more to enrol, and the puts 11 s. Nothing was shed at any look.
+With series, the beats at which windows first fill cost two and a half times a calm one, and are late for just long enough to cause a cut. That is not mended, and only the climb after it is faster.
 
 ## Late zones
 
