@@ -548,3 +548,7 @@ It now lacks the gauge. With that change alone the test still fails, for the bug
 | --- | --- |
 | The clients of `leeway replay` (b3653007a) | They had no place, so they read a cut-off coordinator's answers, and the judge called 11 true ones offences against the lease. Each is now in its region of `network.json`, and hears nothing across a cut, as in the bench. The judge is unchanged. |
 | `UsableRegion` (a5d9cceba) | **Looser** than its first form, which never landed alone. Two seeds with seven and eight coordinators missed the 5 s, since their relays had to search for the one inside. It allows 1.65 s more for each coordinator beyond two on the larger side, and the guide states that limit. `CutRegionTest` keeps the plain 5 s. |
+## An exact tie of rates (bug 1625)
+
+`QueryScriptsTest.anExactTieOfRatesFiresAnAlert` was marked as expected to fail. It asked for a verdict that is false in another run with the same evidence, as [the entry](bugs/bug-1625-rules-that-stay-unknown.md) shows.
+It is now `anExactTieOfRatesIsNeitherFiringNorClear`, is unmarked, and requires `unknown`. The product has not changed.

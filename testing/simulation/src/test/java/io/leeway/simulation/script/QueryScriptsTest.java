@@ -900,8 +900,7 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1625: reads take time, so a rate is an interval around its threshold")
-  void anExactTieOfRatesFiresAnAlert() {
+  void anExactTieOfRatesIsNeitherFiringNorClear() {
     run(
         "tie",
         """
@@ -911,7 +910,7 @@ class QueryScriptsTest {
         query lead sum(rate(sent_total[4s])) >= 9
         beat 10
         expect lead: firing
-        expect tie: firing
+        expect tie: unknown
         """);
   }
 
