@@ -12,5 +12,8 @@ It does so too if it has had to drop a server from its lists of the unknown and 
 A coordinator in an overload misses beats all the time, so a pass must not begin again at each. It need not: a sender that is forgotten after the condition first failed was heard at that failure.
 Only a beat at which the condition holds makes a new pass necessary.
 
+Following the missing members was 8% of the evaluators' time in one profile at full size, nearly all for alerts without senders. It is now skipped while no profile may be pushed the alert's metrics, unless it has a partial mean.
+The first form of that looked only every 30 s, and ended the page of a metric that had just appeared. It now looks again before a page ends. The gain has not been measured.
+
 **Tests.** In `PagesOutlastSendersTest`, `aPageThatNamesNobodyOutlastsARebootThatItsSenderDoesNot` and `aPageThatNamesNobodyOutlastsASilenceThatNoCoordinatorSaw`.
 `aPageOfAGroupThatBorrowsSeriesOutlastsItsSender` has the lenders. `aPageThatNamesNobodyOutlastsAnUnseenSilenceAmongThousandsOfSenders` has 2,001 senders.

@@ -15,8 +15,11 @@ The parts are of different beats, which does not matter as long as no series' ve
 | Go by the agent's streak, and the coordinator's of the aggregate. | It serves `x == 1 and on() ...`, but not `x > scalar(avg(x))`, where the agent has no threshold. |
 | **The agent also gives an interval of each series' recent values, and every beat since the last read is judged by that.** | It serves both, and is never early. A series that has just crossed is undecided until its old values leave the interval, in 16 to 32 beats. |
 
+In one run of real processes on three busy cores, 600 of an exporter's 1,500 series went down under `for 10s`. A real Alertmanager had all their pages after 19 s for `x == 1 and on() sum(x) > 5`,
+and after 66 s for `x > scalar(avg(x))`. Fifty that recovered lost theirs within 43 s.
+
 A page does not end by such a pass while the other terms lack a server that it has not excused.
 
-**What is left.** Two lists are read at different beats, so a formula that joins them has no beat at which both are known. Intervals of both could serve, and that was not built. Nothing was timed.
+**What is left.** Two lists are read at different beats, so a formula that joins them has no beat at which both are known. Intervals of both could serve, and that was not built. Its processor time was not measured.
 
 **Tests.** In `WideIncidentsTest`, `aProxyWith600OriginsDownPagesUnderAConditionThatAlsoNeedsAnAggregate` and the two that begin with `suchPages`. `soDoesAConditionThatHoldsEachSeriesAgainstTwoAggregates` is expected to fail.

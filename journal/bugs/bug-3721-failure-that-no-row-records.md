@@ -30,7 +30,7 @@ The two parts were not measured apart.
 | Answer `unknown` until the row has the failure, as for a firing. | The value is told all the same, and the page would be just as early. It would also leave alerts unknown through an outage of the catalog. |
 | Start the wait again at every beat that nobody can replay. | A fleet of over 8,000 servers that misses a beat in every `for` would never page ([bug 1414](../gaps-in-a-wait.md)). |
 
-**What no design can see.** A witness can die between its answer and the commit of its write. The survivors then have the very messages and disks that they would have if it had died a moment before it evaluated the beat,
+**What no design can see.** A witness can die, or be cut off, between its answer and the commit of its write. The survivors then have the very messages and disks that they would have if it had died a moment before it evaluated the beat,
 and those are the same whether the condition held or failed. The agents' replay settles it. Where they cannot replay, the wait starts again once, so an early page needs a second such gap in the same wait.
 That is the [stated assumption](../../docs/guarantees.md#what-no-design-can-see) about beats that nobody saw.
 

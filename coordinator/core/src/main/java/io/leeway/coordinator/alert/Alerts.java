@@ -1,5 +1,7 @@
 package io.leeway.coordinator.alert;
 
+import io.leeway.catalog.state.Page;
+import java.util.Collection;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.StandingQuery;
@@ -80,6 +82,12 @@ public final class Alerts {
   public static boolean readsTheRestInTurns(Query query, Answer answer) {
     Term term = UnlistedSeries.isCut(answer) ? UnlistedSeries.termOf(query) : null;
     return term != null && (!query.waitsOnEachSeries() || Gap.isCondition(term));
+  }
+
+  /** Returns whether an {@code absent}'s row says that its last holders are all in maintenance. */
+  public static boolean awaitsMaintenance(String query, Catalog catalog) {
+    Collection<Page> rows = catalog.pages().of(query).values();
+    return rows.size() == 1 && LastHolders.areRestingFor(rows.iterator().next(), catalog);
   }
 
   /** Forgets the past of an alert that has been deleted, or now asks something else. */

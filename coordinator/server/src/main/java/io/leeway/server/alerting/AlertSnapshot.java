@@ -139,7 +139,7 @@ public record AlertSnapshot(
     if (!catalog.fleet().maintenance().windows().isEmpty()) {
       Roster roster = catalog.rosters().latest();
       alerts.forEach(
-          (id, alert) -> resting.put(id, MaintenanceExcuses.of(alert, roster, catalog.profiles())));
+          (id, alert) -> resting.put(id, MaintenanceExcuses.of(alert, roster, catalog)));
     }
     return resting;
   }

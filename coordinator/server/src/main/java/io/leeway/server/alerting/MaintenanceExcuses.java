@@ -1,5 +1,7 @@
 package io.leeway.server.alerting;
 
+import io.leeway.coordinator.alert.Alerts;
+import io.leeway.catalog.state.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Reason;
@@ -27,12 +29,18 @@ final class MaintenanceExcuses {
   private MaintenanceExcuses() {}
 
   /** Returns the holders in maintenance of each term of an alert, if it lacks data. */
-  static List<RestingHolders> of(Entry alert, Roster roster, ProfileView profiles) {
+  static List<RestingHolders> of(Entry alert, Roster roster, Catalog catalog) {
     return Collections.disjoint(Undecided.causesIn(alert), LACK_OF_DATA)
         ? List.of()
         : alert.query().query().expression().terms().stream()
-            .map(term -> RestingHolders.of(term, SoughtSeries.of(term), roster, profiles))
+            .map(term -> RestingHolders.of(term, SoughtSeries.of(term), roster, catalog.profiles()))
             .filter(resting -> !resting.holders().isEmpty())
+            // The agents may have ruled out the servers in service, where their profiles cannot.
+            .map(
+                resting ->
+                    Alerts.awaitsMaintenance(alert.query().id(), catalog)
+                        ? new RestingHolders(resting.holders(), Long.MIN_VALUE)
+                        : resting)
             .toList();
   }
 
