@@ -69,6 +69,14 @@ final class AlertPages {
    */
   private final Map<Labels, Long> unwrittenFailuresUs = new TreeMap<>();
 
+  /**
+   * The groups whose failures have been noted at the latest instant. Each is noted once, or this
+   * thread and one that finds the same instant firing would rewrite the row in turn without end.
+   */
+  private final Set<Labels> notedFailures = new HashSet<>(0);
+
+  private long notedAtUs;
+
   /** One firing for all of those, which the overflow takes if any of them finds no room. */
   private @Nullable Sighting ofAnyGroup;
 
@@ -175,6 +183,10 @@ final class AlertPages {
     Collection<Page> rows = catalog.pages().of(query.id()).values();
     rows.forEach(row -> onRow(row, nowUs));
     dropWrittenFailures(query, catalog.pages());
+    if (notedAtUs != answer.timestampUs()) {
+      notedAtUs = answer.timestampUs();
+      notedFailures.clear();
+    }
     senders.follow(query.query(), answer, rows, catalog);
     successors.follow(answer, rows, catalog);
     if (!closingSinceUs.isEmpty()) {
@@ -480,7 +492,8 @@ final class AlertPages {
       long failedUs = seen.finding().restartedUs();
       if (forUs > 0
           && seen.decision().state() == AlertState.CLEAR
-          && PageRules.overlooksFailure(row, failedUs, forUs)) {
+          && PageRules.overlooksFailure(row, failedUs, forUs)
+          && notedFailures.add(row.labels())) {
         unwrittenFailuresUs.merge(row.labels(), failedUs, Math::max);
       }
     }

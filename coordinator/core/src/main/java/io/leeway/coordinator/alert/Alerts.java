@@ -1,9 +1,8 @@
 package io.leeway.coordinator.alert;
 
-import io.leeway.catalog.state.Page;
-import java.util.Collection;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerAssembler;
@@ -12,6 +11,7 @@ import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

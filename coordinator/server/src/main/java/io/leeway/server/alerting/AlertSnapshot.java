@@ -138,8 +138,7 @@ public record AlertSnapshot(
     Map<String, List<RestingHolders>> resting = new HashMap<>();
     if (!catalog.fleet().maintenance().windows().isEmpty()) {
       Roster roster = catalog.rosters().latest();
-      alerts.forEach(
-          (id, alert) -> resting.put(id, MaintenanceExcuses.of(alert, roster, catalog)));
+      alerts.forEach((id, alert) -> resting.put(id, MaintenanceExcuses.of(alert, roster, catalog)));
     }
     return resting;
   }

@@ -1,11 +1,10 @@
 package io.leeway.server.alerting;
 
-import io.leeway.coordinator.alert.Alerts;
-import io.leeway.catalog.state.Catalog;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.Catalog;
+import io.leeway.coordinator.alert.Alerts;
 import io.leeway.coordinator.answer.Reason;
-import io.leeway.model.profile.ProfileView;
 import io.leeway.model.profile.RestingHolders;
 import io.leeway.model.profile.SoughtSeries;
 import io.leeway.model.roster.Roster;
