@@ -36,7 +36,7 @@ That is the [stated assumption](../../docs/guarantees.md#what-no-design-can-see)
 
 **A wrong guess.** The test first took every usable answer under the threshold for a failure, and one seed failed. That answer had tolerated a silent zone, whose digest then came and replaced it.
 
-**A fault of the first form.** If one coordinator found an instant firing and another did not, each write of the row made the other write it back, without end. That was found by reading, when a run of `PageRacesTest` had not ended after ten minutes. A failure is now noted once at each instant.
+**A fault of the first form.** If one coordinator found an instant firing and another did not, each write of the row made the other write it back, without end. That was found by reading, when a run of `PageRacesTest` had not ended after ten minutes. A failure is now noted once at each instant, and that test then passed in three minutes.
 
 **Cost.** A page that stays open through a failure takes one more write. A reply of an agent takes 9 bytes for each beat without a sample.
 
