@@ -193,6 +193,7 @@ These explain today's design.
 | [questions](questions.md) | A one-off question is a hidden query that its coordinator puts and deletes, and Prometheus's API is served by such questions. |
 | [windows-over-answers](windows-over-answers.md) | A subquery is a hidden query whose steps are probed exact, and a window is an operand that has a view for each use. |
 | [timeline](timeline.md) | Answers are kept in plain logs and sorted tables, summaries are made as a log is sealed, and a read asks the peers only for what it lacks. |
+| [keeping-steps](keeping-steps.md) | Every coordinator keeps every step, and a step that is missing counts as lost unless most of them vouch that they never had it. |
 | [console](console.md) | The console redraws from its data five times a second, so it cannot show an expired answer. |
 | [lost-redundancy](lost-redundancy.md) | The status surveys the cluster when it is asked, and the catalog remembers each zone's pair of relays. |
 | [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which was the only memory of what is firing until [episodes](bugs/bug-402-silence-resolves-a-page.md). *Replaced by [pages](pages.md).* |
