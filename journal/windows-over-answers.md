@@ -38,6 +38,8 @@ one group's gaps do not cost the others, and `a and b` is clear by `a` alone.
 - **A tolerated step was thought to be enough for a clear verdict.** Then the page of a window ended once the server at fault had been dead for the window's length, which no other page does (bug 3881).
   A step now also has its value with the missing as they last reported, and a clear verdict must hold over both. That is stricter than for other alerts, which ask it only of an open page, but no answer may read a page.
   Making such steps unusable would have needed no further value, but one death would then spoil a month's budget.
+- **Firing on half of the steps first went by their mean.** After a coordinator's restart, a mean of 45 s then fired for a beat when the truth was under its threshold, since quiet steps were missing. It showed in one run of three.
+  Beyond the tolerance, `reported` now allows for each missing step to be empty or like any usable one. Five missing minutes raise the level at which an hour's alert fires by about a tenth.
 - **A reader's tests were thought always to move onto metrics.** Sloth tests labels that its month's ratio took from the rule that it reads. A test of a fixed `label_replace` is now decided as the rule is written out.
 
 ## Measured
@@ -46,7 +48,8 @@ one group's gaps do not cost the others, and `a and b` is clear by `a` alone.
 | --- | --- |
 | Fastly's rules (mrnetops/fastly-dashboards: `account.yml` and `service.yml` at 3bceac5a, `datacenter.yml` at d0bfb429, `origin.yml` at 88be8a08, and the demonstration alert) | 89 of 89 load, with all 21 alerts. With one service failing 19% of requests, the four alerts on 5xx and the demonstration fired, and the other 16 were clear. |
 | Sloth's `examples/_gen/getting-started.yml` at 20ea5015, and its two alerts again with `max ... without` | 19 of 19 load. |
-| `testing/prometheus/windows.py` | The same three pages as Prometheus 2.42. In the first run they began 2.0 to 3.0 s later, and ended 0.7 to 4.0 s later. |
+| `testing/prometheus/windows.py` | The same three pages as Prometheus 2.42. In five runs, three at a time on three cores beside a busy loop, they began from 0.3 s earlier to 4.1 s later, and ended 1.6 to 5.6 s later. A run took 105 to 111 s. |
+| Queries without windows: `leeway replay --costs` of 1,500 living servers of series and 1,500 queries, before and after the first commit, five times each in turn | Both allocate 52 MB a beat. A beat took 196 to 233 ms before and 202 to 233 after, with medians of 202 and 220. The machine was crowded, so a small slowdown is not ruled out. |
 | 900 random expressions with windows, over constant series, in the simulation and in `promtool` | 805 agree. Two differ as documented, since a count of no series is 0. One was too wide. Prometheus refused the rest, or neither gave a number. |
 
 A model wrote the first two out again from the published files, by a script, with the datacenter's thresholds and some annotations changed. They ran on real processes with three agents.
@@ -54,7 +57,6 @@ The random expressions leave out rates, rankings and nested counts, which `promt
 
 ## What is left
 
-- A `quantile` over servers has no value as last heard, since its result cannot be combined with further values. Deaths within the tolerance can move it, and so end a page.
+- A `quantile` over servers has no value as last heard, since its result cannot be combined with further values. Deaths within the tolerance can move it, and so end a page (bug 3882).
 - A plan does not know a window's value, so the terms of `live / window` get no filters.
 - An answer's missing time is for its worst group, and the timeline does not keep it.
-- A restore from a backup starts `early_us` again, so with partial windows the time that the cluster was down is excused and not missing.

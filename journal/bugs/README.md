@@ -791,6 +791,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3721](bug-3721-failure-that-no-row-records.md) | A failure that no row recorded was lost when its alert moved. |
 | [3880](bug-3880-second-apply-edits-readers.md) | A second `apply` of the same file edited the readers of recorded names. |
 | [3881](bug-3881-death-ends-a-windows-page.md) | The page of a window over answers ended because the server at fault had died. |
+| [3882](bug-3882-death-ends-a-quantiles-window-page.md) | The page of a window over a quantile of servers can end because some have died. *Open.* |
 | [3940](bug-3940-puts-overload-the-cluster.md) | The puts that waited for an overload to end began the next. |
 | [3941](bug-3941-a-little-lateness-shed-half.md) | Answers that were a little late shed half of the work, for a long time. |
 | [3942](bug-3942-sealed-tables-kept-their-buffers.md) | Each sealed table of the history kept its write buffer. |

@@ -46,6 +46,22 @@ record Run(
         : new Run(surely, perhaps + steps, Range.ALL, Range.ALL, reached, undercut, Range.ALL);
   }
 
+  /**
+   * Returns the same run with some further steps, each of which is empty or like one that it has.
+   */
+  Run withLike(int steps) {
+    return hull == null
+        ? this
+        : new Run(
+            surely,
+            perhaps + steps,
+            sum.plus(hull.hull(ZERO).times(Range.exactly(steps))),
+            hull,
+            reached,
+            undercut,
+            last);
+  }
+
   Run then(Run later) {
     if (hull == null || later.hull == null) {
       return hull == null ? later : this;

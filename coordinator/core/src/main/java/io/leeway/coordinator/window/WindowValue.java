@@ -66,14 +66,17 @@ final class WindowValue {
     return gaps.leaveDoubt()
         ? new Found(
             certain,
-            vectorOf(
-                group -> hasHalf(group) ? valueOver(group.reported(), group) : certainOf(group)),
-            vectorOf(
-                group ->
-                    isTolerated(group) ? valueOver(group.reported(), group) : certainOf(group)),
+            vectorOf(group -> hasHalf(group) ? reportedOf(group) : certainOf(group)),
             vectorOf(
                 group ->
-                    isTolerated(group) ? valueOver(group.lastHeard(), group) : certainOf(group)),
+                    isTolerated(group)
+                        ? valueOver(group.reported(), lackedBy(group), group)
+                        : certainOf(group)),
+            vectorOf(
+                group ->
+                    isTolerated(group)
+                        ? valueOver(group.lastHeard(), lackedBy(group), group)
+                        : certainOf(group)),
             gaps)
         : new Found(certain, certain, certain, certain, gaps);
   }
@@ -89,10 +92,19 @@ final class WindowValue {
     return group.certain().withUnknown(unknown).valueOf(window.function(), length - excused);
   }
 
+  /**
+   * An alert that lacks more than it tolerates must not fire only because quiet steps are missing.
+   */
+  private @Nullable Sample reportedOf(Group group) {
+    return isTolerated(group)
+        ? valueOver(group.reported(), lackedBy(group), group)
+        : valueOver(group.reported().withLike(lackedBy(group)), 0, group);
+  }
+
   /** What is certain is never tolerated away, even if only an unusable step shows it. */
-  private @Nullable Sample valueOver(Run usable, Group group) {
+  private @Nullable Sample valueOver(Run usable, int leftOut, Group group) {
     Sample certain = certainOf(group);
-    Sample reported = usable.valueOf(window.function(), length - excused - lackedBy(group));
+    Sample reported = usable.valueOf(window.function(), length - excused - leftOut);
     if (reported == null || certain == null) {
       return Sample.presenceOf(certain) == Truth.TRUE ? certain : null;
     }

@@ -97,6 +97,17 @@ class WindowValueTest {
   }
 
   @Test
+  void beyondItsToleranceAMeanAllowsForTheMissingStepsToBeLikeAnyOfTheOthers() {
+    List<Step> steps = new ArrayList<>(Collections.nCopies(4, exact("a", 900)));
+    steps.addAll(Collections.nCopies(3, exact("a", 300)));
+
+    Found found = valueOf(Lookup.Function.AVG, new Folded<>(FOLDER.fold(steps), 7, 3, 0, 0, 0));
+
+    Range reported = requireNonNull(requireNonNull(found.overReported().get(GROUP)).range());
+    assertThat(reported.lo()).isBetween(400.0, (4 * 900 + 6 * 300) / 10.0);
+  }
+
+  @Test
   void groupsThatHaveGoneCountTowardsTheLimit() {
     Fold fold = FOLDER.fold(IntStream.range(0, 1_001).mapToObj(at -> exact("g" + at, 1)).toList());
 

@@ -240,6 +240,24 @@ class QueryScriptsTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 3882: a step has no quantile with the missing as they last reported")
+  void aDeathEndsNoPageOfAWindowOverAQuantile() {
+    run(
+        "window of a quantile",
+        """
+        metric cpu 0 1000 1
+        source a site=ams cpu=900
+        source b site=ams cpu=900
+        source c site=ams cpu=100
+        query high max_over_time(quantile(0.5, cpu)[18s:9s]) > 600 tolerate 1 missing
+        beat 25
+        cut a
+        beat 20
+        pages high
+        """);
+  }
+
+  @Test
   @ExpectedToFail("Bug 1751: an agent without a state_dir knows of no earlier boot")
   void theUsualRuleForARebootFires() {
     run(
