@@ -796,3 +796,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3941](bug-3941-a-little-lateness-shed-half.md) | Answers that were a little late shed half of the work, for a long time. |
 | [3942](bug-3942-sealed-tables-kept-their-buffers.md) | Each sealed table of the history kept its write buffer. |
 | [3960](bug-3960-a-new-server-was-not-told-so.md) | A new server whose record came before its relay had heard it again was missing for a whole window. |
+| [3970](bug-3970-a-later-slot-ran-out-a-lease.md) | A wider spread made a zone's servers late for one beat. |

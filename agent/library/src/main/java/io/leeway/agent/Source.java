@@ -101,6 +101,10 @@ public final class Source implements StateMachine {
   private InetSocketAddress relay;
   private Timetable timetable = Timetable.DEFAULT;
   private long offsetUs;
+
+  /** The latest that the next report may follow its beat, so that the lease does not run out. */
+  private long latestOffsetUs = Long.MAX_VALUE;
+
   private long orderId;
   private long nextBeatUs = NEVER;
   private long lastBeatUs = Long.MIN_VALUE;
@@ -490,6 +494,7 @@ public final class Source implements StateMachine {
       beatPhase =
           new BeatPhase(timetable, now.monotonicBefore(lastBeatUs), now.monotonicAfter(lastBeatUs));
       ready = enrolled;
+      latestOffsetUs = enrolled ? nextOffsetUs() + ReportTimes.SLOT_STEP_US : Long.MAX_VALUE;
       cover.onBeat();
       asksOfUnreadInputs = true;
       recentreFilters(now);
@@ -513,7 +518,11 @@ public final class Source implements StateMachine {
 
   /** Clock uncertainty already delays a report, so it is subtracted from the source's offset. */
   private long reportDueAtUs(TimeFix now) {
-    return now.monotonicAfter(nextBeatUs + Math.max(0, offsetUs - now.time().widthUs()));
+    return now.monotonicAfter(nextBeatUs + Math.max(0, nextOffsetUs() - now.time().widthUs()));
+  }
+
+  private long nextOffsetUs() {
+    return Math.min(offsetUs, latestOffsetUs);
   }
 
   private long pollReportRequest(TimeFix now) {

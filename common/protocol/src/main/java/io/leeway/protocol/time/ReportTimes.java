@@ -20,6 +20,9 @@ public final class ReportTimes {
   /** Sources spread their reports over this long, so that a relay's socket does not overflow. */
   public static final long SPREAD_US = GRACE_US / 4;
 
+  /** A source moves to a later slot by this much a beat, since each step uses up grace. */
+  public static final long SLOT_STEP_US = SPREAD_US;
+
   /** The longest spread that may be configured, for a fleet that shares its processors. */
   public static final long WIDEST_SPREAD_US = 350_000;
 

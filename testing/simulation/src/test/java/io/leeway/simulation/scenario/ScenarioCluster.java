@@ -16,6 +16,7 @@ import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.InvariantChecker;
 import io.leeway.simulation.trial.DeafListener;
@@ -86,7 +87,12 @@ final class ScenarioCluster {
   }
 
   CoordinatorHost addCoordinator() {
-    CoordinatorHost host = world.addCoordinator(CLOCK_ERROR_US, Allocator.PRICED, this::listenTo);
+    return addCoordinator(ReportTimes.SPREAD_US);
+  }
+
+  CoordinatorHost addCoordinator(long spreadUs) {
+    CoordinatorHost host =
+        world.addCoordinator(CLOCK_ERROR_US, spreadUs, Allocator.PRICED, this::listenTo);
     host.start();
     return host;
   }
