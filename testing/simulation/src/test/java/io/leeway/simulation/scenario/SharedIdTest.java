@@ -15,6 +15,7 @@ import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,23 @@ class SharedIdTest {
 
     twins.forEach(SourceHost::kill);
     scene.run(4 * BEAT_US);
+    assertIsBounded("all", scene.run(2 * BEAT_US));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3971: a relay that takes over begins the doubt about twins anew")
+  void aTakeoverDoesNotProlongTheDoubtAboutATwinThatHasStopped() {
+    Timetable slow = new Timetable(9 * SECOND_US);
+    scene.submit(new Command.Configure(new Settings(slow, 0)));
+    SourceHost twin = scene.addTwin("b1");
+    scene.run(4 * slow.beatUs());
+    scene.run(slow.beatAfter(scene.nowUs()) + SECOND_US - scene.nowUs());
+    twin.kill();
+    scene.submit(new Command.Configure(new Settings(Timetable.DEFAULT, 0)));
+    scene.run(2 * slow.leaseUs() - 2 * BEAT_US);
+    scene.world.relaysOf("b").get(0).kill();
+
+    scene.run(3 * BEAT_US);
     assertIsBounded("all", scene.run(2 * BEAT_US));
   }
 
