@@ -542,6 +542,14 @@ It now lacks the gauge. With that change alone the test still fails, for the bug
 | --- | --- |
 | `JvmOptionsTest` | A process that holds many of the bench's relays had exactly a packaged relay's options. It now has those and `-Xms`. Its heap of gigabytes grew by full collections of up to 1.5 s, each of which silenced 40 zones. The bench's lone relays still have exactly the packaged options. |
 
+A second reader accepts it. Both kinds of process are still held to an exact list, and `-Xms` changes no limit. The bench's figures for shared relays lack the pauses of a growing heap, which a packaged relay can have.
+
+## From sharing a beat among the workers
+
+| check | change | second reader |
+| --- | --- | --- |
+| `ThreadIsolationTest` (3540f6fac) | Writers and packers of partials became owners of objects, as sessions are. The walk from an owner stopped at `Evaluators`, since a callback leads from every session through it to every packer. | The new owners are stricter. The stop was **looser:** a task could write to `Evaluators` or a handle unseen. The walk now stops only at another `Packer`, and the test passes. As before, a write to an object that no owner reaches is not judged. |
+
 ## From regions that are cut off
 
 | check | change |

@@ -35,7 +35,7 @@ class ThreadIsolationTest {
           "OwnedZone",
           "RelayManager",
           "Coordinator",
-          "Evaluators",
+          "Packer",
           "LastReportStore");
 
   /** A task works for one of these, and may write only what no other of them can reach. */
