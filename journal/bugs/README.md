@@ -798,3 +798,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3960](bug-3960-a-new-server-was-not-told-so.md) | A new server whose record came before its relay had heard it again was missing for a whole window. |
 | [3970](bug-3970-a-later-slot-ran-out-a-lease.md) | A wider spread made a zone's servers late for one beat. |
 | [3971](bug-3971-a-takeover-prolongs-doubt-about-twins.md) | A takeover prolongs the doubt about a twin that has stopped. *Open.* |
+| [4020](bug-4020-evaluators-logged-each-write.md) | Each evaluator logged every write again. |

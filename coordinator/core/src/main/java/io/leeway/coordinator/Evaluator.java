@@ -373,6 +373,11 @@ final class Evaluator implements StateMachine {
     }
 
     @Override
+    public boolean logsWrites() {
+      return false;
+    }
+
+    @Override
     public void onAnswers(List<Answer> answers) {
       front.onAnswers(answers, onWork());
     }

@@ -86,6 +86,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
 
   final Wire toPeer = new Wire();
   final Wire toRelay = new Wire();
+  final CoordinatorConfig config;
   final Coordinator coordinator;
   final List<Answer> answers = new ArrayList<>();
   final List<String> failures = new ArrayList<>();
@@ -102,7 +103,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
   private OptionalLong realStartNs = OptionalLong.empty();
   private long peerSpokeAtUs;
   private long relaySpokeAtUs;
-  private final List<byte[]> entries = new ArrayList<>();
+  final List<byte[]> entries = new ArrayList<>();
 
   /** Returns with both coordinators active, a query standing, and the rush of starting over. */
   CoordinatorFixture() {
@@ -121,7 +122,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
   }
 
   private CoordinatorFixture(long heapBytes) {
-    CoordinatorConfig config =
+    config =
         new CoordinatorConfig(
             "a",
             "a:1",

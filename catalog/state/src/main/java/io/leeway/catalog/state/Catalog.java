@@ -336,6 +336,10 @@ public final class Catalog {
   }
 
   Outcome apply(Request request, long stampUs) {
+    return apply(request, stampUs, /* logsWrites= */ true);
+  }
+
+  Outcome apply(Request request, long stampUs, boolean logsWrites) {
     Outcome earlier = outcomes.get(request.key().id());
     if (earlier != null) {
       return earlier.recalled();
@@ -357,7 +361,10 @@ public final class Catalog {
     }
     placement.placeNew(rosters.latest().zones(), stampUs);
     if (isOfClient && outcome.kind() == Kind.DONE) {
-      writeOrder.record(request.key(), edits, stampUs);
+      writeOrder.record(request.key(), edits);
+      if (logsWrites) {
+        writeOrder.log(request.key(), edits, stampUs);
+      }
     }
     lastCompiled = queries.follow(rosters.latest().metrics(), profiles.takeNewsOfNames());
     List<String> hidden = queries.followReaders(revision, stampUs);

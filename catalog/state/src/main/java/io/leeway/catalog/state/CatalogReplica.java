@@ -65,6 +65,11 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
     /** Called after each small step of long work: see {@link Progress}. */
     default void onProgress() {}
+
+    /** Returns whether this copy logs clients' writes, which only one copy in a process should. */
+    default boolean logsWrites() {
+      return true;
+    }
   }
 
   private record Write(
@@ -449,7 +454,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     }
     List<Outcome> outcomes = new ArrayList<>();
     for (Request request : entry.requests()) {
-      Outcome outcome = catalog.apply(request, entry.stampUs());
+      Outcome outcome = catalog.apply(request, entry.stampUs(), observer.logsWrites());
       outcomes.add(outcome);
       writeSequence = catalog.writeSequence();
       observer.onApplied(AsOwner.carriedOut(request.command(), outcome));

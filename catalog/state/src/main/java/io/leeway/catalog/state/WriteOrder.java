@@ -134,16 +134,22 @@ final class WriteOrder {
   }
 
   /**
-   * Numbers and logs a client's write that is done. One that changed nothing counts too, since its
-   * client may have given up another that is still on its way.
+   * Numbers a client's write that is done. One that changed nothing counts too, since its client
+   * may have given up another that is still on its way.
    */
-  void record(WriteKey key, List<Edit> edits, long stampUs) {
+  void record(WriteKey key, List<Edit> edits) {
     if (key.check() != Check.PART) {
       lastOfAny = ++sequence;
       edits.forEach(this::markWritten);
       edits.forEach(edit -> turns.onWritten(edit.thing(), key.writer(), sequence));
     }
-    edits.stream().filter(edit -> !edit.changesNothing()).forEach(edit -> log(key, edit, stampUs));
+  }
+
+  /** Logs what the write that has just been recorded changed. */
+  void log(WriteKey key, List<Edit> edits, long stampUs) {
+    edits.stream()
+        .filter(edit -> !edit.changesNothing())
+        .forEach(edit -> logEdit(key, edit, stampUs));
   }
 
   private void markWritten(Edit edit) {
@@ -168,7 +174,7 @@ final class WriteOrder {
     }
   }
 
-  private void log(WriteKey key, Edit edit, long stampUs) {
+  private void logEdit(WriteKey key, Edit edit, long stampUs) {
     LOG.info(
         "write {} at {} by {}: {} was {} and is {}",
         key.check() == Check.PART ? key.sequence() : sequence,
