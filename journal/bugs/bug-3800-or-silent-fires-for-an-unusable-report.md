@@ -1,11 +1,14 @@
-# Bug 3800: `or silent` fired for a server whose report had arrived and could not be used
+# Bug 3800: `or silent` fired for a server whose report had arrived
 
-It is open, and has not been traced.
+**How it showed.** At dc5469cfc, `./leeway simulate --seed 45 --hardship CHURN --hardship RULES` breaks `TrueDeadHosts`. It was one of 60 seeds, and takes another path at later commits.
+The rule is `up == 0 for 0s keep_firing_for 3s or silent tolerate 1 missing`. The same evidence made `leeway_source_up` 0 for that server.
 
-**How it showed.** At dc5469cfc, `./leeway simulate --seed 45 --hardship CHURN --hardship RULES` breaks `TrueDeadHosts`. It was one of 60 seeds. The rule is `up == 0 for 0s keep_firing_for 3s or silent tolerate 1 missing`.
-The seed takes another path at cdcffc1eb and at 468256faa, and passes there, so there is no test yet.
+**Cause.** While the time was in doubt, the relay sent two complete digests. The first had `s2` as `unusable`, and the second as present. The second's time was not proved, so it counted without its values.
+The tallies were then the first digest's, which lacked `s2`, and the reasons were the second's, which had no excuse for it. `ZoneEvidence.explain` concluded that the relay had given up on it.
 
-**What the trace shows.** The relay of `s2` had several of its reports for the beat, while the time was in doubt by up to a second. It sent two complete digests, which arrived together.
-The first has `s2` as `unusable`, and the second as present. The answer that followed had `s2` as missing and firing, where the two before had it as unknown. A twin was in the same zone.
+**Fix.** A tally's absent members are awaited if the latest digest has any of them as present. The owner has already asked for another digest. With the fix applied to that one instant of dc5469cfc,
+the trace is the same up to the wrong answers, and the seed passes.
 
-**Where to look.** `ZoneEvidence.explain` marks such a server as heard, and `Silence.silentAmong` leaves those out. So the mark may be lost between them, or the firing may have another ground. `Attendance` may also be wrong about what the relay heard in time.
+**Wrong guesses.** That the mark `wereHeard` was lost on its way to the alert, or that the relay had left the subject out of its second digest. Setting that mark also made the seed pass, but only by changing its path 2 s earlier.
+
+**Test.** `UnprovedDigestTest`.

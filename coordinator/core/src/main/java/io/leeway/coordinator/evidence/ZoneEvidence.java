@@ -449,7 +449,9 @@ public final class ZoneEvidence {
     int number = zone.number();
     Positions silent = absent.where(this::isSilent);
     Positions heard = silent.within(presence.unusable());
-    boolean awaited = !presence.complete() || silent.anyIn(presence.unasked());
+    // A digest whose time is not proved says who has come, but replaces no tally that lacks them.
+    boolean awaited =
+        !presence.complete() || silent.anyIn(presence.unasked()) || silent.anyIn(presence.present());
     List<Absence> absences =
         new ArrayList<>(
             List.of(
