@@ -451,7 +451,9 @@ public final class ZoneEvidence {
     Positions heard = silent.within(presence.unusable());
     // A digest whose time is not proved says who has come, but replaces no tally that lacks them.
     boolean awaited =
-        !presence.complete() || silent.anyIn(presence.unasked()) || silent.anyIn(presence.present());
+        !presence.complete()
+            || silent.anyIn(presence.unasked())
+            || silent.anyIn(presence.present());
     List<Absence> absences =
         new ArrayList<>(
             List.of(

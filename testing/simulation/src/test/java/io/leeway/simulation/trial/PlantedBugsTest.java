@@ -631,7 +631,10 @@ layout.apply(
 
     AN_AVERAGE_OVER_THOSE_THAT_REPORTED_DIVIDES_BY_ALL(
         "Containment",
-        new Patch("coordinator.answer.Operand", "counts().overReported()", "counts().overAll()")),
+        new Patch(
+            "coordinator.answer.Operand",
+            "counts().overReported() : null",
+            "counts().overAll() : null")),
 
     AN_ALERT_DECIDED_OVER_THOSE_THAT_REPORTED_IS_SAID_TO_BE_CERTAIN(
         "TrueAlerts",
