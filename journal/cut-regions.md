@@ -57,7 +57,7 @@ at the healing, against 339 ms and 461 ms before, and about 70 to 100 ms in a ca
     ./leeway simulate --seeds 120 --hardship CUT_REGIONS
 
 Two seeds of those tried fail `UsableRegion`. One is 1084, with `CHURN` too, at 8ba6ae930 or soon after. A standby takes over for its better clock, long after a twin has died, and takes the remaining agent
-for a twin. Answers are widened for two leases, just as the trial demands that they be bounded. A script of those steps did not repeat it.
+for a twin. Answers are widened for two leases, just as the trial demands that they be bounded. It is [bug 3972](bugs/bug-3972-a-returning-relay-remembers-a-twin.md).
 
 The other, 3056, was [bug 3970](bugs/bug-3970-a-later-slot-ran-out-a-lease.md).
 

@@ -799,3 +799,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3970](bug-3970-a-later-slot-ran-out-a-lease.md) | A wider spread made a zone's servers late for one beat. |
 | [3971](bug-3971-a-takeover-prolongs-doubt-about-twins.md) | A takeover prolongs the doubt about a twin that has stopped. *Open.* |
 | [4020](bug-4020-evaluators-logged-each-write.md) | Each evaluator logged every write again. |
+| [3972](bug-3972-a-returning-relay-remembers-a-twin.md) | A relay that returns takes a lone agent for a twin. *Open.* |

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -15,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay that takes over, restarts or resumes changes nothing about who counts. */
 class ReturningRelayTest {
@@ -40,6 +42,32 @@ class ReturningRelayTest {
     relayOfB(true).kill();
     scene.run(2 * BEAT_US);
     assertBIsBoundedWith(2);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3972: a relay remembers for ever which run it took to be replaced")
+  void aRelayThatLastServedATwinLongAgoDoubtsNobodyOnItsReturn() {
+    RelayHost first = relayOfB(true);
+    RelayHost second = relayOfB(false);
+    SourceHost original = scene.source("b1");
+    Runnable hearOriginal =
+        scene.world.network().impair((from, to) -> from == original, Conditions.CUT);
+    SourceHost twin = scene.addTwin("b1");
+    scene.run(BEAT_US / 18);
+    twin.kill();
+    Runnable mend =
+        scene.world.network().impair((from, to) -> from == first || to == first, Conditions.CUT);
+    hearOriginal.run();
+    scene.run(8 * BEAT_US);
+    mend.run();
+    scene.run(8 * BEAT_US);
+    assertBIsBoundedWith(2);
+
+    second.kill();
+
+    assertThat(answersTo("b", scene.run(5 * BEAT_US)))
+        .isNotEmpty()
+        .noneMatch(answer -> answer.reason() == Reason.DUPLICATE_SOURCE);
   }
 
   @Test
