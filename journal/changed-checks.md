@@ -560,3 +560,25 @@ A second reader accepts it. Both kinds of process are still held to an exact lis
 
 `QueryScriptsTest.anExactTieOfRatesFiresAnAlert` was marked as expected to fail. It asked for a verdict that is false in another run with the same evidence, as [the entry](bugs/bug-1625-rules-that-stay-unknown.md) shows.
 It is now `anExactTieOfRatesIsNeitherFiringNorClear`, is unmarked, and requires `unknown`. The product has not changed.
+
+## A second reading of the mends of wrong answers and pages
+
+| change | verdict |
+| --- | --- |
+| `UnreadInputsTest`, `NeighbouringInputsTest` and `inputs.py` (5ca1c1422, 472ae7ded) | Stricter about sums, and **looser** about use. They were the only checks that an exporter which nobody has read costs no other input's page, and the script was given a reader of `varnish` to make its page come. The old checks did require a sum that can be short, so they are not restored. What they guarded is now the marked test of [bug 4000](bugs/bug-4000-unread-exporter-costs-other-pages.md). |
+| `LostReportsTest` (262d5b96e) | Sound. The old ranking lacked its leader, and the new test keeps the old demand where it is true. |
+| `TrueAmendments` (a16d0509d) | **Looser,** and accepted, since the old form forbade the mend. It does not ask that the recorded run has ended, so it would let a twin take the record. `ChurnWithoutTheCatalogTest.aPredecessorThatWasOnlyPausedIsItsTwin` covers that in one scene. |
+| `SplitterTest` (0f5a89b8b) | Sound. It pins the new text of one term, as exactly as the old. |
+| `StatsdSeriesTest` (ece3c1219) | Sound. The old case required bug 3661, and both outcomes are now tested. |
+| `RandomDipsTest`, moved to `TrueWaits` (ece3c1219) | It has the same scene and the same demands. |
+| the test of bug 2760 (b8aaa0a92) | Sound. No `absent` may fire while a member's gauge has no value. |
+| an exact tie of rates (ec336e475) | Accepted. A verdict either way is false in a run with the same samples. |
+
+These arguments that no design can do better were read too.
+
+| assumption | verdict |
+| --- | --- |
+| a job is one kind of exporter (3300), no sender says whom it replaces (3661), a failure that died with its witness (3721), and ties (1625) | Each gives two runs with the same evidence, and stays. |
+| a value outside its range (1617) | It stays. It did not say that a disk is of no use until its coordinator has started, and now does. |
+| a profile that is three minutes behind (2030) | The argument covers only a moment. The rest is a known issue again. |
+| what the mends of 3221 and 3662 leave | Each gives a wrong page in the simulation, and no argument was made. Both are known issues again. |

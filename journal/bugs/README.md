@@ -508,7 +508,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2022](bug-2022-cut-relay-pages-its-zone.md) | Healthy servers were paged as dead when their relay returned from a cut. |
 | [2023](bug-2023-one-429-delays-a-page.md) | One 429 delayed a page by 15 s, and every other one blocked it. |
 | [2024](bug-2024-upgrade-strands-a-rules-page.md) | The upgrade stranded an open page whose rule had one of `--alert-labels`. |
-| [2030](bug-2030-holders-that-were-never-seen.md) | A tolerance cannot see which servers had the series unless it saw them go. |
+| [2030](bug-2030-holders-that-were-never-seen.md) | A tolerance cannot see which servers had the series unless it saw them go. *Partly open.* |
 | [2031](bug-2031-and-of-disjoint-groups.md) | `a and b` of declared metrics was never clear if no group had both. |
 | [2032](bug-2032-open-range-of-a-silent-server.md) | A silent server's range was open above, although it had kept to its limit. |
 | [2033](bug-2033-empty-numerator-fires.md) | A ratio of gauges fired on the 0 of a sum that had no members. |
@@ -756,12 +756,12 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3242](bug-3242-first-layout-lacks-grouped-queries.md) | A restarted coordinator's first layout lacked grouped queries. |
 | [3280](bug-3280-limits-of-the-console.md) | The console cannot list over 1,000 servers at fault, or find an alert by one that it does not name. The entry has 3281 to 3283 too. |
 | [3220](bug-3220-server-dies-with-its-relay.md) | A server that went missing together with its relay counted for no group. |
-| [3221](bug-3221-absent-of-a-label-pages-in-maintenance.md) | An `absent` of a label or a value paged for a server that lost the series just before its maintenance. |
+| [3221](bug-3221-absent-of-a-label-pages-in-maintenance.md) | An `absent` of a label or a value paged for a server that lost the series just before its maintenance. *Partly open.* |
 | [3222](bug-3222-partner-of-a-few-agents.md) | A page ends on an old value if a partner relay heard only a few agents. |
 | [3223](bug-3223-fallbacks-are-not-admitted.md) | Admission does not count what the fallbacks of recorded names cost. |
 | [3224](bug-3224-silent-zones-histograms.md) | Only a silent zone's owner knew which histograms it had. |
 | [3420](bug-3420-a-held-probe-names-a-removed-subject.md) | A probe that was held for 15 ms named a subject that a plan had removed. |
-| [3660](bug-3660-a-deploy-ends-a-dead-senders-page.md) | A deploy of healthy pods ended a dead sender's page. The entry has 3662 too. |
+| [3660](bug-3660-a-deploy-ends-a-dead-senders-page.md) | A deploy of healthy pods ended a dead sender's page. The entry has 3662 too, which is *partly open.* |
 | [3661](bug-3661-another-apps-sender-is-a-successor.md) | Another app's new sender on the same server ended a dead sender's page. |
 | [3520](bug-3520-relay-forgets-an-acknowledged-profile.md) | A relay forgot a profile that it had acknowledged, and never asked again. |
 | [3580](bug-3580-ranking-without-a-server-that-died-with-its-relay.md) | A ranking was usable without a server that died with its relay. |
@@ -786,9 +786,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3720](bug-3720-wait-under-an-open-page.md) | Under an open page, a wait passed over a failure that another coordinator had recorded. |
 | [3721](bug-3721-failure-that-no-row-records.md) | A failure that no row records is lost when its alert moves. *Open.* |
 | [3800](bug-3800-or-silent-fires-for-an-unusable-report.md) | `or silent` fired for a server whose report had arrived. |
+| [3721](bug-3721-failure-that-no-row-records.md) | A failure that no row recorded was lost when its alert moved. |
+| [3800](bug-3800-or-silent-fires-for-an-unusable-report.md) | `or silent` fired for a server whose report had arrived and could not be used. *Open.* |
 | [3820](bug-3820-recorded-name-during-an-outage.md) | A reader left out a recorded name's series for a whole outage of the catalog. |
 | [3821](bug-3821-a-late-list-erased-later-ones.md) | A late list erased a zone's later ones, and a bounded answer left a server out. |
-| [3721](bug-3721-failure-that-no-row-records.md) | A failure that no row recorded was lost when its alert moved. |
 | [3880](bug-3880-second-apply-edits-readers.md) | A second `apply` of the same file edited the readers of recorded names. |
 | [3881](bug-3881-death-ends-a-windows-page.md) | The page of a window over answers ended because the server at fault had died. |
 | [3882](bug-3882-death-ends-a-quantiles-window-page.md) | The page of a window over a quantile of servers can end because some have died. *Open.* |
@@ -800,3 +801,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3971](bug-3971-a-takeover-prolongs-doubt-about-twins.md) | A takeover prolongs the doubt about a twin that has stopped. *Open.* |
 | [4020](bug-4020-evaluators-logged-each-write.md) | Each evaluator logged every write again. |
 | [3972](bug-3972-a-returning-relay-remembers-a-twin.md) | A relay that returns takes a lone agent for a twin. *Open.* |
+| [4000](bug-4000-unread-exporter-costs-other-pages.md) | An exporter that no server has read costs the pages of its server's other exporters. *Open.* |

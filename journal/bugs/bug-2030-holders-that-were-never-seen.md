@@ -1,6 +1,6 @@
 # Bug 2030: a tolerance cannot see which servers had the series unless it saw them go
 
-Mended, as [the last section](#the-rest) tells. The [one rule for tolerances](../one-rule-for-tolerances.md) counts holders by their profiles, and a server with no last report counts in the groups that [the values of labels](../values-of-labels.md) in its profile allow. What follows first tells of the first fix, which is deleted.
+**Partly open.** [The last section](#the-rest) tells of the mend, and of what it leaves. The [one rule for tolerances](../one-rule-for-tolerances.md) counts holders by their profiles, and a server with no last report counts in the groups that [the values of labels](../values-of-labels.md) in its profile allow. What follows first tells of the first fix, which is deleted.
 
 Found by the author of the fix of bug 1743.
 
@@ -46,6 +46,8 @@ That workload retires a crashed server after 10 s and puts only 12 new queries. 
 | A sample of the values, by their least hashes. | It finds a shard, and misses the one large customer among a thousand shared ones. |
 | The relay keeps every server's values, and tells at a death which were its alone. | Such a group still has no value, so a ranking is unusable just when it matters, and in a long tail nearly always. |
 
-**What is assumed.** A profile can be three minutes behind in the values of labels. Any wait, even one beat, leaves a server that gained a value and died before it said so, which has sent the same bytes as one that never had it.
+**What is left.** A profile can be three minutes behind in the values of labels. That was for a while listed as an assumption, since any wait leaves a server that gained a value and died before it said so.
+That argument covers a moment, and not minutes: an agent could say at once that a label's list is out of date, and then be quiet about it.
+`QueryScriptsTest.norIsItIfTheServerHadThatGroupForOneMinute` is expected to fail. Its alert is clear without a group that the dead server had for a minute, and is unknown if that was four.
 
 **Tests.** `QueryScriptsTest.norIsItIfAnEarlierQueryHadFoundThatServerSilent`, `anAlertOnOneOfManyCustomersIsNotClearWithoutAServerThatMayHaveHadIt`, and two in `LostReportsTest`.

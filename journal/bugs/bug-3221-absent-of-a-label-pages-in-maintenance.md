@@ -17,7 +17,7 @@ A holder that takes the series into maintenance gets such a row too, so the loss
 They are asked at once, and not when maintenance begins, since the server may be switched off by then.
 
 **What it leaves.** A rule that joins `absent` with another condition, or has over 2,000 possible holders, goes by profiles and last reports as before. So does any rule if no coordinator saw the series go.
-The outcome is then a needless page, and never a lost one.
+The outcome is then a needless page, and never a lost one. That stays a known issue, and `QueryScriptsTest.soDoesOneThatIsJoinedWithAnotherCondition` is expected to fail.
 
 **Cost.** Each loss of the series takes one request for each possible holder, from the share of open pages.
 

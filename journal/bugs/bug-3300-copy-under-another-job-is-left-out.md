@@ -26,6 +26,7 @@ Nor does a Redis primary under `queue` show that a replica under `queue` lacks `
 
 **Cost.** An exporter that is configured, lists no `metrics`, and has been read nowhere in the fleet takes its server out of aggregates. That was already so unless the names happened to suit.
 On real processes, one proxy with an unread job called `varnish` thus kept a sum of a StatsD gauge, which had no tolerance, from firing, and `LeewayAlertUnknown` was raised instead.
+The usual names did suit, so that loses pages that used to be sent, which is [bug 4000](bug-4000-unread-exporter-costs-other-pages.md).
 The first form of [3100](bug-3100-unread-input-on-a-server-without-the-metric.md), whose exporter has a page, is not affected.
 
 **Why the assumption stays.** Let `queue` be RabbitMQ on every server that has read it. On one more server it has never answered, and is RabbitMQ in one run and Redis in another. Every process gets the same bytes in both.

@@ -31,5 +31,6 @@ If any member cannot say what it had, the group must have that many senders agai
 **A wrong guess.** The count was first kept in the coordinators' memory, which passed every scripted test. The third seed of the generated test lost it at all three coordinators, so it went into the row.
 
 A page has no count if its sender dies before the first poll is over, if over 32 of the job's servers cannot be counted, or for the series that its group borrows. Its search then needs every agent's memory, as before.
+That stays a known issue, and `PagesOutlastSendersTest.soItIsIfTheSenderDiesAsItsPageOpens` is expected to fail. Its page stays open if the sender dies after two or three beats at fault, and ends if that is after five.
 
 **Tests.** In `PagesOutlastSendersTest`, `aRollingDeployThatStartsEachPodBeforeItStopsTheLastSucceedsNobody` and the three that follow it. For bug 3662, `aSuccessorIsFoundThoughAnotherAgentOfItsJobHasRestarted`, `aDeadServerOfItsJobNeitherHidesASuccessorNorMakesOne` and `RandomSendersTest.soItDoesWhileOtherAgentsRestart`.

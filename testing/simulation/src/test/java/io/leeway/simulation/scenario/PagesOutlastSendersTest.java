@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page stays open when the sender at fault dies, and its agent then forgets it. */
 class PagesOutlastSendersTest {
@@ -331,6 +332,25 @@ class PagesOutlastSendersTest {
   void aSuccessorIsFoundThoughAnotherAgentOfItsJobHasRestarted() {
     pushedByOther.add(Labels.of("queue", "a", "pod", "bystander"));
     pageFor("sum by (queue) (depth) > 100");
+    other.kill();
+    other.start();
+    feedsOfOthers.set(0, newFeedOf(other));
+    die("a");
+    pushedByOther.add(Labels.of("queue", "a", "pod", "successor"));
+    run(50);
+
+    assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3662: a page has no count of senders in its first beats")
+  void soItIsIfTheSenderDiesAsItsPageOpens() {
+    pushedByOther.add(Labels.of("queue", "a", "pod", "bystander"));
+    fleet.put("q", "sum by (queue) (depth) > 100");
+    run(9);
+    pushed.put("a", 500.0);
+    run(2);
+    assertThat(pages()).hasSize(1);
     other.kill();
     other.start();
     feedsOfOthers.set(0, newFeedOf(other));

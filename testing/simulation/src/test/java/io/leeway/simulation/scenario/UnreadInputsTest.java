@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a job gives on other servers says whether an exporter that never answered has a metric. */
 class UnreadInputsTest {
@@ -114,6 +115,31 @@ class UnreadInputsTest {
     fleet.runBeats(30);
 
     assertThat(fleet.latest("q").missingSources()).containsExactly("both");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 4000: a server in doubt is missing, with all that its other inputs give")
+  void anExporterThatNoServerHasReadCostsNoPageOfAnotherInput() {
+    SourceHost hot = fleet.addServer("hot", "a");
+    fleet.show(hot, "node_load1", "job", Map.of("node", 50.0));
+    addUnreadInput(hot, "varnish");
+    fleet.put("q", "max(node_load1) > 10");
+    fleet.runBeats(30);
+
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.FIRING);
+  }
+
+  @Test
+  void norDoesItOfARuleThatNamesOrKeepsTheJob() {
+    SourceHost hot = fleet.addServer("hot", "a");
+    fleet.show(hot, "node_load1", "job", Map.of("node", 50.0));
+    addUnreadInput(hot, "varnish");
+    fleet.put("named", "max(node_load1{job='node'}) > 10");
+    fleet.put("kept", "max by (job) (node_load1) > 10");
+    fleet.runBeats(30);
+
+    assertThat(fleet.activePages("named")).hasSize(1);
+    assertThat(fleet.activePages("kept")).hasSize(1);
   }
 
   private static Scrape pageOf(String job, String... metrics) {

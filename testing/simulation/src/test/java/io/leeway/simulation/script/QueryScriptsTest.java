@@ -87,6 +87,58 @@ class QueryScriptsTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 3221: agents are asked who had the series only for a rule of one absent")
+  void soDoesOneThatIsJoinedWithAnotherCondition() {
+    run(
+        "joined absent",
+        """
+        page a leader=1
+        page b leader=0
+        source a site=ams
+        source b site=ams
+        query gone absent(leader == 1) and on () count(leader) > 0 for 20s
+        beat 8
+        page a leader=0
+        beat 2
+        rest a
+        beat 20
+        pages none
+        """);
+  }
+
+  @Test
+  void anAlertIsNotClearWithoutAGroupThatADeadServerHadForFourMinutes() {
+    run("group of four minutes", deathAfterBeatsWithANewGroup(133));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 2030: a second change of values waits for up to three minutes")
+  void norIsItIfTheServerHadThatGroupForOneMinute() {
+    run("group of one minute", deathAfterBeatsWithANewGroup(33));
+  }
+
+  private static String deathAfterBeatsWithANewGroup(int beats) {
+    return """
+        page a req{app=web}=100
+        page b req{app=web}=100
+        source a site=ams
+        source b site=ams
+        beat 8
+        page a req{app=web}=100 req{app=api}=100
+        page b req{app=web}=100 req{app=api}=100
+        beat 4
+        page a req{app=web}=100 req{app=api}=100 req{app=db}=900
+        beat %d
+        cut a
+        beat 4
+        query idle sum by (app) (req) < 50 tolerate 1 missing
+        beat 14
+        expect idle: unknown
+        """
+        .formatted(beats);
+  }
+
+  @Test
   void anAlertIsNotClearWithoutAServerThatHadTooManyGroupsToList() {
     run(
         "alert of many groups",
