@@ -151,6 +151,7 @@ These explain today's design.
 
 | entry | decision |
 | --- | --- |
+| [bursts](bursts.md) | At 60,000 servers, bursts of late answers come from a machine that is short of processor time, and from the first beat of a surge. |
 | [the-coordinators-own-thread](the-coordinators-own-thread.md) | Workers take a beat's digests and more of its plans, the evaluators are level, and the collector scans once. What is left is flat. |
 | [threads](threads.md) | Workers apply digests side by side, and evaluators answer the queries of series from copies of their own. |
 | [flat-data-path](flat-data-path.md) | Values are numbered keys and rows of primitive arrays, and a number is retired only with its whole table. |
