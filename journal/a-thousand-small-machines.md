@@ -98,3 +98,8 @@ Starting the machines took 10 minutes, and copying 60 MB to them 3 more. The fle
 
 A coordinator's one thread, on which a beat takes 0.9 s of these cores. The profile is flat: 31% answering, 9% partials, 8% admitting the roster, 7% planning, 6% reviewing pages again and 6% digests.
 Judging is slow too. Each of the first two records took 16 minutes on eight cores.
+
+## A rehearsal with threads and regions
+
+The question was written before its 23 machines were borrowed. Over `planet`'s links at an MTU of 1,500, do 60,000 living servers of series stay usable with four coordinators,
+and does a region that is cut off go on answering its own queries at that size? One machine cannot play that fleet and its links on time.
