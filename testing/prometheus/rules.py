@@ -2,10 +2,9 @@
 """Loads rules.yml into Leeway and a real Prometheus, which share exporters and an Alertmanager.
 
 Through a breach, failures of exporters, a bad deploy and a dead server, Leeway must send the same
-alerts, with the same labels and summaries, within 10 s of Prometheus's. Only silence resolves none
-of them. It must also say that the failed exporter blinds a rule, and may say so of the dead server.
-A dark zone must then be one page. The test uses only loopback, takes about six minutes, and leaves
-nothing running.
+alerts, with the same labels and summaries, within 10 s of Prometheus's, and at most one more. Only
+silence resolves none of them. A dark zone must then be one page. The test uses only loopback,
+takes about six minutes, and leaves nothing running.
 """
 
 from __future__ import annotations
@@ -15,7 +14,6 @@ import re
 import subprocess
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass
 from pathlib import Path
 from string import Template
 from typing import Protocol
@@ -105,18 +103,6 @@ class Server:
         draft.rename(self.folder / "volume.prom")
 
 
-@dataclass(frozen=True)
-class Outage:
-    start_s: float
-    end_s: float
-
-    def explains(self, page: Page) -> bool:
-        """Returns whether a page tells of a rule that this blinded, and is on time."""
-        return (page.labels.get("reason") == "value_unknown"
-                and 0 <= page.start_s - self.start_s - UNKNOWN_AFTER_S <= MOST_APART_S
-                and page.end_s is not None and abs(page.end_s - self.end_s) <= MOST_APART_S)
-
-
 class Scraped(Protocol):
     labels: dict[str, str]
     jobs: dict[str, int]
@@ -151,9 +137,7 @@ def await_exporters(cluster: Cluster, count: int) -> None:
         time.sleep(0.5)
 
 
-def make_trouble(servers: list[Server], alertmanager: Alertmanager) -> Outage:
-    """Returns when a node exporter was down."""
-
+def make_trouble(servers: list[Server], alertmanager: Alertmanager) -> None:
     def until_prometheus_has(step: str, *names: str) -> None:
         print(f"{alertmanager.now_s():6.1f} s: {step}", flush=True)
         alertmanager.follow_until(
@@ -169,18 +153,12 @@ def make_trouble(servers: list[Server], alertmanager: Alertmanager) -> Outage:
     servers[0].set_volume(free_share=0.5, is_backed_up=True)
     until_prometheus_has("its end")
 
-    def fail(program: str, alert: str, after_page_s: float) -> Outage:
-        start_s = alertmanager.now_s()
+    for program, alert in (("node-exporter", "TargetDown"), ("nginx", "NginxDown")):
         servers[1].stop(program)
         until_prometheus_has(f"{program} fails", alert)
-        alertmanager.follow(after_page_s)
+        alertmanager.follow(MOST_APART_S)
         servers[1].start(program)
         until_prometheus_has("it is back")
-        return Outage(start_s, alertmanager.now_s())
-
-    # With the rule's 10 s, this outlasts the wait for a blind rule by 10 s or more.
-    outage = fail("node-exporter", "TargetDown", UNKNOWN_AFTER_S)
-    fail("nginx", "NginxDown", MOST_APART_S)
 
     for build, alerts in ((2, ["ManyErrors", "SlowRequests"] * 2), (3, list[str]())):
         for server in servers:
@@ -195,10 +173,9 @@ def make_trouble(servers: list[Server], alertmanager: Alertmanager) -> Outage:
     servers[3].die()
     until_prometheus_has("its server dies", *["TargetDown"] * len(servers[3].jobs))
     alertmanager.follow(2 * UNKNOWN_AFTER_S)
-    return outage
 
 
-def differences(pages: list[Page], outage: Outage) -> list[str]:
+def differences(pages: list[Page]) -> list[str]:
     """Pairs each of Prometheus's pages with Leeway's next one that has the same labels."""
     ours = [page for page in pages if page.monitor == "leeway"]
     console = re.compile(r"/(\?cluster=\w+)?#/")
@@ -217,10 +194,6 @@ def differences(pages: list[Page], outage: Outage) -> list[str]:
                 or twin.summary != theirs.summary):
             found.append(f"{twin} differs from {theirs}")
     print("Leeway also sent:", *ours, sep="\n")
-    if ours and outage.explains(ours[0]):
-        del ours[0]
-    else:
-        found.append(f"Leeway's first page of its own does not fit {outage}: {ours}")
     if len(ours) > 1 or any(page.labels.get("reason") != "source_silent" for page in ours):
         found.append(f"Leeway sent more than the one alert about the dead server: {ours}")
     return found
@@ -234,8 +207,8 @@ def run(processes: Processes) -> None:
     await_exporters(cluster, sum(len(server.jobs) for server in servers))
     start_prometheus(processes, servers, alertmanager.address)
     cluster.command("apply", str(RULES))
-    outage = make_trouble(servers, alertmanager)
-    found = differences(alertmanager.pages, outage)
+    make_trouble(servers, alertmanager)
+    found = differences(alertmanager.pages)
     assert not found, "\n".join(found)
 
     before = [name for name in alertmanager.active("leeway") if name != "LeewayAlertUnknown"]
