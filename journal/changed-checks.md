@@ -509,7 +509,7 @@ These tests required the wrong answer itself, in a scene whose evidence is that 
 | `LostReportsTest.aRankingThatIsPutAfterADeathStaysUsableThroughATakeover` | It required a usable ranking without the dead server that had its leader. It now requires that only once the server is retired, and a new test requires it beside a dead server without the metric. |
 ## From pending writes
 
-These await a second reader. [The entry](pending-writes.md) tells of the change.
+[The entry](pending-writes.md) tells of the change, and [a second reading](#a-second-reading-of-pending-writes-and-regions) follows.
 
 | check | change |
 | --- | --- |
@@ -582,3 +582,11 @@ These arguments that no design can do better were read too.
 | a value outside its range (1617) | It stays. It did not say that a disk is of no use until its coordinator has started, and now does. |
 | a profile that is three minutes behind (2030) | The argument covers only a moment. The rest is a known issue again. |
 | what the mends of 3221 and 3662 leave | Each gives a wrong page in the simulation, and no argument was made. Both are known issues again. |
+## A second reading of pending writes and regions
+
+| check | verdict |
+| --- | --- |
+| `CurrentRevision`, `Usable`, `Membership` and the settings (e1fc25bab) | Kept. They are looser only in runs that have both pins and relays, and only until a client's reply, which is the promise. The replies are taken from outside the product. Two things were not recorded. Such a run allows an earlier roster at once, and not after 450 ms, as a copy that is cut off needs. And a reply binds only the roster that its write made, so a write that changed nothing is not checked, which hid [bug 3980](bugs/bug-3980-maintenance-within-a-pending-window.md). Scripts now cover that. |
+| the same, for a coordinator that starts late (3324a2d96) | Kept. It only takes rosters away from those that are allowed. |
+| The clients of `leeway replay` (b3653007a) | Kept. A client cannot hear across a cut, and the judge is unchanged. But no client of `planet` is inside its cut, so no replay judges those answers. |
+| `UsableRegion` (a5d9cceba) | Kept, as a new check that was never stricter in a release. It is not the promise of 5 s: with seven coordinators beyond the cut it allows 13 s, and the guide states that limit. `CutRegionTest` holds the 5 s with three, and so did real processes with four and regions 40 ms or more apart. |

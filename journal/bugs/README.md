@@ -802,3 +802,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [4020](bug-4020-evaluators-logged-each-write.md) | Each evaluator logged every write again. |
 | [3972](bug-3972-a-returning-relay-remembers-a-twin.md) | A relay that returns takes a lone agent for a twin. *Open.* |
 | [4000](bug-4000-unread-exporter-costs-other-pages.md) | An exporter that no server has read costs the pages of its server's other exporters. *Open.* |
+| [3980](bug-3980-maintenance-within-a-pending-window.md) | A maintenance window was acknowledged while a region still counted its server. |
+| [3981](bug-3981-apply-waits-for-each-pending-write.md) | `leeway apply` waited 2 s for each pending change. |
+| [3982](bug-3982-closed-site-stops-its-region.md) | A region could never answer alone once one of its sites had closed. |
+| [3983](bug-3983-read-goes-back-under-a-pending-lease.md) | A reader's timestamp went back across a cut while a new lease was pending. |
+| [3984](bug-3984-new-zone-without-the-catalog.md) | The servers of a zone that starts without the catalog are left out. *Open.* |

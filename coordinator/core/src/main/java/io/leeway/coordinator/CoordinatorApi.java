@@ -132,7 +132,8 @@ public final class CoordinatorApi {
     this.silenceRetirer = silenceRetirer;
     this.busyHeartbeats = busyHeartbeats;
     this.settledChanges = new SettledChanges(wallClock);
-    this.readOrder = new ReadOrder(replica, wallClock);
+    this.readOrder =
+        new ReadOrder(replica, wallClock, () -> acknowledgements.isPending(Edit.SETTINGS));
     this.questions = new Questions(id, replica, admission, latestAnswers, sharing);
     this.refreshBudget = new RefreshBudget(wallClock.read().monotonicUs());
   }
@@ -207,17 +208,18 @@ public final class CoordinatorApi {
 
   private void write(WriteKey key, Command command, Consumer<Outcome> done) {
     if (command instanceof PutQuery put) {
-      admission.submit(key, put, outcome -> acknowledge(command, outcome, done));
+      admission.submit(key, put, outcome -> acknowledge(key, command, outcome, done));
     } else {
       replica.submit(
           key,
           command,
-          outcome -> replica.whenSettled(outcome, settled -> acknowledge(command, settled, done)));
+          outcome ->
+              replica.whenSettled(outcome, settled -> acknowledge(key, command, settled, done)));
     }
   }
 
   /** Passes on an outcome once no coordinator can answer without the write. */
-  private void acknowledge(Command command, Outcome outcome, Consumer<Outcome> done) {
+  private void acknowledge(WriteKey key, Command command, Outcome outcome, Consumer<Outcome> done) {
     // A second removal finds nothing, which would tell its client that the first is done.
     boolean isFinal =
         outcome.kind() == Outcome.Kind.DONE
@@ -226,8 +228,10 @@ public final class CoordinatorApi {
       done.accept(settledChanges.dated(outcome));
       return;
     }
-    whenAcknowledged(
+    acknowledgements.await(
+        key,
         catalog().thingsOf(command),
+        wallClock.read().monotonicUs(),
         isOver -> {
           Outcome dated = settledChanges.datedAfterNow(outcome, catalog().settings().timetable());
           done.accept(isOver ? dated : dated.pending(whyPending()));

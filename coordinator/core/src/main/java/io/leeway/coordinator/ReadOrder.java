@@ -8,6 +8,7 @@ import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.WallClock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -15,23 +16,28 @@ import java.util.function.Consumer;
  *
  * <p>A change of the lease counts as a read of every query. The catalog dates it when it was
  * proposed, but reads go unrecorded until it is committed. Only the moment at which this
- * coordinator learned of it is sure to be later than that.
+ * coordinator learned of it is sure to be later than that. While the change is pending, a region
+ * that is cut off answers at the old beats, so the read is taken to go on until it is acknowledged.
  */
 final class ReadOrder {
   private final CatalogReplica replica;
   private final WallClock clock;
+  private final BooleanSupplier areSettingsPending;
   private long anyReadUs;
   private long learnedAtUs;
+  private boolean isLeasePending;
 
-  ReadOrder(CatalogReplica replica, WallClock clock) {
+  ReadOrder(CatalogReplica replica, WallClock clock, BooleanSupplier areSettingsPending) {
     this.replica = replica;
     this.clock = clock;
+    this.areSettingsPending = areSettingsPending;
   }
 
   void onCatalogChanged() {
-    if (replica.catalog().readInstants().anyReadUs() != anyReadUs) {
+    if (isLeasePending || replica.catalog().readInstants().anyReadUs() != anyReadUs) {
       anyReadUs = replica.catalog().readInstants().anyReadUs();
       learnedAtUs = clock.read().time().latestUs();
+      isLeasePending = anyReadUs != 0 && areSettingsPending.getAsBoolean();
     }
   }
 
@@ -40,8 +46,8 @@ final class ReadOrder {
     TimeInterval now = clock.read().time();
     Catalog catalog = replica.catalog();
     Timetable timetable = catalog.settings().timetable();
-    if (learnedAtUs > now.latestUs() + AnswerTimes.LEAD_US) {
-      // The clock was ahead then.
+    if (isLeasePending || learnedAtUs > now.latestUs() + AnswerTimes.LEAD_US) {
+      // The read goes on, or the clock was ahead then.
       learnedAtUs = now.latestUs();
     }
     long readUs = catalog.readInstants().latestUs(query, now.latestUs());

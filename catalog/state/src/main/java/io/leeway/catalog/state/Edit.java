@@ -25,7 +25,7 @@ public record Edit(String thing, @Nullable String before, @Nullable String after
 
   static final String PLAN = "plan";
 
-  static final String SETTINGS = "settings";
+  public static final String SETTINGS = "settings";
 
   /** Stands for the text of a thing that a client can only remove. */
   private static final String PRESENT = "present";

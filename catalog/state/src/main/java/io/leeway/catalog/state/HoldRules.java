@@ -1,5 +1,7 @@
 package io.leeway.catalog.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.Hold.Scope;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.roster.Member;
@@ -43,8 +45,9 @@ final class HoldRules {
   void after(Command command, Outcome outcome, Before before) {
     long revision = catalog.revision();
     Roster roster = catalog.rosters().latest();
-    if (roster != before.roster()) {
-      holdRoster(command, before.roster(), roster);
+    List<String> resting = outcome.kind() == Outcome.Kind.DONE ? restingBy(command) : List.of();
+    if (roster != before.roster() || !resting.isEmpty()) {
+      holdRoster(command, before.roster(), roster, resting);
     }
     if (!catalog.settings().equals(before.settings())) {
       pending.holdEverywhere(revision, List.of(Edit.SETTINGS));
@@ -114,19 +117,42 @@ final class HoldRules {
     return zones;
   }
 
+  /**
+   * Returns the servers of the window that a command starts or extends. The roster need not change
+   * for one that another window covers, though that window may be pending.
+   */
+  private List<String> restingBy(Command command) {
+    String name =
+        command instanceof FleetChange.StartMaintenance start
+            ? start.name()
+            : command instanceof FleetChange.ExtendMaintenance extend ? extend.name() : null;
+    MaintenanceWindow window =
+        name == null ? null : catalog.fleet().maintenance().windows().get(name);
+    return window == null ? List.of() : window.sources();
+  }
+
   @SuppressWarnings("ReferenceEquality") // A zone that has not changed is the same object.
-  private void holdRoster(Command command, Roster before, Roster after) {
+  private void holdRoster(Command command, Roster before, Roster after, List<String> resting) {
     Scope scope = scopeOf(command);
     BitSet zones = new BitSet();
     Set<String> things = new LinkedHashSet<>(catalog.thingsOf(command));
     List<Member> strays = new ArrayList<>();
+    BitSet ofResting = new BitSet();
+    for (String id : resting) {
+      Zone zone = catalog.rosters().zoneOf(id);
+      if (zone != null && zone.isOfUnenrolled()) {
+        strays.add(requireNonNull(catalog.rosters().member(id)));
+      } else if (zone != null) {
+        ofResting.set(zone.number());
+      }
+    }
     for (Zone zone : after.zones()) {
       Zone old = before.zone(zone.number());
       if (old == null && !zone.isOfUnenrolled()) {
         pending.onReshaped(zone.number(), catalog.revision());
         chooseWitnesses(zone.name());
       }
-      if (old != zone) {
+      if (old != zone || ofResting.get(zone.number())) {
         zones.set(zone.number(), !zone.isOfUnenrolled());
         compare(before.versionOf(zone), zone, things, strays);
       }

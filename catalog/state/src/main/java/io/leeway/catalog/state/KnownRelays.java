@@ -22,6 +22,11 @@ public final class KnownRelays {
     return byZone.getOrDefault(zone, List.of());
   }
 
+  /** Returns whether a zone has had relays, and an operator has forgotten them all. */
+  public boolean areAllForgotten(String zone) {
+    return List.of().equals(byZone.get(zone));
+  }
+
   /**
    * Whether these connected relays of a zone should be recorded. They replace the known ones only
    * if they are at least as many, so a loss is remembered until another relay makes up for it.

@@ -75,6 +75,18 @@ public record Pins(SortedMap<String, List<String>> byLabel) {
     return byLabel.size() > (isUntrusted() ? 1 : 0);
   }
 
+  /** Returns whether they leave some label no value, as those of a zone that is gone do. */
+  public boolean allowNobody() {
+    return byLabel.containsValue(List.of());
+  }
+
+  /** Returns pins of the same labels that leave them no value. An untrusted zone stays so. */
+  public Pins allowingNobody() {
+    SortedMap<String, List<String>> none = new TreeMap<>(byLabel);
+    none.replaceAll((label, values) -> label.equals(Names.UNTRUSTED_LABEL) ? values : List.of());
+    return new Pins(none);
+  }
+
   public boolean allows(Member member) {
     return byLabel.keySet().stream().allMatch(label -> allowsValue(label, member));
   }

@@ -7,6 +7,7 @@ import io.leeway.catalog.state.HistoryId;
 import io.leeway.catalog.state.Hold;
 import io.leeway.catalog.state.PendingWrites;
 import io.leeway.catalog.state.Placement;
+import io.leeway.catalog.state.WriteKey;
 import io.leeway.coordinator.frame.LogPosition;
 import io.leeway.protocol.time.CatalogTimes;
 import java.util.ArrayDeque;
@@ -51,6 +52,11 @@ public final class Acknowledgements {
   /** Every listed coordinator has applied this revision. */
   private long floor;
 
+  /** The sequence of the last plan that waited in vain, and what for. */
+  private long heldPlan;
+
+  private List<String> heldThings = List.of();
+
   private long seenRevision;
   private long reviewedRevision;
   private boolean hasNews;
@@ -84,6 +90,29 @@ public final class Acknowledgements {
         .filter(peer -> revisions.getOrDefault(peer, 0L) < pending().latestRevision())
         .forEach(ids::add);
     return List.copyOf(ids);
+  }
+
+  /**
+   * Awaits what a client's write has written. Once a plan has waited in vain, its other writes do
+   * not wait while that one is pending, or a thousand changes in a cut would take half an hour.
+   */
+  public void await(WriteKey key, List<String> things, long nowUs, Consumer<Boolean> done) {
+    if (key.check() != WriteKey.Check.PLANNED) {
+      await(things, nowUs, done);
+    } else if (key.sequence() == heldPlan && heldThings.stream().anyMatch(this::isPending)) {
+      done.accept(things.stream().noneMatch(this::isPending));
+    } else {
+      await(
+          things,
+          nowUs,
+          isOver -> {
+            if (!isOver) {
+              heldPlan = key.sequence();
+              heldThings = things;
+            }
+            done.accept(isOver);
+          });
+    }
   }
 
   /**

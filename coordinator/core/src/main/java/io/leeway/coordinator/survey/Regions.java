@@ -5,6 +5,7 @@ import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.frame.SurveyReply.RelayReport;
 import io.leeway.coordinator.membership.NeededZones;
+import io.leeway.model.membership.Pins;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
 import java.util.ArrayList;
@@ -27,7 +28,8 @@ final class Regions {
    * @param connected by zone, the relays that its owner hears
    */
   List<Survey.Region> of(
-      List<Zone> zones, Map<String, List<RelayReport>> connected, Catalog catalog) {
+      List<Zone> all, Map<String, List<RelayReport>> connected, Catalog catalog) {
+    List<Zone> zones = all.stream().filter(zone -> !isGone(zone, catalog)).toList();
     SortedMap<String, List<Zone>> byRegion = new TreeMap<>();
     for (Zone zone : zones) {
       List<String> pinned = pinnedRegionsOf(zone, catalog);
@@ -75,6 +77,11 @@ final class Regions {
     note(lacks, zones, zone -> pinnedRegionsOf(zone, catalog).size() > 1, "pins to one region");
     note(lacks, zones, zone -> !hasBothRelays(zone, connected, catalog), "two relays that are up");
     return new Survey.Region(name, zones.size(), coordinators, lacks);
+  }
+
+  private static boolean isGone(Zone zone, Catalog catalog) {
+    Pins pins = catalog.fleet().runs().pinsOf(zone.name());
+    return zone.size() == 0 && pins.allowNobody() && pins.byLabel().containsKey(LABEL);
   }
 
   /** Returns none if the zone may have a server without a region, whose series may have any. */

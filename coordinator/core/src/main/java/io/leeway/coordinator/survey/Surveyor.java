@@ -7,6 +7,7 @@ import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command.RecordRelays;
+import io.leeway.catalog.state.FleetChange.PinZone;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.frame.SurveyReply;
@@ -14,6 +15,7 @@ import io.leeway.coordinator.frame.SurveyReply.RelayReport;
 import io.leeway.coordinator.frame.SurveyReply.ZoneRelays;
 import io.leeway.coordinator.frame.SurveyRequest;
 import io.leeway.coordinator.zone.RelayManager;
+import io.leeway.model.membership.Pins;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.seal.Expiry;
@@ -98,7 +100,7 @@ public final class Surveyor {
     return Long.MAX_VALUE;
   }
 
-  /** Has the catalog remember any new relays of this coordinator's zones. */
+  /** Has the catalog remember any new relays of this coordinator's zones, and which are gone. */
   public void recordRelays(long nowUs) {
     if (!health.mayWrite()) {
       return;
@@ -108,6 +110,8 @@ public final class Surveyor {
       List<String> connected = zone.relays().stream().map(RelayReport::id).toList();
       if (replica.catalog().knownRelays().shouldRecord(zone.zone(), connected)) {
         toRecord.put(zone.zone(), connected);
+      } else if (replica.catalog().knownRelays().areAllForgotten(zone.zone())) {
+        closeIfEmpty(zone.zone());
       }
       if (toRecord.size() == ZONES_RECORDED_AT_ONCE) {
         propose(toRecord);
@@ -116,6 +120,20 @@ public final class Surveyor {
     }
     if (!toRecord.isEmpty()) {
       propose(toRecord);
+    }
+  }
+
+  /**
+   * A zone that is gone has no witnesses, so its region could never answer alone while its pins
+   * allowed a member. A relay that returns brings its pins again with its first server.
+   */
+  private void closeIfEmpty(String name) {
+    Catalog catalog = replica.catalog();
+    Zone zone = requireNonNull(catalog.rosters().zoneNamed(name));
+    Pins pins = catalog.fleet().runs().pinsOf(name);
+    if (zone.size() == 0 && pins.limitAnyLabel() && !pins.allowNobody()) {
+      replica.propose(
+          AsOwner.ofZones(List.of(zone), new PinZone(name, pins.allowingNobody()), catalog));
     }
   }
 

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
+import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.CoordinatorApi;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sites a and b are a region, which is cut off from the catalog and from c and d. */
 class CutRegionTest {
@@ -288,6 +290,49 @@ class CutRegionTest {
         .containsExactly(
             tuple("x", 2, List.of(strays)),
             tuple("y", 2, List.of(strays, "two relays that are up in zone c")));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3984: a zone that the catalog has never had is left out while that is away")
+  void noAnswerIsBoundedWithoutTheServersOfAZoneThatStartsWithoutTheCatalog() {
+    scene.world.log().impair((host, way) -> true, Conditions.CUT);
+    scene.run(2 * BEAT_US);
+    scene.world.addRelay("e", OptionalLong.empty()).start();
+    scene.startRun("e1", "e", 1);
+    scene.run(5 * BEAT_US);
+
+    assertThat(answersTo("all", scene.run(3 * BEAT_US)))
+        .isNotEmpty()
+        .noneMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 8);
+  }
+
+  /** Bug 3982. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRegionAnswersAloneAfterOneOfItsZonesIsGoneForGood(boolean retiresFirst) {
+    Command retirement = new Command.Retire(List.of("b1", "b2"));
+    List.of("b1", "b2").forEach(scene::scrap);
+    scene.world.relaysOf("b").forEach(Host::kill);
+    scene.run(3 * BEAT_US);
+    List<Command> steps = new ArrayList<>();
+    scene
+        .catalog()
+        .knownRelays()
+        .of("b")
+        .forEach(id -> steps.add(new Command.ForgetRelay("b", id)));
+    steps.add(retiresFirst ? 0 : steps.size(), retirement);
+    for (Command step : steps) {
+      assertThat(scene.catalog().fleet().runs().pinsOf("b").allowNobody()).isFalse();
+      scene.submit(step);
+      scene.run(BEAT_US);
+      hosts.forEach(host -> host.request(api -> api.recordRelays()));
+      scene.run(BEAT_US);
+    }
+
+    CoordinatorHost local = scene.ownerOf("a");
+    sites.cutOff(local);
+    scene.run(5 * SECOND_US);
+    assertBounded("region", scene.run(4 * BEAT_US), local, 4);
   }
 
   @ParameterizedTest

@@ -11,10 +11,14 @@ import io.leeway.catalog.state.Edit;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.catalog.state.Settings;
+import io.leeway.catalog.state.WriteKey;
+import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.link.RunRecords;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -101,6 +105,68 @@ class PendingWritesTest {
       assertThat(outcomeOf(command, 3 * SECOND_US)).isEqualTo(Kind.PENDING);
       assertThat(outcomeOf(command, 3 * SECOND_US)).isEqualTo(Kind.PENDING);
     }
+  }
+
+  /** Bug 3980. */
+  @Test
+  void aMaintenanceWindowWithinAPendingOneIsPendingToo() {
+    chooseWitnesses();
+    cutOffSiteA();
+    assertThat(outcomeOf(rest("a1"), 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+    assertThat(outcomeOf(rest("b1"), 3 * SECOND_US)).isEqualTo(Kind.DONE);
+
+    assertThat(outcomeOf(restBriefly("a1"), 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+    assertThat(outcomeOf(restBriefly("a1", "b2"), 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+    assertThat(outcomeOf(restBriefly("b1"), 3 * SECOND_US)).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void anExtensionWithinAPendingMaintenanceWindowIsPendingToo() {
+    chooseWitnesses();
+    assertThat(outcomeOf(restBriefly("a1"), SECOND_US)).isEqualTo(Kind.DONE);
+    cutOffSiteA();
+    assertThat(outcomeOf(rest("a1"), 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+
+    Command extension = new FleetChange.ExtendMaintenance("brief-a1", 50 * BEAT_US, "");
+    assertThat(outcomeOf(extension, 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+  }
+
+  /** Bug 3983. */
+  @Test
+  void aReadOutsideFollowsTheOldBeatsWhileANewLeaseIsPending() {
+    chooseWitnesses();
+    Runnable heal = cutOffSiteA();
+    Command longer = new Command.Configure(new Settings(new Timetable(7_000_000), 0));
+    assertThat(outcomeOf(longer, 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+    CoordinatorApi reader = outside.get(1).coordinatorApi();
+
+    for (int beat = 0; beat < 8; beat++) {
+      scene.run(BEAT_US);
+      assertThat(reader.lastInstantOf("a").latestUs())
+          .isGreaterThanOrEqualTo(scene.read(inside, "a").timestampUs());
+    }
+    heal.run();
+    scene.run(30 * SECOND_US);
+    assertThat(scene.catalog().settings().timetable().isBeat(reader.lastInstantOf("a").latestUs()))
+        .isTrue();
+  }
+
+  /** Bug 3981. */
+  @Test
+  void aPlanWaitsOnlyForTheFirstOfItsPendingWrites() {
+    chooseWitnesses();
+    Runnable heal = cutOffSiteA();
+    scene.run(3 * SECOND_US);
+    long plan = scene.catalog().writeSequence();
+    assertThat(plannedOutcomeOf(plan, tighten("a"), 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+
+    Command metric = new Command.DeclareMetric(new Metric("other", "", 0, 1, 0.1));
+    assertThat(plannedOutcomeOf(plan, metric, SECOND_US / 10)).isEqualTo(Kind.PENDING);
+    long another = scene.catalog().writeSequence();
+    assertThat(plannedOutcomeOf(another, tighten("b"), SECOND_US / 2)).isEqualTo(Kind.DONE);
+    heal.run();
+    scene.run(8 * SECOND_US);
+    assertThat(plannedOutcomeOf(plan, tighten("c"), SECOND_US / 2)).isEqualTo(Kind.DONE);
   }
 
   @ParameterizedTest
@@ -265,7 +331,16 @@ class PendingWritesTest {
     return outcomeAt(outside.get(0), "write " + writes++, command, withinUs);
   }
 
+  private Kind plannedOutcomeOf(long plan, Command command, long withinUs) {
+    WriteKey key = new WriteKey("write " + writes++, WriteKey.Check.PLANNED, plan);
+    return outcomeAt(outside.get(0), key, command, withinUs);
+  }
+
   private Kind outcomeAt(CoordinatorHost host, String key, Command command, long withinUs) {
+    return outcomeAt(host, WriteKey.unchecked(key), command, withinUs);
+  }
+
+  private Kind outcomeAt(CoordinatorHost host, WriteKey key, Command command, long withinUs) {
     List<Outcome> outcomes = new ArrayList<>();
     Consumer<Outcome> told = outcome -> scene.world.onReply(command, outcome);
     host.request(api -> api.submit(key, command, told.andThen(outcomes::add)));
@@ -284,6 +359,11 @@ class PendingWritesTest {
 
   private static Command rest(String source) {
     return new FleetChange.StartMaintenance(source, List.of(source), null, 99 * BEAT_US, "");
+  }
+
+  private static Command restBriefly(String... sources) {
+    return new FleetChange.StartMaintenance(
+        "brief-" + String.join("-", sources), List.of(sources), null, 20 * BEAT_US, "");
   }
 
   private static Command pin(String zone, String... sites) {
