@@ -61,6 +61,17 @@ for a twin. Answers are widened for two leases, just as the trial demands that t
 
 The other, 3056, was [bug 3970](bugs/bug-3970-a-later-slot-ran-out-a-lease.md).
 
+## A second trial
+
+Another reader ran secured clusters of real processes in network namespaces, once for each row, with the truth from what the agents were fed. It found [bugs 3980 to 3984](bugs/README.md).
+
+| trial | result |
+| --- | --- |
+| Two coordinators inside, links of 40 to 160 ms, and clients that kept changing a bound and a server's maintenance. Each role was restarted in a cut. A zone's relays were split, and the cut was moved and made one-way. | No bounded answer lacked any of 206 acknowledged bounds or 33 changes of maintenance, and no timestamp went back. Answers inside stopped only after a relay or both coordinators had restarted, or a relay had been outside. All was bounded 10 s after each healing, and every page ended. |
+| The catalog was away for 180 s while 60 of 99 servers were replaced. Then a region was cut off for 100 s with 900 queries, its zone owned from outside, and a server replaced every 5 s. | The queries that were watched were usable all the time, from 5 s on in the cut. 300 pending changes were applied in 13.6 s. |
+| A cluster of 0c237e072 was upgraded with its agents left as they were, while a coordinator and a relay stayed down. | No write was pending, and new servers were ready within 4 s. |
+| A site was stopped and its relays not forgotten, and a coordinator was then killed. | A new metric and the inventory were pending, since that looks just like a cut. Queries, maintenance and new servers went on. The guide now says to forget such relays. |
+
 ## Wrong guesses
 
 - That a stand-in need not answer a relay's claims, since it can record none. A standby tells each new session of runs that it heard long ago, and only the reply says that they
