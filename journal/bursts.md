@@ -72,4 +72,9 @@ That was noticed each time. To go unnoticed, the disk must have been copied in t
 **Puts** of 500 rules to a new `leeway up` of 600 servers, all on two cores, took 60 s both with the pacer and at `0c237e072`. Of 1,500 more, 338 had room. With the pacer they took about 145 s, while the machine grew busier.
 At `0c237e072`, `leeway apply` made as many in 78 s, and then stopped because the coordinators were shedding.
 
+**Over long links, on slower machines, 873 of 6,000 puts were never admitted** in 380 s at 60,000 servers, though the status showed 42% of headroom at one look. On the two coordinators that were read,
+puts were 4 to 24% of the own thread's samples until the windows had filled, and about 1% from then on. That fits the pacer's floor of four puts a beat at each coordinator, which is all that a token gets under 30% of headroom.
+The headroom at each beat was not recorded, so that is not proven. Long links narrow the pacer further: a beat closed at about 1 s, plans then took until 1.6 s, and `Retry-After` has only whole seconds.
+It was left as it is, since a smaller reserve could bring back [the cycle of shedding](pacing-by-time.md#the-problem).
+
 The tests of [the shared beat](the-coordinators-own-thread.md) and of [the pacer](pacing-by-time.md) were read again, and none has been eased.
