@@ -4,4 +4,5 @@
 
 **Cause.** This is what is left of [bug 3881](bug-3881-death-ends-a-windows-page.md). `Operand.overLastHeard` combines a term's result with the last reports, and a quantile's result is no longer a distribution.
 
-**Open.** It needs the quantile to be worked out again from the term's summary, as `Silence` does for a page. `QueryScriptsTest` has the case.
+**Mend.** The last reports are added to the counts of the term's summary, and the quantile is taken again, as `Silence` does for a page. `QueryScriptsTest` has the case, for a gauge and for series.
+The coarse bins outside a quantile's window were feared to keep healthy alerts unknown. With the lowest or the highest eight of 200 servers dead, a median and a 90th percentile stayed clear.

@@ -125,20 +125,22 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
    * Returns its values with the missing as they last reported. Those that never did are left out.
    */
   Vector overLastHeard(Expression expression, int index) {
-    Combination combination = expression.terms().get(index).reduction().combination();
-    if (result.missing() == 0 || combination == Combination.DISTRIBUTION) {
+    if (result.missing() == 0) {
       return overReported;
     }
+    Term term = expression.terms().get(index);
+    Combination combination = term.reduction().combination();
+    // A quantile cannot be combined with further values, but the counts that it came from can.
+    boolean isQuantile = combination == Combination.DISTRIBUTION;
     Combiner all = new Combiner(combination);
-    all.add(result.overReported());
+    all.add(isQuantile ? result.summary().values() : result.overReported());
     all.add(result.lastReported().values());
-    KeyedSummary values = all.uncut();
+    KeyedSummary values = isQuantile ? Silence.finish(term, all.uncut()) : all.uncut();
     boolean averages = expression.uses().get(index).aggregate() == Aggregate.AVG;
     int unheard =
         result.lastReported().withoutReport().stream().mapToInt(it -> it.sources().size()).sum();
     Range count = result.counts().overReported().plus(Range.exactly(result.missing() - unheard));
-    return new Reader(result, expression.terms().get(index), expression)
-        .vectorOf(values, averages ? count : null);
+    return new Reader(result, term, expression).vectorOf(values, averages ? count : null);
   }
 
   /** Returns the most that a term can have counted, if each server adds one to it or nothing. */

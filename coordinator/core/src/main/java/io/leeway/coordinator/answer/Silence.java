@@ -367,7 +367,7 @@ public final class Silence {
             .toList();
   }
 
-  private static KeyedSummary finish(Term term, KeyedSummary combined) {
+  static KeyedSummary finish(Term term, KeyedSummary combined) {
     if (term.reduction() instanceof Quantile quantile) {
       KeyedValue value = new Distribution(combined).quantile(quantile.q());
       return value == null ? KeyedSummary.EMPTY : KeyedSummary.of(value);

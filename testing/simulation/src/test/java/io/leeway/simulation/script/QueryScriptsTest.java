@@ -292,20 +292,49 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3882: a step has no quantile with the missing as they last reported")
+  @ExpectedToFail("Bug 4044: a step does not say that its query had too many groups")
+  void aWindowOverTooManySeriesSaysSo() {
+    StringBuilder series = new StringBuilder();
+    for (int key = 0; key < 700; key++) {
+      series.append(" many{k=v%d}=1".formatted(key));
+    }
+    run(
+        "window of many series",
+        """
+        page a%1$s
+        page b%1$s
+        source a site=ams
+        source b site=ams
+        query wide max_over_time((many)[18s:9s]) > 5 tolerate 1 missing
+        beat 25
+        expect wide: reason too_many_groups
+        """
+            .formatted(series));
+  }
+
+  @Test
   void aDeathEndsNoPageOfAWindowOverAQuantile() {
     run(
         "window of a quantile",
         """
         metric cpu 0 1000 1
+        page a load=900
+        page b load=900
+        page c load=100
         source a site=ams cpu=900
         source b site=ams cpu=900
         source c site=ams cpu=100
         query high max_over_time(quantile(0.5, cpu)[18s:9s]) > 600 tolerate 1 missing
+        query loaded max_over_time(quantile(0.5, load)[18s:9s]) > 600 tolerate 1 missing
         beat 25
+        pages high loaded
         cut a
         beat 20
-        pages high
+        pages high loaded
+        set cpu b=100
+        page b load=100
+        beat 20
+        pages none
         """);
   }
 
