@@ -5,8 +5,10 @@ import io.leeway.coordinator.explain.Explanation.Costly;
 import io.leeway.coordinator.frame.StatisticsReply;
 import io.leeway.coordinator.frame.StatisticsReply.Row;
 import io.leeway.link.GaugeStatistics.OfSource;
+import io.leeway.model.query.Lookup;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Specialiser;
 import io.leeway.model.query.Term;
@@ -18,6 +20,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -107,7 +110,7 @@ public final class QueryStatistics {
   private Explanation explainSeries(int groups, int parts) {
     return new Explanation(
         query.toString(),
-        terms().stream().map(this::describe).distinct().toList(),
+        evaluatedTerms().map(this::describe).distinct().toList(),
         members,
         members,
         query.expression().by().stream().allMatch(roster::lacksLabel) ? null : groups,
@@ -195,6 +198,23 @@ public final class QueryStatistics {
 
   private Member memberOf(Row row) {
     return roster.zones().get(row.zone()).member(row.source().position());
+  }
+
+  /** Returns its terms and those of its windows, without any that stands in for a window. */
+  private Stream<Term> evaluatedTerms() {
+    return Stream.concat(
+            Stream.of(query.expression()),
+            Lookup.windowsWithin(query.expression().lookups()).map(Lookup.Window::inner))
+        .flatMap(
+            expression ->
+                expression.terms().stream()
+                    .filter(term -> expression.lookups().isEmpty() || !selectsNobody(term)));
+  }
+
+  private static boolean selectsNobody(Term term) {
+    return term.selector()
+        .matchers()
+        .contains(new Matcher(Schema.INSTANCE, Matcher.Operator.EQUALS, ""));
   }
 
   /** Describes a term as the servers evaluate it that have the labels which any has. */

@@ -39,6 +39,12 @@ class ExplainTest {
     assertThat(explained.clockShare()).isLessThan(0.01);
   }
 
+  @Test
+  void aWindowShowsWhatAgentsEvaluateForItsSteps() {
+    assertThat(explain("max_over_time(sum(rate(hits[1m]))[1h:]) within 1%").serverExpressions())
+        .containsExactly("sum(rate(hits[1m])) on every server");
+  }
+
   /** With no queries nothing is passed on, so only a probe can bring the news. */
   @ParameterizedTest
   @ValueSource(longs = {20_000, 400_000, 1_000_000})
