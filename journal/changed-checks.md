@@ -549,6 +549,19 @@ A second reader accepts it. Both kinds of process are still held to an exact lis
 | check | change | second reader |
 | --- | --- | --- |
 | `ThreadIsolationTest` (3540f6fac) | Writers and packers of partials became owners of objects, as sessions are. The walk from an owner stopped at `Evaluators`, since a callback leads from every session through it to every packer. | The new owners are stricter. The stop was **looser:** a task could write to `Evaluators` or a handle unseen. The walk now stops only at another `Packer`, and the test passes. As before, a write to an object that no owner reaches is not judged. |
+## From windows over answers, as read by a second reader
+
+| check | verdict |
+| --- | --- |
+| The refusals in `SplitterTest`, `ApplyCommandTest` and `ApplyRulesTest` (938e59cf2) | As strict. Each form that now runs gave way to one that is still refused, in the same place. |
+| `ApplyRulesTest`, of an SLO's rules (938e59cf2) | As strict. It required no warning, and now requires exactly the one about windows, and the rewritten text. |
+| `RecordedRulesTest` (938e59cf2) | It lost its refusal of `rate` over a recorded name, which is now made a stage later. That is restored as a test of its own. |
+| The reads in `KeeperTest` (be21791b0) | **Looser,** from four reads of a block to five, and needlessly. Four is restored. |
+| `StepFilesTest` and `Timelines` (be21791b0) | As strict in what they assert. They now wait for writes before they close, so they no longer try a close with writes under way. |
+| `StepLoad` (be21791b0) | It is a measurement, and asserts nothing. |
+
+Two later changes have had no second reader. The rewritten texts in `RecordedRulesTest` and `ApplyRulesTest` have `[2m]` for `[1m]` (bug 4040).
+`ThreadIsolationTest` now has windows, and counts the constants of `Terms` among the static objects, which threads may share but not change.
 
 ## From regions that are cut off
 

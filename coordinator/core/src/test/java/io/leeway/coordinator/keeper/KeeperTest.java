@@ -32,7 +32,7 @@ class KeeperTest {
       }
     }
     assertThat(all.node(1).read(LONG).steps()).isEqualTo(700);
-    assertThat(all.reads).as("each end reads a block once").isLessThan(3 * 5 * 1_000 / Block.SIZE);
+    assertThat(all.reads).as("each end reads a block once").isLessThan(3 * 4 * 1_000 / Block.SIZE);
   }
 
   @Test

@@ -193,17 +193,18 @@ class ThreadIsolationTest {
       threaded.cluster.put(
           "q" + number, "sum by (customer) (sessions{site!=\"x%d\"}) within 5%%".formatted(number));
     }
-    threaded.cluster.run(2 * BEAT_US);
+    addWindows(threaded.cluster);
     threaded.kill("b9");
     return threaded.cluster.run(3 * BEAT_US).stream().map(Object::toString).toList();
   }
 
   /** An answer is left out, since the threads of the API read it too, and it is made for that. */
   @Test
-  void whatTwoThreadsCanReachNeverChanges() {
+  void whatTwoThreadsCanReachNeverChanges() throws ClassNotFoundException {
     SeriesCluster threaded = new SeriesCluster(2, Workers.NONE);
-    threaded.kill("b9");
     ScenarioCluster cluster = threaded.cluster;
+    addWindows(cluster);
+    threaded.kill("b9");
     cluster.put("many", "sum(sessions) > 5 for 3s");
     cluster.source("a1").kill();
     CoordinatorHost host = cluster.world.coordinators().get(0);
@@ -217,7 +218,10 @@ class ThreadIsolationTest {
     for (int look = 0; look < 4; look++) {
       cluster.runPastBeat(look * BEAT_US / 8);
       List<ObjectGraph> graphs = threads.stream().map(ThreadIsolationTest::ofOneThread).toList();
-      ObjectGraph statics = new ObjectGraph(graphs.get(1).classes(), object -> false);
+      List<Object> classes = new ArrayList<>(graphs.get(1).classes());
+      // This class has no instances, but has the constant selector of a window's term.
+      classes.add(Class.forName("io.leeway.model.query.Terms"));
+      ObjectGraph statics = new ObjectGraph(classes, object -> false);
       cluster.run(BEAT_US);
 
       for (ObjectGraph graph : graphs) {
@@ -233,6 +237,16 @@ class ThreadIsolationTest {
     }
     assertThat(shared).isPositive();
     assertThat(races).isEmpty();
+  }
+
+  /** The keeper folds their steps, and hands the same results to every thread. */
+  private static void addWindows(ScenarioCluster cluster) {
+    String clauses = " tolerate 1 missing allow partial windows";
+    cluster.put("mean", "avg_over_time(sum by (customer) (sessions)[20s:2s]) within 5%" + clauses);
+    cluster.put("peak", "sum(sessions) < max_over_time(sum(sessions)[20s:2s]) / 2" + clauses);
+    assertThat(cluster.run(10 * BEAT_US))
+        .map(ScenarioCluster.Told::answer)
+        .anyMatch(answer -> answer.query().equals("mean") && !answer.groups().isEmpty());
   }
 
   private static ObjectGraph ofOneThread(Object root) {
