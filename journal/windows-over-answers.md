@@ -33,6 +33,7 @@ one group's gaps do not cost the others, and `a and b` is clear by `a` alone.
 - **A long rate was first the sum of its steps over the window's length,** as Prometheus gives for a new series. But these series are not new, only their steps are.
   `sum(increase(backups[1d])) == 0` would have paged after each `apply`. The mean so far is no better, since `increase(...) > 100` then takes one minute for a day.
   So a rewritten rate must fill, as it had to on the agents, unless it is divided by another.
+- **Rates of a minute were thought to add up to the whole time,** and their sum to be as good as the agents' own. Neither was so (bugs [4040](bugs/bug-4040-an-event-between-two-steps.md) and [4041](bugs/bug-4041-rewritten-counts-of-events.md)).
 - **A window with no series was thought to be harmless.** A query with no series and no members has its page ended, as if an operator had removed its servers, and a window has no members.
   So a page ended when its one firing step had left, while three others were missing. `windows-through-gaps.test` has the case.
 - **A tolerated step was thought to be enough for a clear verdict.** Then the page of a window ended once the server at fault had been dead for the window's length, which no other page does (bug 3881).
@@ -57,6 +58,5 @@ The random expressions leave out rates, rankings and nested counts, which `promt
 
 ## What is left
 
-- A `quantile` over servers has no value as last heard, since its result cannot be combined with further values. Deaths within the tolerance can move it, and so end a page (bug 3882).
 - A plan does not know a window's value, so the terms of `live / window` get no filters.
 - An answer's missing time is for its worst group, and the timeline does not keep it.

@@ -792,7 +792,12 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3821](bug-3821-a-late-list-erased-later-ones.md) | A late list erased a zone's later ones, and a bounded answer left a server out. |
 | [3880](bug-3880-second-apply-edits-readers.md) | A second `apply` of the same file edited the readers of recorded names. |
 | [3881](bug-3881-death-ends-a-windows-page.md) | The page of a window over answers ended because the server at fault had died. |
-| [3882](bug-3882-death-ends-a-quantiles-window-page.md) | The page of a window over a quantile of servers can end because some have died. *Open.* |
+| [3882](bug-3882-death-ends-a-quantiles-window-page.md) | The page of a window over a quantile of servers could end because some had died. |
+| [4040](bug-4040-an-event-between-two-steps.md) | A rule's long sum of rates left out an event that fell between two steps. |
+| [4041](bug-4041-rewritten-counts-of-events.md) | A rule that counts events was blind for a window after it was rewritten. |
+| [4042](bug-4042-first-apply-ends-a-ratios-page.md) | The first `apply` after an upgrade can end the page of a long ratio. *Open.* |
+| [4043](bug-4043-one-token-takes-all-steps.md) | One token can take all the room for steps. *Open.* |
+| [4044](bug-4044-too-many-series-look-like-a-gap.md) | A window over more than 1,000 series does not say why it is unknown. *Open.* |
 | [3940](bug-3940-puts-overload-the-cluster.md) | The puts that waited for an overload to end began the next. |
 | [3941](bug-3941-a-little-lateness-shed-half.md) | Answers that were a little late shed half of the work, for a long time. |
 | [3942](bug-3942-sealed-tables-kept-their-buffers.md) | Each sealed table of the history kept its write buffer. |

@@ -708,7 +708,7 @@ class ApplyRulesTest {
     assertThat(run.exit()).isZero();
     assertThat(run.err().lines()).singleElement().asString().contains("as windows over answers");
     assertThat(run.out())
-        .contains("+ query Busy", "avg_or_zero_over_time(sum(rate(errors[1m]))[6h:1m])");
+        .contains("+ query Busy", "avg_or_zero_over_time(sum(rate(errors[2m]))[6h:1m])");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.leeway.model.query;
 
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.query.Syntax.Apply;
+import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Reduce;
 import io.leeway.model.query.Syntax.Series;
 import io.leeway.protocol.expression.LabelChoice;
@@ -21,6 +22,12 @@ final class LongRates {
 
   /** A window of fewer steps would lag by too much of its length. */
   private static final int FEWEST_STEPS = 10;
+
+  /**
+   * Steps and samples are not evenly spaced, so a rate over one step would leave out some of the
+   * time between two. Rates over two steps overlap, and every event is in at least one.
+   */
+  private static final int STEPS_OF_A_RATE = 2;
 
   private LongRates() {}
 
@@ -50,12 +57,65 @@ final class LongRates {
   }
 
   /**
+   * Makes each comparison of a long sum with a number also go by what the agents hold. That is
+   * never more than the whole sum, but it counts events exactly, and does not start again at an
+   * edit.
+   *
+   * @param windows an expression whose long sums have been rewritten
+   * @param plain the same one without that
+   */
+  static Syntax heldToAgents(Syntax windows, Syntax plain) {
+    if (!(windows instanceof Infix infix)
+        || !(plain instanceof Infix twin)
+        || infix.operator() != twin.operator()) {
+      return windows;
+    } else if (infix.operator().kind() == Operator.Kind.SET) {
+      return infix.with(
+          heldToAgents(infix.left(), twin.left()), heldToAgents(infix.right(), twin.right()));
+    }
+    boolean isMirrored = isNumber(twin.left());
+    Syntax sum = isMirrored ? twin.right() : twin.left();
+    Syntax limit = isMirrored ? twin.left() : twin.right();
+    if (infix.operator().kind() != Operator.Kind.FILTER
+        || !isNumber(limit)
+        || !isSumOfRates(sum)
+        || !Subqueries.areIn(infix)) {
+      return windows;
+    }
+    Operator test = isMirrored ? infix.operator().mirrored() : infix.operator();
+    boolean holdsAbove =
+        test == Operator.GREATER || test == Operator.GREATER_OR_EQUAL || test == Operator.NOT_EQUAL;
+    boolean isLimitAbove = test == Operator.GREATER_OR_EQUAL || test == Operator.LESS;
+    Operator above = isLimitAbove ? Operator.GREATER_OR_EQUAL : Operator.GREATER;
+    return new Infix(
+        infix.column(),
+        holdsAbove ? Operator.OR : Operator.UNLESS,
+        infix,
+        new Infix(infix.column(), above, sum, limit, Matching.DEFAULT),
+        Matching.DEFAULT);
+  }
+
+  private static boolean isNumber(Syntax syntax) {
+    return syntax.parts().allMatch(part -> part instanceof Syntax.Literal || part instanceof Infix);
+  }
+
+  /** A recorded sum may have been given its rule's labels. */
+  private static boolean isSumOfRates(Syntax syntax) {
+    return Shapes.isCallOf(syntax, "label_replace")
+        ? isSumOfRates(syntax.operands().get(0))
+        : syntax instanceof Reduce sum
+            && addsServersUp(sum)
+            && (Shapes.isCallOf(sum.operand(), "rate")
+                || Shapes.isCallOf(sum.operand(), "increase"));
+  }
+
+  /**
    * A long rate that has yet to fill says nothing of what came before, and {@code == 0} would page.
    * But the share of one in another is as good over the time so far.
    */
   private static Syntax withPartialShare(Syntax part) {
     boolean isShare =
-        part instanceof Syntax.Infix infix
+        part instanceof Infix infix
             && infix.operator() == Operator.DIVIDE
             && infix.operands().stream().allMatch(Subqueries::areIn)
             && part.parts().noneMatch(Series.class::isInstance);
@@ -84,7 +144,8 @@ final class LongRates {
 
   private static Syntax asWindow(Reduce sum, Apply call, Series series, Duration step) {
     int column = sum.column();
-    Series recent = new Series(column, series.metric(), series.selector(), step, Duration.ZERO);
+    Duration span = step.multipliedBy(STEPS_OF_A_RATE);
+    Series recent = new Series(column, series.metric(), series.selector(), span, Duration.ZERO);
     Syntax steps =
         new Syntax.Subquery(
             column,
@@ -99,6 +160,6 @@ final class LongRates {
     Syntax seconds = new Syntax.Literal(column, BigDecimal.valueOf(series.window().toMillis(), 3));
     return call.function().equals("rate")
         ? rate
-        : new Syntax.Infix(column, Operator.MULTIPLY, rate, seconds, Matching.DEFAULT);
+        : new Infix(column, Operator.MULTIPLY, rate, seconds, Matching.DEFAULT);
   }
 }

@@ -99,9 +99,18 @@ public final class RecordedRules {
       SortedMap<String, String> labels,
       Duration interval,
       boolean rewritesRates) {
+    Rule rule = new Rule(expression, labels, interval);
+    Syntax written = writtenOut(rule, rewritesRates);
+    if (rewritesRates && Subqueries.areIn(written)) {
+      written = LongRates.heldToAgents(written, writtenOut(rule, /* rewritesRates= */ false));
+    }
+    return withLabels(written, labels);
+  }
+
+  private Syntax writtenOut(Rule rule, boolean rewritesRates) {
     this.rewritesRates = rewritesRates;
     losesIds = false;
-    Rule rule = new Rule(expression, labels, interval);
+    String expression = rule.expression();
     Syntax written = writtenOut(rule);
     losesIds =
         Shapes.namedLabels(written).contains(Schema.ID)
@@ -109,7 +118,7 @@ public final class RecordedRules {
             && written
                 .parts()
                 .anyMatch(it -> it instanceof Series one && !isDeclared.test(one.metric()));
-    return withLabels(losesIds ? writtenOut(rule) : written, labels);
+    return losesIds ? writtenOut(rule) : written;
   }
 
   /** Returns the names that an expression reads, by itself or through recording rules. */

@@ -126,9 +126,12 @@ class RecordedRulesTest {
           sum(a)                    ; sum_over_time(r[1h]) / count_over_time(r[1h]) ; avg_over_time(sum(a)[1h:1m] as "r") / present_over_time(sum(a)[1h:1m] as "r")
           sum_over_time(ALERTS[1h]) ; r{alertname="x"}                      ; sum_over_time(ALERTS{alertname="x"}[1h:1m])
           sum(rate(a[15m]))         ; r                                     ; sum(rate(a[15m]))
-          sum by (k) (rate(a[6h]))  ; r{k="x"}                              ; avg_or_zero_over_time(sum by (k) (rate(a[1m])){k="x"}[6h:1m] in full)
-          sum(increase(a[1h]))      ; r offset 1d                           ; avg_or_zero_over_time(sum(rate(a[1m]))[1h:1m] offset 1d in full) * 3600
-          sum(rate(a[1h])) / sum(rate(b[1h])) ; r ; avg_or_zero_over_time(sum(rate(a[1m]))[1h:1m]) / avg_or_zero_over_time(sum(rate(b[1m]))[1h:1m])
+          sum by (k) (rate(a[6h]))  ; r{k="x"}                              ; avg_or_zero_over_time(sum by (k) (rate(a[2m])){k="x"}[6h:1m] in full)
+          sum(increase(a[1h]))      ; r offset 1d                           ; avg_or_zero_over_time(sum(rate(a[2m]))[1h:1m] offset 1d in full) * 3600
+          sum(rate(a[1h])) / sum(rate(b[1h])) ; r ; avg_or_zero_over_time(sum(rate(a[2m]))[1h:1m]) / avg_or_zero_over_time(sum(rate(b[2m]))[1h:1m])
+          sum(rate(a[1h]))          ; 5 < r                                 ; 5 < avg_or_zero_over_time(sum(rate(a[2m]))[1h:1m] in full) or sum(rate(a[1h])) > 5
+          sum(rate(a[1h]))          ; r < 5 and sum(b)                      ; avg_or_zero_over_time(sum(rate(a[2m]))[1h:1m] in full) < 5 unless sum(rate(a[1h])) >= 5 and sum(b)
+          sum(rate(a[1h]))          ; 9 - r > 5                             ; 9 - avg_or_zero_over_time(sum(rate(a[2m]))[1h:1m] in full) > 5
           sum by (le) (rate(a[1h])) ; r                                     ; sum by (le) (rate(a[1h]))
           sum by (instance) (rate(a[1h])) ; r                               ; sum by (instance) (rate(a[1h]))
           """)
@@ -137,6 +140,14 @@ class RecordedRulesTest {
 
     assertThat(writtenOut(reader)).isEqualTo(Syntax.parse(expected).toString());
     assertThat(Query.parse(writtenOut(reader) + " within 1").expression().isAnswerable()).isTrue();
+  }
+
+  @Test
+  void aRateOfARecordedNameIsRefused() {
+    add("r", "sum(a)", Map.of());
+
+    assertThatThrownBy(() -> Query.parse(writtenOut("rate(r[5m])") + " within 1"))
+        .hasMessageContaining("rate cannot be taken of a subquery or a recorded name");
   }
 
   @Test

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Outcome;
+import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A put is admitted only if there is room for its windows' steps and hidden queries. */
 class StepRoomTest {
@@ -32,6 +34,16 @@ class StepRoomTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 4043: tokens have no shares of the room for steps")
+  void oneTokenLeavesRoomForTheWindowsOfAnother() {
+    for (int number = 0; number < 20; number++) {
+      put("w" + number, COSTLY.formatted(number, "1%"), "greedy");
+    }
+
+    assertThat(put("first", COSTLY.formatted(99, "1%"), "other")).isEmpty();
+  }
+
+  @Test
   void aWindowIsRefusedIfItsHiddenQueryWouldBe() {
     String inner = "sum(load{site=\"" + "x".repeat(300) + "\"})";
 
@@ -41,8 +53,12 @@ class StepRoomTest {
 
   /** Returns why it was refused, or nothing. */
   private String put(String id, String query) {
+    return put(id, query, "");
+  }
+
+  private String put(String id, String query, String owner) {
     List<Outcome> outcomes = new ArrayList<>();
-    Command put = new Command.PutQuery(id, Query.parse(query));
+    Command put = new Command.PutQuery(id, Query.parse(query), owner, Metadata.NONE);
     scene.world.coordinators().get(0).request(api -> api.submit(id, put, outcomes::add));
     scene.run(BEAT_US / 10);
     return outcomes.get(0).problem();

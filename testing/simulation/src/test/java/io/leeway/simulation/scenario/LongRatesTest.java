@@ -1,0 +1,144 @@
+package io.leeway.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.model.query.RecordedRules;
+import io.leeway.simulation.world.SourceHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Rules whose long sums of rates have been written as windows over answers, as apply does. */
+class LongRatesTest {
+  /** Beats and minutes come round together in three minutes. */
+  private static final int BEATS_OF_A_ROUND = 100;
+
+  private static final int BEATS_TO_FILL = 7 * BEATS_OF_A_ROUND;
+
+  private final ExporterFleet fleet = new ExporterFleet(1);
+  private final SourceHost server = fleet.addServer("server", "ams");
+  private final Map<String, Double> counts = new TreeMap<>(Map.of("a", 0.0));
+
+  /** Bug 4040. Multiplied by 1, the sum does not go by the agents' windows too. */
+  @Test
+  void noEventFallsBetweenTwoSteps() {
+    for (int beat = 0; beat < BEATS_OF_A_ROUND; beat++) {
+      counts.put("k" + beat, 0.0);
+    }
+    putRule("0 < sum by (k) (increase(failures[16m])) * 1");
+    run(BEATS_TO_FILL);
+    for (int beat = 0; beat < BEATS_OF_A_ROUND; beat++) {
+      counts.put("k" + beat, 1.0);
+      run(1);
+    }
+    run(BEATS_OF_A_ROUND);
+
+    assertThat(fleet.activePages("q")).hasSize(BEATS_OF_A_ROUND);
+  }
+
+  /** Bug 4041. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum(increase(failures[16m])) >= 1",
+        "0 < sum by (k) (increase(failures[16m]))",
+        "sum(rate(failures[16m])) > 0"
+      })
+  void oneEventPagesAtOnceAndForTheWholeWindow(String rule) {
+    putRule(rule);
+    run(10);
+    counts.put("a", 1.0);
+    run(5);
+    assertThat(fleet.activePages("q")).hasSize(1);
+
+    run(5 * BEATS_OF_A_ROUND);
+    assertThat(fleet.activePages("q")).hasSize(1);
+
+    run(2 * BEATS_OF_A_ROUND);
+    assertThat(fleet.activePages("q")).isEmpty();
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
+  }
+
+  @Test
+  void aLimitCountsWhatAServerGaveBeforeItLeft() {
+    SourceHost leaver = fleet.addServer("leaver", "ams");
+    fleet.show(leaver, "failures", "k", Map.of("a", 0.0));
+    putRule("sum(increase(failures[16m])) > 100");
+    run(BEATS_TO_FILL);
+    fleet.show(leaver, "failures", "k", Map.of("a", 70.0));
+    run(BEATS_OF_A_ROUND);
+    fleet.stopShowing(leaver);
+    leaver.kill();
+    fleet.submit(new Command.Retire(List.of("leaver")));
+    run(BEATS_OF_A_ROUND);
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
+
+    counts.put("a", 70.0);
+    run(BEATS_OF_A_ROUND);
+    assertThat(fleet.activePages("q")).hasSize(1);
+  }
+
+  /** Bug 4041. */
+  @ParameterizedTest
+  @ValueSource(strings = {"< 1", "== 0"})
+  void oneEventIsEnoughForARuleThatExpectsOne(String test) {
+    putRule("sum(increase(failures[16m])) " + test);
+    run(BEATS_TO_FILL);
+    assertThat(fleet.activePages("q")).hasSize(1);
+
+    counts.put("a", 1.0);
+    run(5);
+    assertThat(fleet.activePages("q")).isEmpty();
+
+    run(2 * BEATS_OF_A_ROUND);
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Bug 4042: a ratio goes by its steps so far, though its page is of an earlier time")
+  void rewritingARatioEndsNoPage() {
+    String rule = "sum(rate(failures{k=\"a\"}[1h])) / sum(rate(failures[1h])) > 0.1";
+    counts.put("b", 0.0);
+    putRule(rule, /* rewritesRates= */ false);
+    serve("a", BEATS_OF_A_ROUND);
+    serve("b", BEATS_OF_A_ROUND);
+    assertThat(fleet.activePages("q")).hasSize(1);
+
+    putRule(rule, /* rewritesRates= */ true);
+    serve("b", 2 * BEATS_OF_A_ROUND);
+    assertThat(fleet.activePages("q")).hasSize(1);
+  }
+
+  private void serve(String key, int beats) {
+    for (int beat = 0; beat < beats; beat++) {
+      counts.merge(key, 1.0, Double::sum);
+      run(1);
+    }
+  }
+
+  private void putRule(String rule) {
+    putRule(rule, /* rewritesRates= */ true);
+  }
+
+  private void putRule(String rule, boolean rewritesRates) {
+    run(1);
+    RecordedRules none = new RecordedRules(name -> false, name -> false);
+    fleet.put(
+        "q",
+        none.writtenOut(rule, new TreeMap<>(), Duration.ofMinutes(1), rewritesRates)
+            + " tolerate 5% or 1 missing allow partial windows, no series");
+  }
+
+  private void run(int beats) {
+    fleet.show(server, "failures", "k", counts);
+    fleet.runBeats(beats);
+  }
+}
