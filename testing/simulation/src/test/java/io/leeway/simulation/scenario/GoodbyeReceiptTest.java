@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once an agent has the receipt for its goodbye, its server soon leaves every confirmed answer. */
 class GoodbyeReceiptTest {
@@ -48,6 +49,21 @@ class GoodbyeReceiptTest {
     }
     restore.run();
     scene.run(4 * BEAT_US);
+    assertThat(leaving.source().isRetired()).isTrue();
+    assertThat(confirmedAnswers()).isNotEmpty().allMatch(one -> one.members() == 7);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 4001: a relay that connects is sent all the records but that one")
+  void norHasItIfItsRelayConnectsAgainMeanwhile() {
+    Runnable restore = leaveAndLoseTheCatalog();
+    scene.run(4_000_000);
+    scene.world.relaysOf("a").forEach(scene.world.network()::resetLinks);
+    scene.run(8 * BEAT_US);
+    assertThat(leaving.source().isRetired()).isFalse();
+
+    restore.run();
+    scene.run(8 * BEAT_US);
     assertThat(leaving.source().isRetired()).isTrue();
     assertThat(confirmedAnswers()).isNotEmpty().allMatch(one -> one.members() == 7);
   }
