@@ -92,7 +92,7 @@ The simulation shows the cycle plainly without it: 3, 2, 600, 719, 1,563, 1 and 
 | offences | 0 | 1,804 | 0 |
 
 The second had the profiler on, and its puts had not all been admitted when the throttling began. Its offences were of the kind `reported`. Those that were read were at the beat of the eviction, and named a server that had been retired two minutes before.
-That fits [bug 3702](bugs/bug-3700-a-silent-zone-kept-a-server-that-had-left.md#bug-3702), whose mend it lacked. That was not proven.
+That fits [bug 3702](bugs/bug-3700-a-silent-zone-kept-a-server-that-had-left.md#bug-3702), whose mend it lacked. Later runs showed such offences with the same build, and none with the mend.
 
 **Alerts miss their 99%.** The level settles near the limit, where many beats are late, and an alert needs the same partials as every other query. Giving alerts a partial of their own, ahead of the rest, is the next thing to try.
 

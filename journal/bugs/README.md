@@ -807,6 +807,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [4020](bug-4020-evaluators-logged-each-write.md) | Each evaluator logged every write again. |
 | [3972](bug-3972-a-returning-relay-remembers-a-twin.md) | A relay that returns takes a lone agent for a twin. *Open.* |
 | [4000](bug-4000-unread-exporter-costs-other-pages.md) | An exporter that no server has read costs the pages of its server's other exporters. *Open.* |
+| [4001](bug-4001-early-receipt-through-a-new-link.md) | A relay that connects can give a goodbye's receipt early, and the server is then named as missing. *Open.* |
 | [3980](bug-3980-maintenance-within-a-pending-window.md) | A maintenance window was acknowledged while a region still counted its server. |
 | [3981](bug-3981-apply-waits-for-each-pending-write.md) | `leeway apply` waited 2 s for each pending change. |
 | [3982](bug-3982-closed-site-stops-its-region.md) | A region could never answer alone once one of its sites had closed. |

@@ -38,8 +38,19 @@ All have one cause: a word about a run was taken for the present, though it had 
 | A peer handed on its last list of a zone, under the present beat. | by reading | It is sent with the instant for which the zone gave it, and is ignored beside a later whole list. |
 | A silent zone's last list named a server that had since joined and left. | by reading | Such a run is left out once the catalog has the goodbye or the retirement. |
 
-A relay that connects between a goodbye's commit and its settling may still give its receipt that much early. It goes on claiming, so the zone is amended if the catalog is then lost.
+A relay that connects between a goodbye's commit and its settling may still give its receipt that much early. That is [bug 4001](bug-4001-early-receipt-through-a-new-link.md).
 
 With all of these, 67 new seeds had no offence but answers that a stalled coordinator could not withdraw.
+A later sweep of seeds 0 to 199 had one more, which is bug 4001. Six others failed only because they were not crowded enough to leave under 99% of answers usable.
+
+**On real processes.** `bench --series --living --sources 1500 --queries 500 --coordinators 4 --catalog-members 1 --seconds 300 --warmup 60` ran under `testing/tools/throttled-run.py`, altered to stop one coordinator for 1.2 to 4 s every 9 s or so.
+The earlier build is that of [the overloaded run with 1,804 offences](../pacing-by-time.md#on-real-processes). Each cell is one run, and all failed the bench for the lag of the replay.
+
+| seed | before these mends | with them |
+| --- | --- | --- |
+| 4001 | 952 of `reported` and 9 of `members`, in 15 evictions, on far less processor time | none in 26 evictions |
+| 4002 | 759 of `reported` in 25 evictions | none in 25 evictions |
+
+As in that run, the offences that were read named a server that had been retired, and those of seed 4002 were at the beat of an eviction. Which of the mends ends them was not measured.
 
 **Tests.** Two in `GoodbyeReceiptTest`, two in `ZoneListsTest`, one in `HeardRunsTest`, and `CrowdedHostTest`, which runs more seeds with `-Dcrowded.seeds`.

@@ -13,6 +13,7 @@ A real Prometheus read the same targets, `leeway apply` loaded the same 13 firin
 
 The rules that were lost were an `avg by (instance)` of the processors' time, a `sum by (instance)`, a `sum by (site)`, a `max`, and in the first row a ratio of errors. Rules on each series paged, as did those that name or keep `job`, and `up == 0`.
 In the first row the lost alerts were unknown. In the second, three were clear on `reported`, since a rule's tolerance covered the server. An instant query of `sum(node_load1)` was refused in both.
+In another run of the second row, `LeewayAlertUnknown` came after 117 s, and named the server and the lost alerts. With `metrics = ["varnish_*"]` on the input, the first row lost no page.
 
 **Cause.** Nothing that has been read shows that `varnish` is not a second node exporter, so the server cannot vouch for an aggregate across jobs. Its only way to say so is to be missing, which also drops the values that it has.
 
