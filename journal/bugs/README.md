@@ -813,3 +813,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3982](bug-3982-closed-site-stops-its-region.md) | A region could never answer alone once one of its sites had closed. |
 | [3983](bug-3983-read-goes-back-under-a-pending-lease.md) | A reader's timestamp went back across a cut while a new lease was pending. |
 | [3984](bug-3984-new-zone-without-the-catalog.md) | The servers of a zone that starts without the catalog are left out. *Open.* |
+| [3973](bug-3973-a-refused-server-counts-twice.md) | A server that was refused an expected id counts twice. *Open.* |

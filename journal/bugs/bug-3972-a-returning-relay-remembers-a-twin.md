@@ -1,6 +1,7 @@
 # Bug 3972: a relay that returns takes a lone agent for a twin
 
 It is open. Answers are true, but widened for `duplicate_source` for two leases. Seed 1084 with `CUT_REGIONS` and `CHURN` showed it once, and has taken another path since.
+At e913d2fc1, `./leeway simulate --seed 3972029 --series --hardship RULES,CUT_REGIONS` fails alike, just after a relay returns. Its trace does not show that the relay served the twin, so it may have another cause.
 
 **Cause.** The last run that the relay heard while it served was the twin, so it took the original to be replaced. It then stood by for 14 s, and the twin ended. When it took over again the original spoke,
 and `TwinDetector` takes a replaced run that speaks for a twin, however long ago it was replaced.

@@ -6,10 +6,13 @@ import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -220,6 +224,25 @@ class SharedIdTest {
     assertThat(answersTo("second", scene.run(BEAT_US)))
         .isNotEmpty()
         .allMatch(answer -> answer.missingSources().equals(List.of("a1")));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3973: only the run that has been refused is taken for a rival")
+  void aClaimantOfAnExpectedIdCountsOnceWhileOneOfItsRunsAwaitsItsRefusal() {
+    for (String site : List.of("a", "b")) {
+      scene.submit(
+          new FleetChange.PinZone(site, new Pins(new TreeMap<>(Map.of("site", List.of(site))))));
+    }
+    scene.submit(
+        new FleetChange.Expect(List.of(Member.unheard("x", new TreeMap<>(Map.of("site", "a"))))));
+    scene.run(2 * BEAT_US);
+    scene.startRun("x", "b", 1);
+    scene.run(3 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 20_000);
+    scene.impairUplink("b", Conditions.delayed(100_000, 0));
+    scene.startRun("x", "b", 2);
+
+    assertThat(answersTo("b", scene.run(3 * BEAT_US))).extracting(Answer::members).containsOnly(3);
   }
 
   private static void assertIsDuplicate(String id, List<Told> told) {
