@@ -103,3 +103,26 @@ Judging is slow too. Each of the first two records took 16 minutes on eight core
 
 The question was written before its 23 machines were borrowed. Over `planet`'s links at an MTU of 1,500, do 60,000 living servers of series stay usable with four coordinators,
 and does a region that is cut off go on answering its own queries at that size? One machine cannot play that fleet and its links on time.
+
+It ran once, at `1d398752b`, with seed 9106, `--seconds 200 --warmup 130`, and coordinators of eight cores in four regions. Their machines were slow: a loop that reads memory took 1.6 to 2.3 s, against 1.0 on the best.
+Half of the clients were in `apac-east`, which was cut off for 20 s.
+
+| | needed | measured |
+| --- | --- | --- |
+| offences | 0 | 0, judged by side (below) |
+| usable, away from faults | 99.9% | **86.3%** |
+| age, p50 and p99 | 1 s | 0.67, **1.80 s** |
+| reports | under 10% | 7.4% |
+| puts never acknowledged | 0 | **886** of 6,100 |
+| settled: a killed coordinator; a site's cut | 4 s | 2.9 s; 2.1 s |
+| the surge, a paused relay, the catalog's outage, the region's cut | 4 s | **never** |
+| the fleet's lag; once compiled | 0.5 s | **6.0 s; 1.5 s** |
+
+**The cut region answered, but at this size only about a third of its own queries were usable.** Of 90, between 10 and 82 were at each beat of the cut, and most of the rest were `zone_silent`. That had begun eight beats before the cut, and went on after it.
+One of the region's two processes of relays, on four cores that it shared with its fleet, took 2.4 times the other's processor time, so we suspect that machine. That is not proven.
+Outside, 343 to 540 of the 558 queries of other regions were usable, and most of the rest were shed. The killed coordinator took over 20 s to come back, and its heap was touched first.
+
+Puts went on trickling while the status showed 42% headroom. [That fits the pacer's floor](bursts.md), and was not traced.
+
+**The judge does not know of clients inside a cut.** It takes the region's servers to be silent for everyone, and so found 8,342 offences. Its eleven examples were all of clients inside, during the cut.
+We judged the answers from 245 s on again in two halves, with the cut as each half saw it: of `apac-east` for those outside, and of the other five regions for those inside. Neither half had an offence.

@@ -603,3 +603,10 @@ These arguments that no design can do better were read too.
 | the same, for a coordinator that starts late (3324a2d96) | Kept. It only takes rosters away from those that are allowed. |
 | The clients of `leeway replay` (b3653007a) | Kept. A client cannot hear across a cut, and the judge is unchanged. But no client of `planet` is inside its cut, so no replay judges those answers. |
 | `UsableRegion` (a5d9cceba) | Kept, as a new check that was never stricter in a release. It is not the promise of 5 s: with seven coordinators beyond the cut it allows 13 s, and the guide states that limit. `CutRegionTest` holds the 5 s with three, and so did real processes with four and regions 40 ms or more apart. |
+
+## From windows and pending writes, in the tests of apply
+
+| check | change |
+| --- | --- |
+| `RandomRecordsTest` | Windows over recorded names were placeholders, which it skipped. They are now subqueries, which it spells in PromQL and compares with Prometheus too. |
+| `StubCatalog` | It says that no write is pending, where it had no such path. |

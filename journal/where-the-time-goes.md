@@ -188,3 +188,38 @@ The first was shedding before its silence began. But the second also ran on memo
 ## With puts in spare time, and a lighter thread
 
 The question was written before the 17 machines were borrowed: what is left of the coordinator's own thread and of the age, and which of four settings of the collector costs least?
+
+Each column is one run on fresh machines, with coordinators' heaps of 8 GB and the relays' of 3 GB fixed and touched. Neither had an offence or lost a put, and both failed for a lag of 2.5 to 3.1 s at the first step.
+
+| | `01eb635f6`, seed 9103 | `0b01069af`, seed 9104 |
+| --- | --- | --- |
+| usable; the worst 10 s | 98.56%; 96.3% | 98.82%; 96.7% |
+| age, p50 and p99 | 0.50, 1.24 s | 0.50, 1.48 s |
+| reports | 7.57% | 7.42% |
+| the surge settled in | 8.0 s | 3.0 s |
+| a coordinator's own thread, ms a beat | 606 to 706 | 442 to 697 |
+
+In the first, each coordinator had its own settings. All its threads took 2,381 ms a beat by default, 2,382 with early tenuring, 2,044 without G1's refinement, and 1,945 with both. The second has no refinement.
+
+These tables are of the second. A typical answer's age is 12 times the limit of 40 ms, and that of the slowest 1% is five times the limit of 300.
+
+| ms after the beat | half | 90% | last | tail |
+| --- | --- | --- | --- | --- |
+| agents send their reports | 78 | 164 | 1,785 | 1,621 |
+| relays send their digests | 338 | 877 | 1,795 | 918 |
+| coordinators apply the digests | 237 | 421 | 1,703 | 1,282 |
+| coordinators make their partials | 638 | 1,435 | 1,784 | 349 |
+| coordinators answer | 578 | 1,144 | 1,796 | 652 |
+| coordinators plan the next beat | 960 | 1,282 | 1,797 | 515 |
+| clients have usable answers | 517 | 807 | 2,484 | 1,677 |
+
+| threads | count | busy ms a beat | the busiest | until 90% are done, ms | computing | in the kernel | waiting for a core | idle or collecting |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| agents | 96 | 50 | 63 | 164 | 20% | 6% | 26% | 48% |
+| relays | 48 | 143 | 340 | 877 | 13% | 1% | 4% | 81% |
+| coordinators' own | 4 | 583 | 712 | 1,144 | 37% | 5% | 2% | 56% |
+| their workers | 28 | 45 | 54 | 1,144 | 3% | 0% | 1% | 96% |
+| their evaluators | 20 | 132 | 200 | 1,144 | 9% | 1% | 2% | 88% |
+
+**The last ones are now last for stalls, and not for steady work.** Calm stretches lose about 0.2% of their answers. The rest goes in [bursts of one to three beats](bursts.md), when one machine is short of processor time, and in the surge's first beat.
+The busiest thread of relays still has 2.4 times the mean's work, since the first relay of a zone to connect becomes its active one.

@@ -87,6 +87,7 @@ class RandomRecordsTest {
         "needs promtool on the PATH");
     addSeries("a", "s1");
     addSeries("b", "s1");
+    addEveryValue();
     for (int index = 0; index < READERS; index++) {
       addReader(index);
     }
@@ -104,16 +105,32 @@ class RandomRecordsTest {
       if (id.startsWith("reader") && !query.startsWith(RuleTranslator.PLACEHOLDER)) {
         String differences =
             "(%1$s unless (%2$s)) or ((%2$s) unless %1$s) or abs(%1$s - (%2$s)) > 1e-9";
-        checks.add(
-            Map.of(
-                "expr",
-                differences.formatted(id, query.substring(0, query.indexOf(" within "))),
-                "eval_time",
-                "3m"));
+        checks.add(Map.of("expr", differences.formatted(id, inPromql(query)), "eval_time", "3m"));
       }
     }
     assertThat(checks).hasSizeGreaterThan(READERS / 2);
     assertPromtoolFindsNothing(checks, file);
+  }
+
+  /**
+   * Leaves out the clauses, and the names under which subqueries' steps are kept. PromQL cannot
+   * test a label of an expression, so a match with the series that pass that test stands for it.
+   */
+  private static String inPromql(String query) {
+    return query
+        .substring(0, query.indexOf(" within "))
+        .replaceAll("\\] as \"[^\"]*\"", "]")
+        .replaceAll(
+            "_over_time\\(([^\\[]*[)}])\\{((\\w+)[^},]*)}\\[",
+            "_over_time(($1 and on ($3) every_value{$2})[");
+  }
+
+  private void addEveryValue() {
+    for (String value : List.of("", "x", "y", "z")) {
+      String labels =
+          value.isEmpty() ? "" : "{job='%1$s', code='%1$s', tier='%1$s'}".formatted(value);
+      series.add(Map.of("series", "every_value" + labels, "values", "1x3"));
+    }
   }
 
   private void addReader(int index) {

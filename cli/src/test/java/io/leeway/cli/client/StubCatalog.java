@@ -54,6 +54,8 @@ final class StubCatalog {
   private Reply replyTo(String request, StubCoordinator coordinator) {
     if (request.equals("POST /v1/ask")) {
       return ok(Map.of("answer", Map.of("groups", List.of())));
+    } else if (request.equals("GET /v1/pending")) {
+      return ok(Map.of("writes", List.of()));
     } else if (request.endsWith("/answer")) {
       return ok(
           Map.of(
