@@ -610,3 +610,8 @@ These arguments that no design can do better were read too.
 | --- | --- |
 | `RandomRecordsTest` | Windows over recorded names were placeholders, which it skipped. They are now subqueries, which it spells in PromQL and compares with Prometheus too. |
 | `StubCatalog` | It says that no write is pending, where it had no such path. |
+## From undoing the mend of bug 3300
+
+That mend [lost pages](bugs/bug-4000-unread-exporter-costs-other-pages.md), so the checks that were changed for it are as they were at cdcffc1eb: those in `UnreadInputsTest`, `NeighbouringInputsTest` and `testing/prometheus/inputs.py`.
+They are **looser** about sums than with the mend, and again require that an exporter which nobody has read costs nothing where the names show its kind. This replaces the verdicts above on those checks and on the assumption about jobs.
+Two rows that the mend added to `NeighbouringInputsTest` went with it. The two tests that it added to `UnreadInputsTest` stay, and are expected to fail. The test of bug 4000 is unmarked.

@@ -16,7 +16,7 @@ These were weighed by argument, and only the last was built.
 
 ## Where no server has read the job
 
-The choice below has been replaced: names now only add doubt, as [bug 3300](bugs/bug-3300-copy-under-another-job-is-left-out.md) tells.
+Letting names only add doubt was built later, and undone, since it [lost pages](bugs/bug-4000-unread-exporter-costs-other-pages.md).
 
 | option | why not, or why |
 | --- | --- |

@@ -743,7 +743,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3100](bug-3100-unread-input-on-a-server-without-the-metric.md) | An unread input makes its server missing from other servers' metrics. |
 | [3140](bug-3140-answer-given-after-it-expired.md) | An overloaded coordinator gave out an answer that had expired. |
 | [3260](bug-3260-relabelled-server-in-one-side-for-a-beat.md) | A relabelled server cost its new pool's ratios one beat. |
-| [3300](bug-3300-copy-under-another-job-is-left-out.md) | A copy of an exporter that has never answered is left out of a bounded sum. |
+| [3300](bug-3300-copy-under-another-job-is-left-out.md) | A copy of an exporter that has never answered is left out of a bounded sum. *Partly open.* |
 | [3301](bug-3301-over-500-at-fault-on-one-server.md) | Over 500 series at fault on one server page nobody. |
 | [3302](bug-3302-long-lists-and-old-agents.md) | An agent of version 11 was sent a long list for ever, and is said to be warming up. |
 | [3540](bug-3540-many-series-of-one-server-in-a-mixed-condition.md) | Over 500 series of one server page nobody if the condition also needs an aggregate. |
@@ -806,7 +806,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3971](bug-3971-a-takeover-prolongs-doubt-about-twins.md) | A takeover prolongs the doubt about a twin that has stopped. *Open.* |
 | [4020](bug-4020-evaluators-logged-each-write.md) | Each evaluator logged every write again. |
 | [3972](bug-3972-a-returning-relay-remembers-a-twin.md) | A relay that returns takes a lone agent for a twin. *Open.* |
-| [4000](bug-4000-unread-exporter-costs-other-pages.md) | An exporter that no server has read costs the pages of its server's other exporters. *Open.* |
+| [4000](bug-4000-unread-exporter-costs-other-pages.md) | An exporter that no server has read costs the pages of its server's other exporters. |
 | [4001](bug-4001-early-receipt-through-a-new-link.md) | A relay that connects can give a goodbye's receipt early, and the server is then named as missing. *Open.* |
 | [3980](bug-3980-maintenance-within-a-pending-window.md) | A maintenance window was acknowledged while a region still counted its server. |
 | [3981](bug-3981-apply-waits-for-each-pending-write.md) | `leeway apply` waited 2 s for each pending change. |

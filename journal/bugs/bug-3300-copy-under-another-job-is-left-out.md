@@ -1,6 +1,6 @@
 # Bug 3300: a copy of an exporter that has never answered is left out of a bounded sum
 
-Mended, but for [one assumption](../../docs/guarantees.md#what-no-design-can-see): a job whose every read exporter is of one kind has no exporter of another.
+**Partly open.** A copy is still left out if the jobs' names mislead, as with `queue` beside `redis`, or if its job gives other metrics elsewhere.
 
 Found on real processes, in a trial of [one input's trouble](../one-input-and-its-limits.md).
 
@@ -18,18 +18,21 @@ Found on real processes, in a trial of [one input's trouble](../one-input-and-it
 
 **The third form** is mended by [what the job gives on other servers](../unread-inputs.md), and failing that by the jobs' names.
 
-**The names of jobs** then left three ways to a short sum: `queue` beside `redis`, a job that is named after another well-known exporter, and a job that gives other metrics elsewhere.
-All had one cause, that a guess could show a metric to be another input's. Now a name can only add doubt, and the lists of well-known exporters are deleted.
+**What is left** is three ways to a short sum: `queue` beside `redis`, a job that is named after another well-known exporter, and a job that gives other metrics elsewhere.
+All have one cause, that a guess can show a metric to be another input's. With real processes, `sum(redis_clients)` was bounded beside an unread `queue`.
 
-A job that has been read elsewhere counts as another kind only by a metric that all its read pages have, and no page with the sought metric has. So a job of mixed exporters shows nothing.
-Nor does a Redis primary under `queue` show that a replica under `queue` lacks `redis_replica_lag`, as it did.
+## A mend that was undone
 
-**Cost.** An exporter that is configured, lists no `metrics`, and has been read nowhere in the fleet takes its server out of aggregates. That was already so unless the names happened to suit.
-On real processes, one proxy with an unread job called `varnish` thus kept a sum of a StatsD gauge, which had no tolerance, from firing, and `LeewayAlertUnknown` was raised instead.
-The usual names did suit, so that loses pages that used to be sent, which is [bug 4000](bug-4000-unread-exporter-costs-other-pages.md).
-The first form of [3100](bug-3100-unread-input-on-a-server-without-the-metric.md), whose exporter has a page, is not affected.
+In [that mend](../patches/unread-exporters.diff), a name could only add doubt, and the lists of well-known exporters were deleted.
+A job that had been read elsewhere counted as another kind only by a metric that all its read pages had, and no page with the sought metric had. So a job of mixed exporters showed nothing.
+Nor did a Redis primary under `queue` show that a replica under `queue` lacks `redis_replica_lag`.
 
-**Why the assumption stays.** Let `queue` be RabbitMQ on every server that has read it. On one more server it has never answered, and is RabbitMQ in one run and Redis in another. Every process gets the same bytes in both.
+**Why it was undone.** An exporter that was configured, listed no `metrics`, and had been read nowhere in the fleet took its server out of aggregates. That was thought cheap, since it was already so unless the names happened to suit.
+But the usual names do suit. On real processes, one unread job called `varnish` lost 4 or 5 of 13 pages that were all sent without the mend, which is [bug 4000](bug-4000-unread-exporter-costs-other-pages.md).
+That needs only a mistyped port, whereas this bug needs two copies of an exporter and misleading names. The patch should return only with the last option in that entry.
+
+**What even that mend left.** Let `queue` be RabbitMQ on every server that has read it. On one more server it has never answered, and is RabbitMQ in one run and Redis in another. Every process gets the same bytes in both.
 An answer that is right in the second run must miss that server from every metric that anybody gives, and so must it in the first, which is bug 3100 for every exporter that is down at its agent's first start.
 
-**Tests.** `DaemonTest.anExporterThatDoesNotComeBackFromARebootStillClaimsWhatItGave` and `NeighbouringInputsTest.aSelectorThatNamesBothJobsNeedsBothInputs`. The third form has `aCopyUnderAnotherJobThatHasNeverAnsweredIsNotLeftOut` and `UnreadInputsTest`, which also has the three ways above.
+**Tests.** `DaemonTest.anExporterThatDoesNotComeBackFromARebootStillClaimsWhatItGave` and `NeighbouringInputsTest.aSelectorThatNamesBothJobsNeedsBothInputs`. The third form has `aCopyUnderAnotherJobThatHasNeverAnsweredIsNotLeftOut` and `UnreadInputsTest`.
+There, `aCopyWhoseJobIsNamedAfterItsRoleIsNotLeftOut` and the two tests of a job that gives other metrics elsewhere are expected to fail.

@@ -87,15 +87,13 @@ def try_unread_inputs(site: Site, edge_port: int) -> None:
     def missing() -> list[str]:
         return sorted(site.client.answer("threads").missing_sources)
 
-    site.await_that("a job that nobody has read leaves its server in doubt",
-                    lambda: missing() == ["db-1", "lb-1", "lb-3"])
+    site.await_that("a job that nobody has read leaves only its own server in doubt",
+                    lambda: missing() == ["lb-1", "lb-3"])
     labels = {"instance": "lb-2", "region": "eu", "site": "ams"}
     jobs = {"inner": site.start_haproxy("inner", 1)}
     start_agent(site.processes, site.cluster.relay_port, labels, jobs)
-    other_kind = int(site.alertmanager.address.split(":")[1])
-    site.start_agent("shop-1", "".join(
-        exporter(job, other_kind) for job in ("shop", "node", "varnish")))
-    site.await_that("other servers show that one such job is HAProxy, and the others are not",
+    site.start_agent("shop-1", exporter("shop", int(site.alertmanager.address.split(":")[1])))
+    site.await_that("other servers show that one such job is HAProxy, and the other is not",
                     lambda: missing() == ["lb-1"])
 
 

@@ -190,12 +190,10 @@ class NeighbouringInputsTest {
     "cache, redis2, redis_clients, INPUT_FAILED, INPUT_FAILED",
     "cache, queue, redis_clients, INPUT_FAILED, 7.0",
     "haproxy, varnish, process_open_fds, INPUT_FAILED, 7.0",
-    "redis, queue, redis_clients, INPUT_FAILED, 7.0",
-    "edge, varnish, haproxy_sessions, INPUT_FAILED, 7.0",
-    "haproxy-exporter, shop-exporter, haproxy_sessions, INPUT_FAILED, 7.0",
-    "prod-haproxy-exporter, prod-shop-exporter, haproxy_sessions, INPUT_FAILED, INPUT_FAILED"
+    "edge, varnish, haproxy_sessions, 7.0, 7.0",
+    "prod-haproxy-exporter, prod-shop-exporter, haproxy_sessions, 7.0, 7.0"
   })
-  void whereNoServerHasReadAJobASumIsUnknownWhateverTheNames(
+  void whereNoServerHasReadAJobASumGoesOnOnlyIfTheNamesShowAnotherKind(
       String job, String unread, String metric, String sum, String series) {
     server = new SeriesProbe();
     healthy = readerOf(healthyPage, job, "*");

@@ -440,8 +440,8 @@ public final class Feed implements AutoCloseable {
   }
 
   /**
-   * Judges whether the input has a metric, given the server's other feeds that have had it. Only
-   * what has been read can show that it does not.
+   * Judges whether the input has a metric, given the server's other feeds that have had it. What
+   * the fleet has read comes before what the jobs' names suggest.
    */
   Kinship kinshipWith(String metric, List<Feed> givers) {
     Claim own = claim;
@@ -456,10 +456,7 @@ public final class Feed implements AutoCloseable {
     // Only a page can be a copy of an exporter.
     List<String> jobs =
         givers.stream().filter(it -> !it.isOfGauges && !it.hasSenders()).map(Feed::job).toList();
-    if (input.hasAPage() || jobs.isEmpty()) {
-      return Kinship.OTHER;
-    }
-    return input.isNamedLike(metric, jobs) ? Kinship.SAME : Kinship.UNKNOWN;
+    return jobs.isEmpty() ? Kinship.OTHER : input.kinshipWith(metric, jobs, false);
   }
 
   void setLoss(@Nullable Loss present) {

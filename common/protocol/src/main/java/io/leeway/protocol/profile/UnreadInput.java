@@ -16,18 +16,46 @@ import java.util.stream.Collectors;
  * @param flags the metrics by which its page reports the failure. It is empty if there is no page
  */
 public record UnreadInput(String job, List<String> flags) {
-  public boolean hasAPage() {
-    return !flags.isEmpty();
-  }
+
+  /** These exporters begin the names of their metrics with their own. */
+  private static final Set<String> EXPORTERS =
+      wordsOf(
+          "apache elasticsearch envoy haproxy ipmi kafka memcached mongodb mysql nginx node"
+              + " rabbitmq redis smartctl squid varnish windows");
+
+  /** Client libraries put metrics with these prefixes on any exporter's page. */
+  private static final Set<String> OF_ANY_EXPORTER = wordsOf("go jvm process promhttp python");
 
   /**
-   * Returns whether its job is named after a metric, or shares a word with a job that gives it.
-   * Names can suggest that the input is a copy, but never show that it is not.
+   * Judges a metric that the input has never given. What has been read decides. Only for a job that
+   * has never been read anywhere do the jobs' names count.
+   *
+   * @param givers the jobs that give the metric
+   * @param isJobRead whether this input's job has been read on some server
    */
-  public boolean isNamedLike(String metric, Collection<String> givers) {
+  public Kinship kinshipWith(String metric, Collection<String> givers, boolean isJobRead) {
+    if (givers.isEmpty()) {
+      return Kinship.UNKNOWN;
+    } else if (!job.isEmpty() && givers.contains(job)) {
+      return Kinship.SAME;
+    } else if (!flags.isEmpty()) {
+      return Kinship.OTHER;
+    }
     Set<String> words = wordsOf(job);
-    return words.contains(metric.split("[^a-zA-Z]", 2)[0].toLowerCase(Locale.ROOT))
-        || givers.stream().anyMatch(giver -> !Collections.disjoint(words, wordsOf(giver)));
+    String prefix = metric.split("[^a-zA-Z]", 2)[0].toLowerCase(Locale.ROOT);
+    if (words.contains(prefix)) {
+      return Kinship.SAME;
+    } else if (isJobRead) {
+      return Kinship.OTHER;
+    } else if (OF_ANY_EXPORTER.contains(prefix)) {
+      return Kinship.UNKNOWN;
+    } else if (!Collections.disjoint(words, EXPORTERS)
+        || givers.stream().allMatch(giver -> wordsOf(giver).contains(prefix))) {
+      return Kinship.OTHER;
+    }
+    return givers.stream().allMatch(giver -> Collections.disjoint(words, wordsOf(giver)))
+        ? Kinship.UNKNOWN
+        : Kinship.SAME;
   }
 
   public void write(WireWriter out) {
