@@ -16,7 +16,7 @@ Each was made once, with security on, on virtual machines whose speeds differ by
 
 ### One machine could not play the quarter
 
-At `c8c55b412` its 32 cores were saturated before any query: the fleet took 2,000 core-seconds in 130 s, and the relays 1,000. Enrolling took 130 s in place of the 45 that the bench allows, with 2,400 adoptions, so the clients gave up.
+At `c8c55b412` its 32 cores were saturated before any query: the fleet took 2,400 core-seconds in 130 s, and the relays 1,000. Enrolling took 130 s in place of the 45 that the bench allows, with about 2,500 adoptions, so the clients gave up.
 Once all had enrolled, the headroom was 75%. On separate machines the same fleet enrolled in 50 s.
 
 ### The quarter, on four coordinators of eight cores
