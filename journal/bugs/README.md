@@ -784,10 +784,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3682](bug-3682-restarts-forget-a-page-without-a-row.md) | A page without a row was forgotten if every coordinator restarted. |
 | [3700 to 3702](bug-3700-a-silent-zone-kept-a-server-that-had-left.md) | A server that had left was named as missing, by a late relay's list or after an early receipt. |
 | [3720](bug-3720-wait-under-an-open-page.md) | Under an open page, a wait passed over a failure that another coordinator had recorded. |
-| [3721](bug-3721-failure-that-no-row-records.md) | A failure that no row records is lost when its alert moves. *Open.* |
 | [3800](bug-3800-or-silent-fires-for-an-unusable-report.md) | `or silent` fired for a server whose report had arrived. |
 | [3721](bug-3721-failure-that-no-row-records.md) | A failure that no row recorded was lost when its alert moved. |
-| [3800](bug-3800-or-silent-fires-for-an-unusable-report.md) | `or silent` fired for a server whose report had arrived and could not be used. *Open.* |
 | [3820](bug-3820-recorded-name-during-an-outage.md) | A reader left out a recorded name's series for a whole outage of the catalog. |
 | [3821](bug-3821-a-late-list-erased-later-ones.md) | A late list erased a zone's later ones, and a bounded answer left a server out. |
 | [3880](bug-3880-second-apply-edits-readers.md) | A second `apply` of the same file edited the readers of recorded names. |
