@@ -127,6 +127,7 @@ These explain today's design.
 | [pacing-by-time](pacing-by-time.md) | A put costs twenty answers, so puts are admitted only in the time that a beat has left. |
 | [sixty-thousand-with-shedding](sixty-thousand-with-shedding.md) | With shedding, 60,000 living servers no longer collapse the cluster, but only 23 to 72% of answers are usable. |
 | [sixty-thousand-with-threads](sixty-thousand-with-threads.md) | With threads, 94 to 99% of the answers about 60,000 living servers are usable on a quiet host, and 27 to 64% on crowded ones. |
+| [sixty-thousand-with-paced-puts](sixty-thousand-with-paced-puts.md) | With paced puts and a shared beat, a surge sheds nothing, and 98.8 to 99.1% of the answers are usable on a quiet host. |
 | [where-the-time-goes](where-the-time-goes.md) | When each phase of a beat ends at full size, what the threads do meanwhile, and how far that is from the limit. |
 | [late-beats](late-beats.md) | Late zones, postponed rosters and refused replays no longer make a late beat dearer. Two other mends gained nothing. |
 | [cheaper-answers](cheaper-answers.md) | A watcher is its query's home, what follows from missing members is worked out once, and a ranking reads only its contenders. |
