@@ -111,7 +111,7 @@ In a run of 60,000 servers that was 98.6% usable, the worst 9 s began when one m
 `zone_silent` two or three times before their usable answer. The evaluators worked four times as long. Other bursts of that reason, in earlier runs, were full collections of 0.2 to 1.5 s in the bench's processes of relays.
 
 We tried holding back the drafts that late evidence would improve but not make usable, for three times as long as drafting had taken. In the charged simulation, with five zones that came 80 ms apart, it gave 2,218 answers in place of 3,214.
-But the coordinators were 45% busy in place of 48%, and the usable answer came at the same moment. It is on the branch `overload-improvements`.
+But the coordinators were 45% busy in place of 48%, and the usable answer came at the same moment. It is kept as [a patch](patches/held-redrafts.diff).
 
 ## An hour of churn
 

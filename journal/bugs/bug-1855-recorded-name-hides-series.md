@@ -6,7 +6,7 @@ A name that the relay has by then counts at that beat, since [bug 3820](bug-3820
 
 [Profiles](../profiles.md) replaced the watches, so dead and slow servers count, and a reader needs no new apply. `RecordedNamesTest.aNameThatIsReadJustBeforeABeatStopsItsReaderAtThatBeat` is expected to fail. The rest of this entry tells of the earlier fix.
 
-**Built, and not kept.** On the branch `holders-readers-wait`, each reader waits until the beat's evidence is due. The marked test then passes. With the server 600 ms away it passes too, and at 700 ms it fails again.
+**Built, and not kept.** With [a patch](../patches/readers-wait.diff), each reader waits until the beat's evidence is due. The marked test then passes. With the server 600 ms away it passes too, and at 700 ms it fails again.
 No wait can do better than move that line: until a server's datagram comes, one that has gained the name and one that has not have sent the same. To be right in both, a reader would be unusable whenever any server in the fleet is unheard.
 The wait also makes every reader's answer 550 ms old, where a living fleet's median is 48 ms, and leaves half the time in a beat to work out all of a rule file's answers.
 What it would buy is small. For a server that is not the reader's member, the answer is exactly the one that a read just after the beat would have given.
