@@ -74,6 +74,9 @@ These explain today's design.
 | [exact-agent](exact-agent.md) | The agent calculates in intervals, a wild sample leaves no trace in its windows, and one fuzzer holds it to an exact reference. |
 | [agent-memory](agent-memory.md) | Exact arithmetic cost the fleet its time through the collector, so series share their server's labels and exact values keep one end. |
 | [a-smaller-agent](a-smaller-agent.md) | The daemon does without the parser of the command line. A class archive did not pay. |
+| [five-hundred-machines](five-hundred-machines.md) | On 500 machines no answer was wrong, but one starved coordinator held the whole cluster back. |
+| [a-loss-of-power](a-loss-of-power.md) | Acknowledged puts and steps outlasted a real loss of power, and questions of 60,000 servers took about 4 s. |
+| [the-shape-of-the-agent](the-shape-of-the-agent.md) | The agent's series are four packages in layers, and keep their second evaluator. |
 | [split-collections](split-collections.md) | An OTLP collection is used once its requests have stopped, and a series that it leaves out is awaited. *Superseded by otlp-without-guesses.* |
 | [flat-programs](flat-programs.md) | While its series stay the same, an agent runs its expressions as a flat program. Those whose metrics it lacks sleep. |
 | [agents-from-the-first-second](agents-from-the-first-second.md) | Programs run while windows fill, an order changes only what it names, and an agent prefetches its state. |
@@ -125,6 +128,7 @@ These explain today's design.
 | [busy-not-dead](busy-not-dead.md) | Long work sends the heartbeats itself, so a busy coordinator is not evicted. |
 | [shedding](shedding.md) | In an overload the cluster sheds whole queries, the least important first, by a level that heartbeats carry. |
 | [pacing-by-time](pacing-by-time.md) | A put costs twenty answers, so puts are admitted only in the time that a beat has left. |
+| [load-over-long-links](load-over-long-links.md) | A far coordinator's puts get a steady share of time, and the level of shedding steps back after a late beat. |
 | [sixty-thousand-with-shedding](sixty-thousand-with-shedding.md) | With shedding, 60,000 living servers no longer collapse the cluster, but only 23 to 72% of answers are usable. |
 | [sixty-thousand-with-threads](sixty-thousand-with-threads.md) | With threads, 94 to 99% of the answers about 60,000 living servers are usable on a quiet host, and 27 to 64% on crowded ones. |
 | [sixty-thousand-with-paced-puts](sixty-thousand-with-paced-puts.md) | With paced puts and a shared beat, a surge sheds nothing, and 98.8 to 99.1% of the answers are usable on a quiet host. |
@@ -250,8 +254,12 @@ These explain today's design.
 | [check-of-the-flat-path](check-of-the-flat-path.md) | Seven runs and nine scenarios on the flat path, shared terms, checkpoints and questions, with the three faults that they found. |
 | [check-of-the-million-and-rules](check-of-the-million-and-rules.md) | The review of rule files, leases as series, partial windows and the changed oracles, with six faults and every run. |
 | [audit-with-restored-checks](audit-with-restored-checks.md) | The second reading of the restored checks, and every run of the audit and the bench under them. |
+| [audit-of-the-last-design](audit-of-the-last-design.md) | The runs of the audit after threads, regions and windows, its part for outages and overload, and the cause of each breach. |
 | [record-of-version-11](record-of-version-11.md) | Seven records of clients under faults, checked against the promises by an independent test. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 149041e4 cost together, for gauges and for series. |
+| [promises-of-version-13](promises-of-version-13.md) | The promises that are new, changed or gone since 295e4b20d, and the rules that check them. |
+| [check-of-version-13](check-of-version-13.md) | Fifteen records of clients under faults, the upgrades, the packages and the bugs' scripts, with the faults that they found. |
+| [last-check-of-version-14](last-check-of-version-14.md) | Ten new seeds of the recorder on the final code. Values, writes and order held, and four new faults of pages and dead hosts were found. |
 | [last-check](last-check.md) | New seeds of the recorder on the final code, by an independent test, and the latest runs of the bugs' scripts. |
 | [check-of-the-release](check-of-the-release.md) | Every run of the audit and the recorder for 0.2.0, with the cause of each breach and the changes to the audit. |
 | [review-of-the-release](review-of-the-release.md) | Whether the changed tests and oracles are as strict as before, and whether each stated limit is beyond any design. |
@@ -264,7 +272,8 @@ These explain today's design.
 | [changed-checks](changed-checks.md) | An independent review of the tests that the redesigns changed restored eight checks and five known issues. |
 | [traffic-counters](traffic-counters.md) | The traffic counters were checked against the kernel's. |
 | [two-cores](two-cores.md) | Clients limit their concurrent handshakes, so the fault tests pass on two cores. |
-| [final-figures](final-figures.md) | Every alternate run behind the present benchmarks, the worse ones too. |
+| [full-size-figures](full-size-figures.md) | Every run behind the present benchmarks, the failed ones too. |
+| [final-figures](final-figures.md) | Every alternate run behind earlier benchmarks, the worse ones too. |
 | [figures-up-to-the-flat-path](figures-up-to-the-flat-path.md) | The page of benchmarks as it was until the flat data path, with its charts. |
 | [earlier-figures](earlier-figures.md) | Earlier versions' runs of the reference workloads, on quiet and on starved machines. |
 | [separate-machines](separate-machines.md) | Runs on up to 1,000 machines, and what they missed. |
@@ -272,6 +281,7 @@ These explain today's design.
 | [a-million-living-servers](a-million-living-servers.md) | Seven runs of a million servers on separate machines, and two smaller ones. They hold 5,000 queries, but not 50,000. |
 | [a-million-with-threads](a-million-with-threads.md) | What a quarter of the million and the whole do with threads and shedding. |
 | [a-thousand-small-machines](a-thousand-small-machines.md) | Living series on 66 and 1,000 machines. Late coordinators, and not the small machines, miss the targets. |
+| [behind-is-not-broken](behind-is-not-broken.md) | Why a million did not enrol, and why a quarter never recovered: being behind set off work that was meant for failures. |
 | [one-coordinator-of-a-million](one-coordinator-of-a-million.md) | A rig times one coordinator of 16. A beat with most zones silent no longer costs more than a calm one, but both cost too much. |
 | [busy-coordinators](busy-coordinators.md) | What set off the collapses at scale, and what fed them: lazy indexes, far coordinators that shared nothing, and standing down while busy. |
 | [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. *Replaced by one-version.* |
@@ -285,7 +295,7 @@ These explain today's design.
 | [last-reports](last-reports.md) | A missing server's last values are sent once and copied to every coordinator, where pages and tolerances used to ask relays for them. |
 | [many-silent-servers](many-silent-servers.md) | A silent zone keeps its relay and its session, and an owner paces the last reports of all its zones together. |
 | [trying-the-last-fixes](trying-the-last-fixes.md) | Eleven late fixes were tried on real processes. Two kinds of page do not end. |
-| [unread-inputs](unread-inputs.md) | An exporter that has never answered is judged by what its job gives on other servers. |
+| [unread-inputs](unread-inputs.md) | An exporter that has never answered is judged by what its job gives on other servers. Where that leaves doubt, agents go on, and coordinators open the answer. |
 
 ## Bugs
 

@@ -9,6 +9,7 @@ Each was written before its machines were borrowed.
 2. That machine was too slow to play them. With cores of their own, do four coordinators of eight cores hold that quarter of the million, through the loss of one and an outage of the catalog? What is then the busiest thread's work?
 3. What do the lighter thread and the pacing of puts change for that quarter? It ran on the machines of a run of series.
 4. Does the whole million keep answering, where [it collapsed](a-million-living-servers.md) at 15,000 queries, and how many of 50,000 do 16 coordinators admit? The quarter cannot show the work that each coordinator does for the whole fleet.
+5. With greetings bounded and a late cluster doing no extra work, does the million enrol, and what then limits its queries? The collapse needed 4,300 zones and 16 real coordinators, which one machine cannot play.
 
 ## The runs
 
@@ -46,4 +47,4 @@ From outside, the median machine was 61% busy and half full, and the five busies
 
 Three quarters of a coordinator's thread went to greetings: 54% to encoding the zones' lists of new runs, and 15% to cutting them down (`Round.listsInForce`). That is [the loop of the second million](a-million-living-servers.md), whose limits on names are unchanged.
 A greeting has five names for each of 4,300 zones and for each open beat, and is made anew for each peer. We guess that its size breaks the link, which is then dialled and greeted again. That was not traced, and nor was what has changed.
-Enrolments are paced, but the lists are of those that wait. Next, a greeting should have one beat's lists, within a number of bytes, encoded once.
+Enrolments are paced, but the lists are of those that wait. [The trace](behind-is-not-broken.md) later showed that greetings were only the last of three causes, and that the quarter was sunk by the outage and not by the kill.

@@ -122,7 +122,33 @@ Half of the clients were in `apac-east`, which was cut off for 20 s.
 One of the region's two processes of relays, on four cores that it shared with its fleet, took 2.4 times the other's processor time, so we suspect that machine. That is not proven.
 Outside, 343 to 540 of the 558 queries of other regions were usable, and most of the rest were shed. The killed coordinator took over 20 s to come back, and its heap was touched first.
 
-Puts went on trickling while the status showed 42% headroom. [That fits the pacer's floor](bursts.md), and was not traced.
+Puts went on trickling while the status showed 42% headroom. [That was the pacer](load-over-long-links.md), and explains nearly all of the unusable share. [The run was made again](#the-same-rehearsal-with-puts-and-relays-mended) with that mended.
 
 **The judge does not know of clients inside a cut.** It takes the region's servers to be silent for everyone, and so found 8,342 offences. Its eleven examples were all of clients inside, during the cut.
 We judged the answers from 245 s on again in two halves, with the cut as each half saw it: of `apac-east` for those outside, and of the other five regions for those inside. Neither half had an offence.
+
+## The same rehearsal, with puts and relays mended
+
+The questions were written before the 23 machines were borrowed. With far clients' puts paced once and the active relays spread evenly, are all queries admitted, and does the cut-off region answer its own?
+Is the result good enough that 1,000 machines could teach anything more? And do acknowledged puts and steps outlast a real loss of power, which a kill on one machine cannot show?
+
+The plan ran once more on 23 machines, at `7032c5941`. Besides [the mends of pacing and shedding](load-over-long-links.md), the active relays were spread evenly and the fleet's machines had six cores in place of four, so no gain here is of one change alone.
+
+| | needed | before | now |
+| --- | --- | --- | --- |
+| puts never acknowledged | 0 | **886** | 0 |
+| usable, away from faults | 99.9% | **86.3%** | **95.1%** |
+| age, p50 and p99 | 1 s | 0.67, **1.80 s** | 0.55, **1.31 s** |
+| reports | under 10% | 7.4% | 8.1% |
+| settled: a killed coordinator; a site's cut | 4 s | 2.9 s; 2.1 s | 2.6 s; 2.0 s |
+| the surge; a paused relay; the catalog's outage | 4 s | **never** | **14.9 s; 7.4 s; 5.5 s** |
+| the region's cut | 4 s | **never** | **not in the 13 s that were left** |
+| inside the cut, its own queries usable | 99.9% | **about a third** | **82.1%** |
+| the fleet's lag, once compiled | 0.5 s | **1.5 s** | **2.6 s** |
+| offences | 0 | 0 | 7, which were [the judge's](changed-checks.md#a-ratios-group-whose-numerator-has-no-series) |
+
+- **Calm beats** had 99 to 99.7% of the queries usable in time. The rest mostly lacked a member. Two such beats were late for a third of the queries, which was not traced.
+- **Inside the cut,** 110 of the 113 queries that name the region were usable at every beat. The judge also counts those that only happen to have all their members there. Of those in the workload 17% select a rack, to which no zone is pinned, and that is probably the rest.
+- **Queries were shed** for 20 s while windows first filled, and for the last 7 s, after the cut had healed and four beats had been late. The surge shed none.
+- **The puts took 160 s,** at 25 to 75 a second, with a stop while queries were shed.
+- The record was not judged again with the changed check. The seven beats were compared with that server's series in the workload.

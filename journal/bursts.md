@@ -50,7 +50,7 @@ None of these was tried, since only the full size could show a gain.
 
 | option | what is known |
 | --- | --- |
-| Spread the active relays over the bench's processes. | A zone's first relay to connect becomes active, so one process of a pair can take all. Two of twelve were idle, and the busiest had twice the mean. An even spread should halve the 300 ms. |
+| Spread the active relays over the bench's processes. | A zone's first relay to connect becomes active, so one process of a pair can take all. Two of twelve were idle, and the busiest had twice the mean. An even spread should halve the 300 ms. [The bench now does that.](behind-is-not-broken.md#active-relays) |
 | Have a relay vouch for its leases before it works out its digest. | A slow relay's zone would then be awaited until the deadline, and not be dark at 550 ms. It needs a new frame, and does nothing if the agents are late too. |
 | Merge a ranking's term once for each pass of probes, and not for each amendment. | It would spare the evaluators in the surge, but neither the relays nor the coordinators' own threads. |
 

@@ -615,3 +615,160 @@ These arguments that no design can do better were read too.
 That mend [lost pages](bugs/bug-4000-unread-exporter-costs-other-pages.md), so the checks that were changed for it are as they were at cdcffc1eb: those in `UnreadInputsTest`, `NeighbouringInputsTest` and `testing/prometheus/inputs.py`.
 They are **looser** about sums than with the mend, and again require that an exporter which nobody has read costs nothing where the names show its kind. This replaces the verdicts above on those checks and on the assumption about jobs.
 Two rows that the mend added to `NeighbouringInputsTest` went with it. The two tests that it added to `UnreadInputsTest` stay, and are expected to fail. The test of bug 4000 is unmarked.
+
+## The judge knows the sides of a cut
+
+The bench's judge took a cut region's servers to be silent for every client. With clients inside the cut it [found 8,342 offences](a-thousand-small-machines.md#a-rehearsal-with-threads-and-regions) in answers that were right.
+
+| check | change |
+| --- | --- |
+| `lease`, `assumed` and the roll call, for a client outside | None. |
+| The same, for a client inside | The silent servers are those of every other region. So it is looser about the region's own servers, and **stricter** about all the others, which such a client was allowed to count. |
+| *Flagged*, *recovered*, *settled* and *dependent* | They are of the queries that have a member beyond the cut from their own client. |
+
+A client's side comes from `network.json`, and not from the product. `JudgeTest` plants each offence on each side.
+
+## Answers show an unread exporter
+
+An agent no longer withholds its other inputs' values, so [the doubt is now in the answer](unread-inputs.md#agents-go-on-and-answers-show-the-doubt). Each check of it moved from the agent to the cluster.
+
+| check | change |
+| --- | --- |
+| `NeighbouringInputsTest.aCopyUnderAnotherJobThatHasNeverAnsweredIsNotLeftOut`, and four rows of the test of jobs' names, which is renamed | They required that the agent gives no value, which loses pages. They now require the value, and that the profile lists the input. `UnreadInputsTest.whateverTheJobsAreCalledNoSumIsShortAndNoPageIsLost` has all those names, and requires at every beat and coordinator that the server is missing. It is **looser** in that the sum may be acted on, as `reported`. |
+| `UnreadInputsTest.anUnreadInputOfAnotherJobOnAnotherServerCostsNothing`, `aCopyIsMissedOnceAnotherServerShowsWhatItsJobGives`, and `inputs.py` | They required a bounded sum because of a job's name, in a scene with the evidence of bug 3300. They now require an open sum that is usable and has the right `reported`. The first requires a bounded one once the job is read elsewhere. |
+| `UnreadInputsTest`'s unread input | It is listed in the profile, as a daemon's is. |
+| `ClientCommandsTest` | The row `without them` is called `reported`. |
+## From bug 4042
+
+| check | change |
+| --- | --- |
+| `LongRatesTest.rewritingARatioEndsNoPage` | It put the rewritten query itself, and was expected to fail. The mend is that `apply` does not put it, so the test moved to `ApplyRulesTest`. It requires that the paging query keeps its meaning. |
+
+**Second reading: sound.** The old test could only pass if a put of another query kept the page, which nothing promises. The new one has a stub for a cluster, so it does not show that the page stays.
+[A run on real processes](bugs/bug-4042-first-apply-ends-a-ratios-page.md) does.
+
+## The bench's active relays
+
+No check changed, but the bench's conditions did: [its active relays are now spread evenly](behind-is-not-broken.md#active-relays) over its processes. That makes large runs easier than they were, so compare versions with the same bench.
+`ZoneListsTest.whileAWholeFleetEnrolsANewPeerIsToldEveryCountButFewNames` moved to `HandedOnListsTest` with the code, and asserts the same.
+
+## All the servers at fault
+
+The marked test of bug 3280 waited for a ranking, and then required 1,099 groups, so nothing could pass it. It now requires each of those servers by name. The row of `ServerRankingTest` that required a ranking of 100 for too many servers requires the list.
+## From the audit's runs after threads, regions and windows
+
+[The entry](audit-of-the-last-design.md) has the runs. The audit's changes have had [a second reader](#a-second-reading-of-the-recorder-the-late-agent-and-the-audit), and the simulation's have not.
+
+| check of the audit | change |
+| --- | --- |
+| `no_quorum_no_bound`, `no_quorum_no_reply`, `no_quorum_is_said`, `no_quorum_is_not_blind` | They demanded that nothing is confirmed without the catalog and a coordinator. Witnesses now confirm a query whose zones have both their relays. The drill, and a new fault of the storm, also take one relay from two of the four zones. Every query that needs one of those is held to the old rule, and in the drill the others must be confirmed within 5 s. |
+| `reads_are_linearizable`, `writes_survive` | They compared a query's `pending` too, which changes without a write, and which the Python client always gives. It is left out, and the new `nothing_stays_pending` forbids it in the last lists. A first form forbade it in any read after the acknowledgement. That is not promised: a coordinator showed it 0.09 s after a peer's reply, during a cut. |
+| the start of a retirement or of maintenance | **Looser** for a write that was slow or pending. No answer could go by it before its `effective_us`. The API promises only that all do from then, and a pending write counts outside a cut sooner. An answer may now go by it from the first beat that is a second after it was sent, which for a prompt write is nearly always the same beat. The guarantees now say so. |
+| `tolerant_alerts_are_decided` | **Looser.** An alert may wait for a missing server if it has fired, and the check knew of a firing only from an answer. Without the catalog such an alert pages but is answered as unknown, so an unknown answer whose `reported` is past the threshold now counts too. |
+| the same, of a firing | **Looser.** It allowed one beat for a firing's row to be written. The manual says that a tolerant alert which starts without the catalog is answered as unknown. One that was not firing may now be so while the catalog is out of reach, and for ten beats more. |
+| `lateness_hides_no_silence`, when regions part | It demanded that no client has a whole answer about the cut-off region. That region's own coordinators now give those, so their clients are left out for its own queries, and so is the Python client, which reaches both sides. `regions_answer_alone` demands those answers. |
+| `the_missing_cost_their_own_range` | **Looser** for a dead server while a refused run claims its id. The product counts the two as one member with the range of either, on purpose, and the guarantees now say so. While both count, the answer lists their id once, and the checks now read it as two. That lets more answers be judged. |
+| `a_restore_gives_all_back` | Backups now hold profiles, which change with the servers' series, so the second must only have one for the same servers. A gauge that has had no value since the restore must keep its marks of an unchecked range, as the guarantees say. |
+| the refused restore | Peers now confirm a coordinator's reads, so the restore was sent and came back `uncertain`, and `refusals_change_nothing` had nothing to forge. The coordinator is now cut off from its peers too. |
+| the hello with bad numbers, in `upheavals` | It was of version 5 and not encrypted, which relays no longer answer, so the drill did nothing and its check failed. It is now of version 13. |
+| `bystanders_stay_bounded` | **Looser.** An answer between beats stood in for the beat's only if its instant was within 0.55 s. One of a later instant now does if it came before the last beat's answer expired, so that the client always held a bounded one. |
+| `silences_are_flagged_soon`, `lateness_hides_no_silence` and the like | **Restored.** A bounded answer with `late` no longer passes for the flag of a silence. |
+| `heard_zones_are_not_blamed` | New, for bug 1686. An answer of gauges may not blame a zone that its stream has shown to have reported for that instant. |
+| the forgeries `write_lost` and `revision_reused` | They needed queries that only some parts have, and so were missed in the others. |
+
+| check of the simulation | change |
+| --- | --- |
+| `TrueUnheardZones` | New, for bug 1686. An answer may not name as unheard a zone that a partial on the wire had brought to its coordinator. It passes over an unconfirmed answer, a firing, an answer of an evaluator's thread, 32 s after a jump of a coordinator's clock, and a cluster of one coordinator. Each of the first four failed true answers in some seeds. `anAnswerMayNotBlameAZoneThatWasHeard` is unmarked, and expects this invariant's words. |
+| `WhoCounts` | **Restored.** An unheard zone no longer excuses a bounded group of a widened answer. No forgery shows it, since scripts have no model of the fleet. |
+| `StrictAlerts` | **Restored.** The wait of a formula or of series may not leave out a failure that the agents can recall. `norMayTheWaitOfAFormula` forges one. No seeded trial has a `for` of over 6 s, so only scripts reach this. |
+| `GaugesAsSeries.checkHeard` | **Restored.** A bounded answer must have heard a server with inputs though its record matches none of its runs. |
+| `ClockDoubts` | **Restored** for a host that slept, which is excused for 30 s. One that was frozen is excused for the 17 minutes that the guarantees state, which is the rest of any trial. |
+| `HardshipTest`, seed 2 of `TIES` | It had already been unmarked, and must pass. |
+
+Three older changes had not been recorded. This reading is independent of them.
+
+| test | verdict |
+| --- | --- |
+| the server's `MissingMembersTest` (ac5dd0645) | Sound. A restored server that was never heard has no assumed range, as the guarantees say. The test is about listing the missing, so it writes the marks that a hearing would have left. Its assertions are the same. |
+| `ArrivalsTest` (7821b01d4) | Sound. It leaves out of the comparison of members only answers that lack the new servers and name their zone as unheard. The line before forbids a bounded one among those, and `TrueUnheardZones` now checks the name. |
+| the server's `series/HistoryTest` (ad4c65589) | Accepted. The budget is the test's own, and not the product's. One serves both halves, so a smaller one is stricter for the plain pattern and looser for the costly one, and the test still shows that a meter tells them apart. |
+
+## A ratio's group whose numerator has no series
+
+The judge required every group that has a member. In [a run of 60,000 servers](a-thousand-small-machines.md#the-same-rehearsal-with-puts-and-relays-mended) a group's only server restarted its cache, and had no series with `code="503"` for 21 s.
+The group was absent at the seven beats whose windows had no sample of it, as in PromQL, and the judge counted seven offences of `groups`.
+
+A percentage's group may now be left out if none of its members that reported showed a series of the numerator within the window. That is taken from the workload's exporters. A series that is there and does not rise
+still requires its group, and so does one that went within the window. Other kinds of query are judged as before. `SeriesJudgeTest` plants the offence beside each allowed case.
+
+## A second reading of the checks of unread exporters, the console and ratios
+
+| check | verdict |
+| --- | --- |
+| `NeighbouringInputsTest`, `UnreadInputsTest` and `inputs.py` (1d2f071c1) | Accepted. Every scene in which the agent had to give no value now requires, at every beat and coordinator, that the server is named. They are looser only as was recorded: a query with no tolerance may act on such a sum. The other choice lost pages. The scenes that required a bounded sum because of a job's name had required bug 3300. |
+| `fleet.test.js` and `ServerRankingTest` (482d7a4c8) | Stricter. They require each server by name, exactly one alert for each, and none for an innocent server. The question is asked again only a limited number of times. |
+| the judge's groups of a ratio (6ff49658e) | Sound. The workload's exporter, run again by itself, had no series with `code="503"` from step 117 to step 128. The group was absent at exactly the seven beats whose six steps had none, and those are all that the check excuses. |
+| the assumption that an exporter is what its job is elsewhere | Accepted. The two runs cannot be told apart, so no design is both bounded in one and right in the other. It did not cover a metric that is only pushed, which was [bug 4320](bugs/bug-4320-a-pushed-metric-was-never-in-doubt.md). |
+
+## A second reading of a planted bug, and of who must count in a new zone
+
+| check | verdict |
+| --- | --- |
+| `A_NEW_COORDINATOR_ACKNOWLEDGES_AT_ONCE` (a3092f19f) | Sound. A coordinator now tests twice that the others know of it, and the patch takes away both tests. Its script and what it demands are unchanged. Run again, the script catches the loss of both, and passes with either one left, so the old patch would no longer plant a bug. `ForgottenCoordinatorTest` fails without the second test. This script no longer guards the first by itself, which now only makes a new coordinator wait before it writes. |
+| `FleetModel.wasHeardInANewZone` (dffe75c51) | Stricter. It adds one more way for a run to be required in an answer, and excuses nothing. It reads the wire: a relay that was told that its zone has no owner, and the run's greeting. It does not apply to a zone that the answer names as unheard, and `TrueUnheardZones` cannot check that name for a zone that no roster has. |
+## A late agent's first window
+
+A starved run of the last release had one offence of `members`: a server was counted in a rate over 30 s only 28.5 s after its agent had started. The answer was right. The fleet had started 3 s late, and the bench hands a server of the first fleet
+every step's reading with the time at which it was due. So that agent held over 30 s of samples, and the answer's missing servers were divided by their phases and not by their starts.
+
+The judge now dates such a server's windows from its first step, if that is before its agent's start. It is **looser** only in the first window of a fleet that starts late. A server that joins is judged as before, and `LivingJudgeTest` has both.
+
+## A second reading of the judge's cuts, the bench's relays and new zones
+
+| change | verdict |
+| --- | --- |
+| the judge knows the sides of a cut (8309ae7ab) | Sound. A client's side comes from the workload. Each stream is held to the servers beyond the cut from it, so nothing changes outside, and the only answers newly allowed are of servers that the client's side could hear. |
+| clients without a region (83458e06b) | Sound, and as strict as the last release. Such a host is spared by the cut, so it could reach a coordinator inside and be given a true answer that the judge refuses. That can fail a good run, and cannot pass a bad one. |
+| the bench's active relays (9329fcc91) | Accepted as a change of conditions. No check is touched, and real relays do not share processes. Figures from processes of 20 relays or more are not comparable with earlier ones, and a cold start's second relays come 3 s later. |
+| `FleetModel` and `CutRegionTest` (dffe75c51) | **Stricter.** A relay of a zone with no owner now counts as reachable, and the test only lost its mark. The model demands this only while every host is healthy, so it could not find [bug 4360](bugs/bug-4360-lists-lapsed-during-a-sleep.md). |
+
+## A second reading of the recorder, the late agent and the audit
+
+This reading compared each change with the manual, and ran nothing. **Four changes are looser than the manual's promise, and two came with a new sentence in the guarantees.** None lets a bounded interval miss the value of the servers that it counts.
+
+| [the recorder's rule](check-of-version-13.md#what-changed-in-the-recorder) | verdict |
+| --- | --- |
+| `no_heard_server_is_left_out` | Sound. It demands what [the manual](../docs/membership.md#unheard-zones) says of an unheard zone, and only for a server that has never been counted. |
+| `coordinators_agree_on_the_roster` | Accepted. An answer that differs must name the zone and not be bounded. Any restart or reload of the server from five beats before the fault opens the excuse, whether or not its labels changed. |
+| the roster of a cut-off site | **Looser than the promise.** During a cut, any answer passes by either side's roster. So a coordinator inside could leave out a server that it lists itself, and the rules of truth would not notice. Each answer should go by its own side's. |
+| `reported_of_partial_windows_leaves_out_the_missing` | Sound. The guarantees hold `lo` and `hi` to all the members, and `reported` to the others. The excused server's window is taken from the recorder's own samples. |
+| how long a daemon's page stands | Sound. A read cannot begin after its first packet, and the limit is still the manual's: an interval and twice what the read took. |
+
+| the judge's rule | verdict |
+| --- | --- |
+| a late agent's first window (3054e0551) | Sound. The bench does hand a server of the first fleet every reading that was due. The server must still be running at the instant, and one that joins is judged as before. |
+
+| [the audit's check](#from-the-audits-runs-after-threads-regions-and-windows) | verdict |
+| --- | --- |
+| witnesses (df7735428, ae4a7e37e) | Sound. Only a query whose zones all kept both relays is excused, as the manual says, and the drill now demands that it is confirmed. |
+| `pending` (a73dfdfb4) | Accepted. It changes without a write. Only the last lists are now held to it. |
+| the start of a retirement or of maintenance (75368bed3) | **Looser than the promise.** The guarantees say that a change which an outage of the catalog overtakes counts only after it. The check allows it from a second after it was sent, in the outage too. The words "some may do so sooner" came in the same commit. They follow from what the API said of pending writes, but also cover slow ones. |
+| `tolerant_alerts_are_decided` (a9322f052, 75daebb07) | **Both are looser than the promise,** which is only of a coordinator without the catalog. The first takes an unknown answer past the threshold for a firing at any time. The second excuses every coordinator when one alone is cut off, and for 18 s afterwards. They can hide an alert that is needlessly unknown, but not one that is wrong. |
+| `the_missing_cost_their_own_range` (5ab2618d1) | Accepted, but **the promise was weakened with it:** the sentence on a claimant's range came in the same commit. Either run may be the real server, so a narrower interval could be false. |
+| `bystanders_stay_bounded` (469402066) | Sound. The new limit of 1.2 s is just when the last beat's answer expires. |
+| `a_restore_gives_all_back` (de9907f18) | Accepted. It does not compare what profiles hold, so a restore that emptied them would pass. |
+| the refused restore (80136c625) | Accepted. A restore through a coordinator that has only lost the catalog is no longer tried. |
+| the flag of a silence (10d0ac047), `heard_zones_are_not_blamed` (cba246d16, a2d2b370e) | Stricter. The second passes over queries of series, which the guarantee covers too. |
+| the hello, and two forgeries (7c24750b3, 50b7dc581, dbf09bc73) | Sound. No demand changed. |
+| eight cores for each part (ff288fe98) | A change of conditions, which makes limits of time easier to keep than on four. Several parts that are named with `--only` are not failed for a missed forgery, and the whole audit still is. |
+
+**What followed.** The three looser changes to the audit did not stay.
+
+- 75368bed3 was undone, with its sentence in the guarantees. What it excused is now [bug 4203](bugs/bug-4203-a-change-counts-early.md), and two parts fail for it again.
+- `tolerant_alerts_are_decided` now excuses an answer only at a coordinator that lacks the catalog, or has within 18 s. The two records of `storm` that had needed an excuse pass it, with 35 and 105 answers checked. Nobody else has read that change.
+
+The recorder is kept outside the project, and its looser rule for a cut-off site was still in force for the last check.
+
+## A test of the heap runs alone
+
+`CheckedFileTest` failed once with 226 MB of growth, though it writes only 64 MB. It measures the whole heap, and a test that had begun beside it was starting a cluster in the same process. It now runs alone, with the same limit. Nobody else has read that change.

@@ -74,7 +74,9 @@ Every answer is held to `TrueWindows`. A beat counts as usable if the first heal
 | --- | --- | --- | --- |
 | 7, 2 s | 15,087,546 | 99.997% | 99.998% |
 | 7, 10 s | 2,775,161 | 99.991% | 99.989% |
+| 9, 10 s | 2,774,580 | 99.986% | 99.986% |
 
-Those two runs began before the middles, the larger blocks and the last two mends above. A run with those, of seed 8 and a lease of 10 s, held the truth for 25 days and was stopped before its window had filled.
+The runs of seed 7 began before the middles, the larger blocks and the last two mends above. A run with those, of seed 8 and a lease of 10 s, held the truth for 25 days and was stopped before its window had filled.
+Seed 9 had all those, and the mends of bugs 4043, 4044 and 4060. It took 27 minutes of one core.
 
 **The budget's certain interval was open after the outage.** One step of which nothing is known leaves a sum unbounded, although its gauges have ranges. So a month's budget is acted on by its `reported` interval, with the missing time beside it.

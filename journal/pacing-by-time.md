@@ -1,5 +1,7 @@
 # Pacing puts by the time that a beat has left
 
+[Load over long links](load-over-long-links.md) has since given puts a second way in, and changed where the level settles.
+
 ## The problem
 
 On crowded hosts, [a large cluster went round a cycle](sixty-thousand-with-threads.md#a-fixed-heap-on-crowded-hosts): shedding ended, waiting puts were admitted, and most queries were shed again.

@@ -29,4 +29,4 @@ would be right for a new counter, but a spike for an old one that has just been 
 Still as [documented](../docs/agent.md): a StatsD value stands for `max_silence`, StatsD's tags and a page's timestamps are
 ignored, and a page with no length that is cut exactly at the end of a line cannot be told from a whole one.
 
-    mvn -Dquick test -Dtest='RateTest,SelectionTest,*InputTest,PageTest' -Dsurefire.failIfNoSpecifiedTests=false
+    mvn -Dquick test -Dtest='RateTest,MeterGroupTest,*InputTest,HttpPageTest' -Dsurefire.failIfNoSpecifiedTests=false

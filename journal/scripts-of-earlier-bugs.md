@@ -25,7 +25,7 @@ A script that does not finish proves nothing, and the redesigns stopped some on 
 | admitted/k9 | `UpIT`, which was missing, and `DocumentsTest` |
 | admitted/k12 | `PrometheusInputTest.aSampleThatWasStampedLongAgoIsNotCurrent`, `labels-of-other-servers.test`, `PromqlFuzzTest` |
 | agent/a1 and a10 | `OtlpSendersTest`, `OtlpTest`, `OtlpRefusalsTest` |
-| agent/a3 | `PrometheusInputTest`, `PageTest`, `NginxInputTest.aClientsRequestForTheStatusPagesPathCounts` |
+| agent/a3 | `PrometheusInputTest`, `HttpPageTest`, `NginxInputTest.aClientsRequestForTheStatusPagesPathCounts` |
 | agent/a7 | `HostInputTest.aSecondUplinkMakesTrafficUnknownUntilTheInterfacesAreNamed` |
 | alerts/SkippedBeats | four cases of `AlertHistoryTest` |
 | alerts/ranking_overwrites_a_query | `WriteOrderTest.aRankingNeverReplacesAUsersQuery` |

@@ -94,4 +94,4 @@ These are the reasons of the answers that were not bounded. They count answers, 
 - **Whether paced puts end [the cycle of a starved cluster](sixty-thousand-with-threads.md#a-fixed-heap-on-crowded-hosts) at this size is untested.** Only `cdcffc1eb` met a host as crowded as those.
 - **The offence of `cdcffc1eb` was not traced, since the records were not kept.** It was of the kind `alert`, "it was not clear", in `q9` at revision 5083:
   `max(1 - node_memory_MemAvailable_bytes{pool="p68"} / node_memory_MemTotal_bytes{pool="p68"}) by (region) > 0.8 for 30s`.
-  The group `eu-north` was `clear`, though it was bounded between 0.8848 and 0.8867, with none of its 17 members missing. Three clean runs of `4de45af4e` do not show that so rare a fault is mended.
+  The group `eu-north` was `clear`, though it was bounded between 0.8848 and 0.8867, with none of its 17 members missing. Three clean runs of `4de45af4e` do not show that so rare a fault is mended. [Its likeliest cause](bugs/bug-4060-a-lost-report-restarts-a-wait.md) was found later.

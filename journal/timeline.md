@@ -95,4 +95,6 @@ of a machine with a load of about 60. These are the medians of two runs, mostly 
 | `/v1/transitions`, one query and all | 10, 12 and 68, 75 |
 
 **The first graph after a start misses the 200 ms,** at 365 and 337, and the slowest later one took 227. A faster way to spell numbers came between the runs, and its gain is lost in the noise.
+Two later starts of two coordinators, on three shared cores at a load of 100, took 438 and 481 ms for the first graph, 236 and 262 for the second, and 79 to 166 for the next four. That decline suggests code that has yet to be compiled, though no profile was taken.
+A made-up graph at each start might hide it, but would cost every start the time that one reader saves, when a coordinator is busiest. It was not built.
 A frozen peer cost the first read 4 s and each later one 0.5 s. A disk that hung cost the first four reads 3 s, and then nothing. With a hung disk a read of the present took 8 ms, and with a hung or a full one the answer was bounded.

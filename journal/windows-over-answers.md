@@ -54,6 +54,11 @@ one group's gaps do not cost the others, and `a and b` is clear by `a` alone.
 | 900 random expressions with windows, over constant series, in the simulation and in `promtool` | 805 agree. Two differ as documented, since a count of no series is 0. One was too wide. Prometheus refused the rest, or neither gave a number. |
 
 A model wrote the first two out again from the published files, by a script, with the datacenter's thresholds and some annotations changed. They ran on real processes with three agents.
+
+Fastly's own repository (fastly/fastly-dashboards) was tried later, with nothing changed: `origin.yml` at d17c8e02, `errors.yml` at 45cd6248, and `thresholds.yml`, `latency.yml`, `traffic.yml` and `demo.yml` at 620472b6.
+A model wrote them out again by a script, and each has the length of the published file. Its files for accounts, datacenters and services were not to be had, and four with only recording rules of plain sums and ratios were left out.
+All 67 rules loaded together, though eleven names are recorded in two files, and a second `apply` changed nothing. With one of two origins failing 19% of requests, its two alerts on errors paged within four minutes and gave `High (19%)`.
+The demonstration fired too, and the other three were clear. Applied beside the older copy above, the five alerts on origins were refused as too long, since a name with two different rules is written out as both.
 The random expressions leave out rates, rankings and nested counts, which `promtool` 2.42 gives otherwise since its windows include both ends.
 
 ## What is left

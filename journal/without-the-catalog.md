@@ -52,6 +52,27 @@ Replays of `planet` with 6,000 sources and two seeds, from 0c237e072 to the buil
 
 The fall in one seed's cut was not traced.
 
+## Fifty minutes on real processes
+
+One run of fb4b3ceaa, secured, on three cores that builds and a second such cluster shared. It had three coordinators, three zones, 101 agents and real Alertmanagers. Two of the three catalog members were killed for 50 minutes.
+Each minute one server said goodbye and a new one started. One crashed in the third minute and another in the 49th. The sums tolerated 5% missing, and the truth came from what the agents were fed.
+An hour had been meant, but the first try ended at its 18th minute from a fault of the script.
+
+| what | result | needed |
+| --- | --- | --- |
+| the first 10 s | all bounded, at a client and at each coordinator | no gap |
+| usable: a sum of a gauge, over the fleet and over one region | 100% | 99.9% |
+| usable: a sum of rates over the fleet | **99.51%** | 99.9% |
+| a new alert pages, in the second and the 48th minute | 0.7 s and 0.9 s, and 7.7 s with `for 5s` | it pages |
+| a dead server is named | 2.2 s, both times | 3 s |
+| live heap of a coordinator, before and after | 19.0 to 19.3 MB, then 19.1 to 21.1 MB | |
+| the same of two relays | 9.7 and 10.5 MB, then 9.1 and 10.0 MB | |
+| after the members listen again | ready in 0.1 s, a write in 2.6 s, pages ended in 5.8 s, all new agents ready in 8.4 s | 10 s |
+| answers | 14,347 bounded and 13,046 widened sums were true, no timestamp went back, and no page was false | |
+
+The fleet's sums were bounded for under 5% of the time, since a crashed server cannot be retired. The sum of rates missed its target through [bug 4103](bugs/bug-4103-a-tolerant-sum-of-rates-loses-beats.md), which has since been mended.
+A second run was meant to last the hour, but ended in its 52nd minute. In 50 minutes its sum of rates lost four beats, and its sums of a gauge none.
+
 ## Wrong guesses
 
 - That taking the write off the critical path would bound more answers on long links. It only shortens the tail.

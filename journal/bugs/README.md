@@ -508,7 +508,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [2022](bug-2022-cut-relay-pages-its-zone.md) | Healthy servers were paged as dead when their relay returned from a cut. |
 | [2023](bug-2023-one-429-delays-a-page.md) | One 429 delayed a page by 15 s, and every other one blocked it. |
 | [2024](bug-2024-upgrade-strands-a-rules-page.md) | The upgrade stranded an open page whose rule had one of `--alert-labels`. |
-| [2030](bug-2030-holders-that-were-never-seen.md) | A tolerance cannot see which servers had the series unless it saw them go. *Partly open.* |
+| [2030](bug-2030-holders-that-were-never-seen.md) | A tolerance cannot see which servers had the series unless it saw them go. |
 | [2031](bug-2031-and-of-disjoint-groups.md) | `a and b` of declared metrics was never clear if no group had both. |
 | [2032](bug-2032-open-range-of-a-silent-server.md) | A silent server's range was open above, although it had kept to its limit. |
 | [2033](bug-2033-empty-numerator-fires.md) | A ratio of gauges fired on the 0 of a sum that had no members. |
@@ -743,7 +743,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3100](bug-3100-unread-input-on-a-server-without-the-metric.md) | An unread input makes its server missing from other servers' metrics. |
 | [3140](bug-3140-answer-given-after-it-expired.md) | An overloaded coordinator gave out an answer that had expired. |
 | [3260](bug-3260-relabelled-server-in-one-side-for-a-beat.md) | A relabelled server cost its new pool's ratios one beat. |
-| [3300](bug-3300-copy-under-another-job-is-left-out.md) | A copy of an exporter that has never answered is left out of a bounded sum. *Partly open.* |
+| [3300](bug-3300-copy-under-another-job-is-left-out.md) | A copy of an exporter that has never answered is left out of a bounded sum. |
 | [3301](bug-3301-over-500-at-fault-on-one-server.md) | Over 500 series at fault on one server page nobody. |
 | [3302](bug-3302-long-lists-and-old-agents.md) | An agent of version 11 was sent a long list for ever, and is said to be warming up. |
 | [3540](bug-3540-many-series-of-one-server-in-a-mixed-condition.md) | Over 500 series of one server page nobody if the condition also needs an aggregate. |
@@ -754,7 +754,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3240](bug-3240-spikes-add-up-beside-bystanders.md) | One server's spikes added up to a page while others had no sample. |
 | [3241](bug-3241-moved-sender-holds-its-pages.md) | A sender that is replaced on another server holds its pages for a day. |
 | [3242](bug-3242-first-layout-lacks-grouped-queries.md) | A restarted coordinator's first layout lacked grouped queries. |
-| [3280](bug-3280-limits-of-the-console.md) | The console cannot list over 1,000 servers at fault, or find an alert by one that it does not name. The entry has 3281 to 3283 too. |
+| [3280](bug-3280-limits-of-the-console.md) | The console could not list over 1,000 servers at fault, or find an alert by one that it does not name. The entry has 3281 to 3283 too. |
 | [3220](bug-3220-server-dies-with-its-relay.md) | A server that went missing together with its relay counted for no group. |
 | [3221](bug-3221-absent-of-a-label-pages-in-maintenance.md) | An `absent` of a label or a value paged for a server that lost the series just before its maintenance. *Partly open.* |
 | [3222](bug-3222-partner-of-a-few-agents.md) | A page ends on an old value if a partner relay heard only a few agents. |
@@ -793,9 +793,12 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3882](bug-3882-death-ends-a-quantiles-window-page.md) | The page of a window over a quantile of servers could end because some had died. |
 | [4040](bug-4040-an-event-between-two-steps.md) | A rule's long sum of rates left out an event that fell between two steps. |
 | [4041](bug-4041-rewritten-counts-of-events.md) | A rule that counts events was blind for a window after it was rewritten. |
-| [4042](bug-4042-first-apply-ends-a-ratios-page.md) | The first `apply` after an upgrade can end the page of a long ratio. *Open.* |
-| [4043](bug-4043-one-token-takes-all-steps.md) | One token can take all the room for steps. *Open.* |
-| [4044](bug-4044-too-many-series-look-like-a-gap.md) | A window over more than 1,000 series does not say why it is unknown. *Open.* |
+| [4042](bug-4042-first-apply-ends-a-ratios-page.md) | The first `apply` after an upgrade can end the page of a long ratio. |
+| [4043](bug-4043-one-token-takes-all-steps.md) | One token can take all the room for steps. |
+| [4044](bug-4044-too-many-series-look-like-a-gap.md) | A window over more than 1,000 series does not say why it is unknown. |
+| [4060](bug-4060-a-lost-report-restarts-a-wait.md) | One lost report of the server at fault started an aggregate's wait again, so it might never page. |
+| [4140](bug-4140-an-old-end-ends-a-regions-page.md) | An old end kept ending a page of a region that was cut off. The entry has 4141 too, which is *open.* |
+| [4142](bug-4142-a-late-word-of-no-sample.md) | A wait left out a beat on a late word that no client was told. |
 | [3940](bug-3940-puts-overload-the-cluster.md) | The puts that waited for an overload to end began the next. |
 | [3941](bug-3941-a-little-lateness-shed-half.md) | Answers that were a little late shed half of the work, for a long time. |
 | [3942](bug-3942-sealed-tables-kept-their-buffers.md) | Each sealed table of the history kept its write buffer. |
@@ -803,12 +806,41 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3970](bug-3970-a-later-slot-ran-out-a-lease.md) | A wider spread made a zone's servers late for one beat. |
 | [3971](bug-3971-a-takeover-prolongs-doubt-about-twins.md) | A takeover prolongs the doubt about a twin that has stopped. *Open.* |
 | [4020](bug-4020-evaluators-logged-each-write.md) | Each evaluator logged every write again. |
-| [3972](bug-3972-a-returning-relay-remembers-a-twin.md) | A relay that returns takes a lone agent for a twin. *Open.* |
+| [3972](bug-3972-a-returning-relay-remembers-a-twin.md) | A relay that returns takes a lone agent for a twin. |
 | [4000](bug-4000-unread-exporter-costs-other-pages.md) | An exporter that no server has read costs the pages of its server's other exporters. |
-| [4001](bug-4001-early-receipt-through-a-new-link.md) | A relay that connects can give a goodbye's receipt early, and the server is then named as missing. *Open.* |
+| [4001](bug-4001-early-receipt-through-a-new-link.md) | A relay that connects can give a goodbye's receipt early, and the server is then named as missing. |
+| [4120](bug-4120-unlisted-server-is-never-in-doubt.md) | A server with too many names does not show its unread exporter in answers. *Open.* |
+| [4121](bug-4121-focus-moves-with-the-list.md) | The console's focus moved to another query when the list changed. |
 | [3980](bug-3980-maintenance-within-a-pending-window.md) | A maintenance window was acknowledged while a region still counted its server. |
 | [3981](bug-3981-apply-waits-for-each-pending-write.md) | `leeway apply` waited 2 s for each pending change. |
 | [3982](bug-3982-closed-site-stops-its-region.md) | A region could never answer alone once one of its sites had closed. |
 | [3983](bug-3983-read-goes-back-under-a-pending-lease.md) | A reader's timestamp went back across a cut while a new lease was pending. |
-| [3984](bug-3984-new-zone-without-the-catalog.md) | The servers of a zone that starts without the catalog are left out. *Open.* |
+| [3984](bug-3984-new-zone-without-the-catalog.md) | The servers of a zone that starts without the catalog are left out. |
+| [4360](bug-4360-lists-lapsed-during-a-sleep.md) | A coordinator that woke from a long pause left those servers out for a beat. |
 | [3973](bug-3973-a-refused-server-counts-twice.md) | A server that was refused an expected id counts twice. *Open.* |
+| [4100](bug-4100-a-forgotten-coordinator-acknowledges.md) | A coordinator that was forgotten while it ran acknowledged a write. |
+| [4101](bug-4101-unusable-beats-after-long-cuts.md) | A few beats are not bounded long after cuts have healed. *Open.* |
+| [4102](bug-4102-a-profile-hid-a-twin.md) | A twin's profile displaced its reports, and one answer was bounded. |
+| [4103](bug-4103-a-tolerant-sum-of-rates-loses-beats.md) | A percentage tolerated no dead server while the others were quiet. |
+| [4160](bug-4160-spikes-derived-the-roster-again.md) | After an outage of the catalog, each spike had the amended roster derived again. |
+| [4161](bug-4161-the-status-waited-in-line.md) | The status went unanswered while a coordinator was behind. |
+| [3973](bug-3973-a-refused-server-counts-twice.md) | A server that was refused an expected id counts twice. |
+| [4200](bug-4200-notice-names-another-server.md) | A notice of a spike named another server, after an amended roster gave way to the catalog's. |
+| [4180](bug-4180-a-far-coordinator-starved-its-puts.md) | A coordinator far from the catalog admitted hardly any put. |
+| [4181](bug-4181-the-level-settled-where-beats-were-late.md) | In a lasting overload, the level settled where many beats were late. |
+| [4300](bug-4300-history-prefers-an-unusable-answer.md) | The history gave the unusable one of two answers for an instant. |
+| [4320](bug-4320-a-pushed-metric-was-never-in-doubt.md) | A sum of a pushed metric was bounded beside an exporter that nobody had read. |
+| [4321](bug-4321-steps-forget-a-doubt.md) | A window over answers forgets that its steps were in doubt. *Open.* |
+| [4322](bug-4322-a-shared-metric-loses-pages.md) | An exporter that is down costs its neighbour's pages of a metric that both have. *Open.* |
+| [4162](bug-4162-a-backlog-of-dead-connections.md) | A busy coordinator could accept no new link, for good. |
+| [4201](bug-4201-unread-exporter-widens-gauges.md) | An exporter that had never answered widened the queries of plain gauges. |
+| [4202](bug-4202-server-in-doubt-is-no-member.md) | A server in doubt can be missing and yet no member. |
+| [4240](bug-4240-faults-from-the-check-of-version-13.md) | A tolerance covered a group's last server for a few beats. The entry has 4242 too. *Open.* |
+| [4241](bug-4241-a-region-revives-pages-beyond-its-cut.md) | A region that was cut off kept reviving pages that had ended beyond it. |
+| [4340](bug-4340-unlisted-series-that-equal-an-aggregate.md) | Most series of an overflowing list get no page if they equal the aggregate that they are held against. *Open.* |
+| [4380](bug-4380-a-new-lease-lost-partials.md) | A coordinator that heard last of a new lease lost its peers' partials for one beat. |
+| [4301](bug-4301-one-slow-coordinator.md) | One slow coordinator has queries shed in the whole cluster. |
+| [4381](bug-4381-a-move-from-a-slot-that-came-and-went.md) | A move from a position that its session had just gained threw an exception. |
+| [4260](bug-4260-clear-in-a-surge.md) | An alert was clear in a surge, and the judge says that it held. |
+| [4203](bug-4203-a-change-counts-early.md) | A slow change of the roster counts before its reply says. |
+| [4420](bug-4420-faults-from-the-last-check.md) | A coordinator that returned from a cut closed another region's page. The entry has 4421 to 4423 too. *Open.* |

@@ -8,7 +8,7 @@ Found by a test of the clients and inputs, with real processes.
 
 **Fix.** The bridge counts a new counter, timer or summary from zero. Any other new meter reads a total that may be old, so unless that is zero the rate is unknown for a window.
 
-**Tests.** `SelectionTest.aNewMeterCountsFromZero` and `aNewFunctionsTotalMayBeOldSoItsRateIsUnknownForAWindow` failed before.
+**Tests.** `MeterGroupTest.aNewMeterCountsFromZero` and `aNewFunctionsTotalMayBeOldSoItsRateIsUnknownForAWindow` failed before.
 
 **Cost.** That window, after a `FunctionCounter` or a `FunctionTimer` is added.
 

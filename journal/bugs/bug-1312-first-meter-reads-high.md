@@ -8,7 +8,7 @@ Found by a test of the fix of 1265, with real processes.
 
 **Fix.** The time without a meter is part of the window, with no rise. The rate is still unknown until there is a meter.
 
-**Test.** `SelectionTest.theTimeBeforeTheFirstMeterIsPartOfItsWindow`.
+**Test.** `MeterGroupTest.theTimeBeforeTheFirstMeterIsPartOfItsWindow`.
 
 **Cost.** None.
 

@@ -1,14 +1,11 @@
-# Bug 1510: a million changing servers collapsed the coordinators
+# Bug 1510: a million changing servers overload the coordinators
 
-**Open.** A million changing servers collapsed 16 coordinators once about 15,000 queries were put. That size has not been tried with the
-present handling of overloads.
+**Open.** A million servers enrol, but 16 coordinators then have too little time for queries.
 
 Found by the bench.
 
-**How it showed.** They never recovered once about 15,000 of 50,000 queries were put.
+**How it showed.** At first they never recovered once about 15,000 of 50,000 queries were put, probably as in [bug 1630](bug-1630-overload-feeds-itself.md). A later version did not finish enrolling.
 
-**Cause.** It is probably that of [bug 1630](bug-1630-overload-feeds-itself.md).
+**Cause.** Being behind set off work that was meant for failures, which [is mended](../behind-is-not-broken.md). What is left is work that every coordinator does for the whole fleet, whatever it sheds.
 
-**Fix.** That bug's. The run has not been repeated.
-
-**Test.** None is small enough for CI. `testing/tools/machines` shows it with `--living --sources 1000000 --queries 50000`, seed 51006.
+**Tests.** `EnrolmentFloodTest`, `HandedOnListsTest` and `ChurnWithoutTheCatalogTest` cover what is mended. None of the rest is small enough for CI. `testing/tools/machines` shows it with `--living --sources 1000000 --queries 50000`.

@@ -1,6 +1,6 @@
 # Bug 1691: the audit leaves some operations out
 
-**Open.** The audit never tries five catalog members, `accept-loss`, a backup under writes, forged frames, the rotation of keys, a long `for` or several Alertmanagers. Rehearse those that you rely on.
+**Open.** The audit never tries five catalog members, `accept-loss`, forged frames, the rotation of keys or several Alertmanagers. Rehearse those that you rely on. Its part `outages` has since gained a backup under writes and a `for` of 30 s.
 
 Found by a review of the documents and the journal. [audit](../../docs/audit.md) has what is known of it.
 

@@ -10,6 +10,6 @@ and one with a `^` was quoted in a refusal.
 **Fix.** An exporter's URL is shown without its parameters' values, but for a plain `module` or `target`. An Alertmanager's URL with an `@`
 outside its authority is refused, and no refusal quotes it.
 
-**Test.** `PageTest.aFailureDoesNotShowTheSecretsInItsUrl` and `AlertingOptionsTest`.
+**Test.** `HttpPageTest.aFailureDoesNotShowTheSecretsInItsUrl` and `AlertingOptionsTest`.
 
 **Cost.** Inputs that differ only in another parameter have the same name.

@@ -1,6 +1,6 @@
 # Bug 1751: the usual rule for a reboot was clear throughout one
 
-**Partly open.** On an agent with no `state_dir`, a rule about reboots is unknown for a window after one.
+**Partly open.** On an agent with no disk that outlasts a reboot, a rule about reboots is unknown for a window after one.
 
 Found by an independent test of a team's first week.
 
@@ -18,13 +18,15 @@ For those the objection to a lower limit in an aggregate falls away, since no to
 
 A checkpoint now also [outlasts a clean reboot](../windows-across-a-loss.md), and `changes` and `resets` of any metric give a lower limit across it.
 
+A daemon with no `state_dir` keeps that one file in its user's state folder, as a coordinator keeps its history. The checkpoint is not kept there, since it is large, and nobody asked for it.
+
 **What was rejected.** Having `apply` write the rule that works in its place. That pages for every new server, which Prometheus does not. A recent boot time alone would need no file, but would page for a new server whose agent is restarted.
 
 **Fixes that were weighed for the rest.** None was built.
 
 | fix | why not yet |
 | --- | --- |
-| The relay keeps each agent's boot times, and gives them to its next run. | It would serve an agent with no `state_dir`, but not through a loss of power to its site, which takes the relays too. The packages set `state_dir`. |
+| The relay keeps each agent's boot times, and gives them to its next run. | It would serve an agent with no disk, but not through a loss of power to its site, which takes the relays too. The packages set `state_dir`. |
 | The relay compares the boot time with when it last heard the earlier run. | The same, and it trusts the host's wall clock just after a boot. |
 
 **Test.** `reboot.test`, `BootTimesFileTest`, `WindowsAcrossRestartsTest`, and `QueryScriptsTest.theUsualRuleForARebootFires`, which is expected to fail.

@@ -39,3 +39,6 @@ In the simulation, the wait covers a server whose reports take 200 ms to reach i
 **Test.** `recorded-names.test`, `RecordedNamesTest`, of which two are expected to fail, `RandomRecordsTest`, and in `ApplyRulesTest` `readersOfARecordedNameAlsoSeeTheSeriesThatServersGiveUnderIt` and `readersOfARecordedNameWouldSeeSeriesThatComeLater`.
 
 **Cost.** A reader of one site is answered as late in each beat as a query of the whole fleet, and is evaluated twice if its own site was earlier. While any zone is silent, that is when evidence is due: 0.55 s after the beat over short links. A new reader's first answer comes a beat later, or two while any server is missing. One expression on every server for each recorded name with no colon that is read, and one question at each `apply` for every 16 such names. Those with a colon share theirs: see bugs 2230 to 2232. Readers of an exported name no longer count as queries of a declared gauge alone.
+
+**Why the rest is no assumption.** Beyond about 600 ms no design can see it, but within that the patch does better, at a price. So it stays a known issue.
+Waiting only until every zone has heard all its servers would cost a healthy fleet less. But a living fleet always has a silent server, so its readers would still wait until their relays give up. That was weighed, and not built.

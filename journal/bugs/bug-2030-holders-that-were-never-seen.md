@@ -1,6 +1,6 @@
 # Bug 2030: a tolerance cannot see which servers had the series unless it saw them go
 
-**Partly open.** [The last section](#the-rest) tells of the mend, and of what it leaves. The [one rule for tolerances](../one-rule-for-tolerances.md) counts holders by their profiles, and a server with no last report counts in the groups that [the values of labels](../values-of-labels.md) in its profile allow. What follows first tells of the first fix, which is deleted.
+[The last two sections](#the-rest) tell of the mend. The [one rule for tolerances](../one-rule-for-tolerances.md) counts holders by their profiles, and a server with no last report counts in the groups that [the values of labels](../values-of-labels.md) in its profile allow. What follows first tells of the first fix, which is deleted.
 
 Found by the author of the fix of bug 1743.
 
@@ -46,8 +46,25 @@ That workload retires a crashed server after 10 s and puts only 12 new queries. 
 | A sample of the values, by their least hashes. | It finds a shard, and misses the one large customer among a thousand shared ones. |
 | The relay keeps every server's values, and tells at a death which were its alone. | Such a group still has no value, so a ranking is unusable just when it matters, and in a long tail nearly always. |
 
-**What is left.** A profile can be three minutes behind in the values of labels. That was for a while listed as an assumption, since any wait leaves a server that gained a value and died before it said so.
-That argument covers a moment, and not minutes: an agent could say at once that a label's list is out of date, and then be quiet about it.
-`QueryScriptsTest.norIsItIfTheServerHadThatGroupForOneMinute` is expected to fail. Its alert is clear without a group that the dead server had for a minute, and is unknown if that was four.
-
 **Tests.** `QueryScriptsTest.norIsItIfAnEarlierQueryHadFoundThatServerSilent`, `anAlertOnOneOfManyCustomersIsNotClearWithoutAServerThatMayHaveHadIt`, and two in `LostReportsTest`.
+
+## A profile that was minutes behind
+
+A change of values alone was sent at most every 100 beats. So an alert was clear without a group that a dead server had had for a minute, if its values had changed just before. That was for a while listed as an assumption,
+since any wait leaves a server that gained a value and died before it said so. The argument covers a moment, and not minutes. Only the last of these was built.
+
+| option | why not |
+| --- | --- |
+| Send each gain at once, and ration only losses. | A label whose few values keep changing would send its profile up to 16 times in a turn, each a write of the catalog. |
+| Leave out all values after a second change. | One restless label would hide every other label of its server. |
+| Unlist the label only in the metric that gained. | A service that warms up would send a profile for each metric. |
+| **Unlist the label at once, until it has gained nothing for 100 beats.** | Chosen. It costs one profile for each label, and a label that never settles is then never sent again. |
+
+An unlisted label may have any value, which every reader already allows for. No format changed. An agent of version 13 is as far behind as before.
+
+**A trap.** A server that goes from `role="db"` to an unlisted `role`, and later lists `role="spare"`, was never seen to lose `db`. An `absent` then took a server in maintenance for the last holder, and did not page.
+So unlisting a label now counts as losing its values, and the owner keeps the former profile.
+
+**Cost.** While a label is unlisted on a dead server with no last report, a ranking by it is not usable and an alert by it is not clear. A label whose values come and go all the time stays unlisted.
+
+**Tests.** `ProfileAnnouncerTest`, `QueryScriptsTest.norIsItIfTheServerHadThatGroupForOneMinute` and `anAbsentPagesIfALaterHolderLostTheValueJustAfterItHadGainedIt`, and `ProfilesTest.aLabelThatGainsAValueOutOfTurnMayHaveAnyUntilItHasSettled`.

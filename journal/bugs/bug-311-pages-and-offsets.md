@@ -13,7 +13,7 @@ sample. A wanted metric is always recorded. An offset is unknown if no sample is
 that is a gauge is one number, so it is dated by the middle of each read, and is unknown if it could be 1% off.
 
 **Test.** In `PrometheusInputTest`, `aSlowScrapeMayHaveBeenTakenAtAnyTimeWhileItLasted` and `aPageWithTextButNoSampleIsNoExportersPage`;
-`PageTest.anOpenMetricsPageIsWholeOnlyWithItsLastLine`; `StatsdSeriesTest.aSilentGaugeIsUnknownHoweverManyOtherNamesThereAre`; and
+`HttpPageTest.anOpenMetricsPageIsWholeOnlyWithItsLastLine`; `StatsdSeriesTest.aSilentGaugeIsUnknownHoweverManyOtherNamesThereAre`; and
 `OutageTest.anOffsetThatFallsInAnOutageIsUnknown`. Also `aSlowScrapeDoesNotRaiseARateThatIsAGauge` and `evenAPromptScrapeIsUnsureOfItsTimeButStaysNarrow`.
 
 **Cost.** Reads of 20 ms make a rate over 10 s 0.4% wide, and a slope 3%. So `rate(x[10s]) within 1%` needs reads of under 50 ms, and so does a gauge's rate

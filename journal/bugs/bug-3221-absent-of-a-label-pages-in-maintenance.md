@@ -16,8 +16,11 @@ A holder that takes the series into maintenance gets such a row too, so the loss
 
 They are asked at once, and not when maintenance begins, since the server may be switched off by then.
 
-**What it leaves.** A rule that joins `absent` with another condition, or has over 2,000 possible holders, goes by profiles and last reports as before. So does any rule if no coordinator saw the series go.
-The outcome is then a needless page, and never a lost one. That stays a known issue, and `QueryScriptsTest.soDoesOneThatIsJoinedWithAnotherCondition` is expected to fail.
+**Labels, `and` and `unless`.** An `absent` of a label with over 16 values was thought to be mended too, but it had no test, and it paged. Its group is not listed while the series is there, so nobody noted the last beat at which it was.
+That is now taken from the verdict on the unlisted groups. A rule that goes on with `and` or `unless` has the same one group, so it is served too. Its row stays while only the other condition fails.
+
+**What it leaves.** In an `or`, the row cannot say which side a wait is for, and to hold it would lose the other side's page. Such a rule, or one with over 2,000 possible holders, goes by profiles and last reports as before. So does any rule if no coordinator saw the series go.
+The outcome is then a needless page, and never a lost one. That stays a known issue, and `QueryScriptsTest.soDoesOneThatIsJoinedByOr` is expected to fail.
 
 **Cost.** Each loss of the series takes one request for each possible holder, from the share of open pages.
 

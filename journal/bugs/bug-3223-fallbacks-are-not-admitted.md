@@ -15,3 +15,5 @@ That trades an unanswered query, which says so, for a lost page. None of the thr
 **Test.** `ManyNamesTest.readersThatWereAdmittedAreAnsweredByTheirFallbacksToo`, which is expected to fail.
 
 To reserve room for both forms in a ledger of their own would refuse only a reader whose `else` does not fit. But later queries could still take that room, unless they too were refused for it. That was not built either.
+
+The marked test has more distinct fallbacks than an agent may evaluate, and all are admitted. So no rule of admission can pass it, and only a profile that still rules names out beyond 8,000 could. That changes what the catalog stores.

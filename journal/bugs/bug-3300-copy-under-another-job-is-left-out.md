@@ -1,7 +1,5 @@
 # Bug 3300: a copy of an exporter that has never answered is left out of a bounded sum
 
-**Partly open.** A copy is still left out if the jobs' names mislead, as with `queue` beside `redis`, or if its job gives other metrics elsewhere.
-
 Found on real processes, in a trial of [one input's trouble](../one-input-and-its-limits.md).
 
 **How it showed.** One server had the jobs `redis-cache`, with 10 clients, and `redis-queue`, with 90. While the second gave no page, `sum(redis_clients)` was bounded at 10, and `max(redis_clients) > 50` was clear. At 295e4b20d an input that had never answered could have any metric.
@@ -16,10 +14,8 @@ Found on real processes, in a trial of [one input's trouble](../one-input-and-it
 
 **The fix.** The names are also in the file `pages`, which holds at any age. They serve only the input's claim, since a healthy page's counts of lines may not hold after a reboot. A selector that picks jobs gets no giving way.
 
-**The third form** is mended by [what the job gives on other servers](../unread-inputs.md), and failing that by the jobs' names.
-
-**What is left** is three ways to a short sum: `queue` beside `redis`, a job that is named after another well-known exporter, and a job that gives other metrics elsewhere.
-All have one cause, that a guess can show a metric to be another input's. With real processes, `sum(redis_clients)` was bounded beside an unread `queue`.
+**The third form** was first mended by what the job gives on other servers, and failing that by the jobs' names. That left three ways to a short sum: `queue` beside `redis`, a job that is named after another well-known exporter, and a job that gives other metrics elsewhere.
+All had one cause, that a guess could show a metric to be another input's. Now [names count for nothing, and the answer shows the doubt](../unread-inputs.md#agents-go-on-and-answers-show-the-doubt).
 
 ## A mend that was undone
 
@@ -29,10 +25,10 @@ Nor did a Redis primary under `queue` show that a replica under `queue` lacks `r
 
 **Why it was undone.** An exporter that was configured, listed no `metrics`, and had been read nowhere in the fleet took its server out of aggregates. That was thought cheap, since it was already so unless the names happened to suit.
 But the usual names do suit. On real processes, one unread job called `varnish` lost 4 or 5 of 13 pages that were all sent without the mend, which is [bug 4000](bug-4000-unread-exporter-costs-other-pages.md).
-That needs only a mistyped port, whereas this bug needs two copies of an exporter and misleading names. The patch should return only with the last option in that entry.
+That needs only a mistyped port, whereas this bug needs two copies of an exporter and misleading names. Its test of a job's kind is now in use, with the last option in that entry.
 
 **What even that mend left.** Let `queue` be RabbitMQ on every server that has read it. On one more server it has never answered, and is RabbitMQ in one run and Redis in another. Every process gets the same bytes in both.
 An answer that is right in the second run must miss that server from every metric that anybody gives, and so must it in the first, which is bug 3100 for every exporter that is down at its agent's first start.
 
 **Tests.** `DaemonTest.anExporterThatDoesNotComeBackFromARebootStillClaimsWhatItGave` and `NeighbouringInputsTest.aSelectorThatNamesBothJobsNeedsBothInputs`. The third form has `aCopyUnderAnotherJobThatHasNeverAnsweredIsNotLeftOut` and `UnreadInputsTest`.
-There, `aCopyWhoseJobIsNamedAfterItsRoleIsNotLeftOut` and the two tests of a job that gives other metrics elsewhere are expected to fail.
+There, `aCopyWhoseJobIsNamedAfterItsRoleIsNotLeftOut` and the two tests of a job that gives other metrics elsewhere were expected to fail, and pass with the same assertions.

@@ -1,6 +1,6 @@
 # Bug 3540: over 500 series of one server page nobody if the condition also needs an aggregate
 
-**Partly open,** for a formula with two lists of series, or one that compares series with each other. It is what was left of bugs [3060](bug-3060-wide-incident-of-a-mixed-condition.md) and [3301](bug-3301-over-500-at-fault-on-one-server.md). `is_down == 1 and on() sum(is_down) > 5` raised only `LeewayAlertUnknown` for a proxy with 600 origins down.
+**Partly open,** for a formula with two different lists of series, or one that compares series with each other. It is what was left of bugs [3060](bug-3060-wide-incident-of-a-mixed-condition.md) and [3301](bug-3301-over-500-at-fault-on-one-server.md). `is_down == 1 and on() sum(is_down) > 5` raised only `LeewayAlertUnknown` for a proxy with 600 origins down.
 
 Long labels bring it on sooner. With real agents, 200 series of about 220 characters each were enough, and Prometheus paged for all of them.
 
@@ -20,6 +20,8 @@ and after 66 s for `x > scalar(avg(x))`. Fifty that recovered lost theirs within
 
 A page does not end by such a pass while the other terms lack a server that it has not excused.
 
-**What is left.** Two lists are read at different beats, so a formula that joins them has no beat at which both are known. Intervals of both could serve, and that was not built. Its processor time was not measured.
+One list may stand on both sides of an `and`, an `or` or an `unless`, if each series keeps its labels and so matches only itself. Each part is then given to both sides.
 
-**Tests.** In `WideIncidentsTest`, `aProxyWith600OriginsDownPagesUnderAConditionThatAlsoNeedsAnAggregate` and the two that begin with `suchPages`. `soDoesAConditionThatHoldsEachSeriesAgainstTwoAggregates` is expected to fail.
+**What is left.** Two different lists are read at different beats, so a formula that joins them has no beat at which both are known. Intervals of both could serve, and that was not built. Its processor time was not measured.
+
+**Tests.** In `WideIncidentsTest`, `aProxyWith600OriginsDownPagesUnderAConditionThatAlsoNeedsAnAggregate` and the two that begin with `suchPages`. `soDoesOneThatHoldsTwoListsAgainstAggregates` is expected to fail.

@@ -14,4 +14,4 @@ To keep the name in the catalog is simpler, but changes the stored format. Do th
 
 **Tests.** `TimelineTest.aFolderThatIsGivenToAnotherClusterServesNothingOfTheFormerOne` and `everyCoordinatorServesTheHistoryOfTheClusterThatWasRestored`.
 
-**Left.** Until a coordinator has read its catalog, it cannot tell whose its transitions are.
+Until a coordinator has read its catalog, it takes its folder to be of the cluster of its latest transition. That was part of bug 3646.

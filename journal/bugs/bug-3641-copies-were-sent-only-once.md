@@ -13,4 +13,6 @@ from the beginning when a peer's number changes or the peer is forgotten. A rece
 
 **Cost.** After a lost disk, copies are themselves copied, so each coordinator holds one more peer's share. The pass was not timed at full size.
 
-**Left.** A damaged file, or a folder put back from an old snapshot, keeps its number, and starts no pass.
+A folder also takes a new number when a file of hours or transitions is found damaged, which was part of bug 3646. It does not remember which files those were, so each restart can start a pass again until they have expired.
+
+**Left.** A folder that is put back from an old snapshot keeps its number, and starts no pass.

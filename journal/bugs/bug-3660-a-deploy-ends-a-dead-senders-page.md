@@ -30,7 +30,10 @@ If any member cannot say what it had, the group must have that many senders agai
 
 **A wrong guess.** The count was first kept in the coordinators' memory, which passed every scripted test. The third seed of the generated test lost it at all three coordinators, so it went into the row.
 
-A page has no count if its sender dies before the first poll is over, if over 32 of the job's servers cannot be counted, or for the series that its group borrows. Its search then needs every agent's memory, as before.
-That stays a known issue, and `PagesOutlastSendersTest.soItIsIfTheSenderDiesAsItsPageOpens` is expected to fail. Its page stays open if the sender dies after two or three beats at fault, and ends if that is after five.
+A count was at first written only while the condition still held, and its requests waited for the next beat, so a sender had to last five beats at fault. They now go at once, and the count is written whenever it is finished.
+So it must include a sender that is forgotten meanwhile, and it is not used for a server that it could not count. Otherwise the other senders alone would pass for a successor.
+
+A page has no count if its sender dies at its first beat or before its group's turn, if over 32 of the job's servers cannot be counted, or for the series that its group borrows. Its search then needs every agent's memory, as before.
+That stays a known issue, and `PagesOutlastSendersTest.soItIsIfItDiesAtThePagesFirstBeat` is expected to fail. Only a count from before the page would close it, which every calm alert would pay for.
 
 **Tests.** In `PagesOutlastSendersTest`, `aRollingDeployThatStartsEachPodBeforeItStopsTheLastSucceedsNobody` and the three that follow it. For bug 3662, `aSuccessorIsFoundThoughAnotherAgentOfItsJobHasRestarted`, `aDeadServerOfItsJobNeitherHidesASuccessorNorMakesOne` and `RandomSendersTest.soItDoesWhileOtherAgentsRestart`.

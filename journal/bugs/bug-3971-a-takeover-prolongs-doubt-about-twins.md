@@ -12,3 +12,6 @@ so it cannot just take over the time that was left. To put off a takeover while 
 `Twins` could say for how many beats of its own lease each twin has been unheard, and the heir could then doubt it for less.
 
 **Test.** `SharedIdTest.aTakeoverDoesNotProlongTheDoubtAboutATwinThatHasStopped` is expected to fail. It passes without the takeover.
+
+**Weighed again.** The heir could doubt for the share of its four leases that the old relay had left. But in the test the twin has missed only one beat of its own lease, just as a living twin that lost one report would have, and the heir would then count one of the two.
+`Twins` could carry the twins' addresses, for the heir to ask. But a standby may be unable to reach an agent that has not greeted it. Either would trade 8 s of true answers for a rare wrong one.

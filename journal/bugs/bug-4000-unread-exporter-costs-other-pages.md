@@ -25,6 +25,6 @@ In another run of the second row, `LeewayAlertUnknown` came after 117 s, and nam
 | A reading says that it may lack an input. The server is named as missing, and its values count in `reported`. | It is true, and loses no page. It changes what `reported` and a missing member mean, to last reports, excuses, holders and every checker. It is the one to build. |
 
 **Why the mend was undone.** It lost 4 or 5 of 13 pages to one mistyped port, whereas bug 3300 needs two copies of an exporter and misleading names. The code that judges unread inputs is that of cdcffc1eb again, and the mend is kept as [a patch](../patches/unread-exporters.diff).
-The trial above has not been repeated since. As before, a server is still missing from aggregates across jobs if [neither the fleet nor the names](../../docs/agent.md#when-an-exporter-fails) show what its unread exporter is.
+The last option [has since been built](../unread-inputs.md#agents-go-on-and-answers-show-the-doubt), at the coordinators, and the trial repeated.
 
 **Tests.** `UnreadInputsTest.anExporterThatNoServerHasReadCostsNoPageOfAnotherInput` and `norDoesItOfARuleThatNamesOrKeepsTheJob`.

@@ -4,4 +4,5 @@
 
 **Cause.** `Steps.problemWith` adds up all windows, whoever owns them. Memory and time have a share for each token.
 
-**Open.** A share of a half would halve the 5,000 groups of a cluster with one user, unless the limits grow. `StepRoomTest` has the case.
+**Mend.** A token that is not an admin's may take four fifths of what the others leave, so some room is left however many tokens are greedy. A half, as for memory and time, would have halved the 5,000 groups of a cluster with one user.
+Steps that several tokens read count for the one that puts the query, and otherwise for their last reader. `StepRoomTest` has the case.

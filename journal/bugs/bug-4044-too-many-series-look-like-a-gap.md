@@ -4,4 +4,10 @@
 
 **Cause.** The hidden query is `too_many_groups`, but a step keeps no reason. A window says so only if its steps list that many groups among them.
 
-**Open.** A step needs a further flag, and its byte of flags is full. `QueryScriptsTest` has the case.
+With 700 series on a server the hidden query is in fact `over_limit`, since no report has room for them. It is `too_many_groups` with 400 on each of three.
+
+**Mend.** A step's byte of flags is full, but a value of which nothing is known was never marked as no number. That pair now says that the step is cut, for either cause. Version 13 reads such a step as the unknown one that it wrote itself.
+A window has the reason `too_many_groups` while it has such a step and lacks more than it tolerates. `QueryScriptsTest` has both cases.
+
+**Second reading.** Version 13 marks a value as no number only together with "certainly none among those that reported". A merge takes both from one copy, or clears the mark. So none of its steps reads as cut.
+Both versions pass over the mark of a value that is unknown.

@@ -87,14 +87,18 @@ def try_unread_inputs(site: Site, edge_port: int) -> None:
     def missing() -> list[str]:
         return sorted(site.client.answer("threads").missing_sources)
 
-    site.await_that("a job that nobody has read leaves only its own server in doubt",
-                    lambda: missing() == ["lb-1", "lb-3"])
+    site.client.put_query("Threads", "sum by (site) (haproxy_process_nbthread) > 0")
+    site.await_that("a job that nobody has read opens the sum, which can still be acted on",
+                    lambda: missing() == ["db-1", "lb-1", "lb-3"]
+                    and site.client.answer("threads").act_on == "reported")
+    site.await_that("it costs no page", lambda: "Threads" in site.alertmanager.active("leeway"))
     labels = {"instance": "lb-2", "region": "eu", "site": "ams"}
     jobs = {"inner": site.start_haproxy("inner", 1)}
     start_agent(site.processes, site.cluster.relay_port, labels, jobs)
     site.start_agent("shop-1", exporter("shop", int(site.alertmanager.address.split(":")[1])))
-    site.await_that("other servers show that one such job is HAProxy, and the other is not",
-                    lambda: missing() == ["lb-1"])
+    site.await_that("other servers show that one such job is HAProxy, and another is not",
+                    lambda: missing() == ["db-1", "lb-1"]
+                    and site.client.answer("threads").act_on is None)
 
 
 def try_a_wide_incident(site: Site, edge_port: int) -> None:

@@ -1,6 +1,7 @@
 """A small cluster of real processes on loopback, each of which may be of any checkout."""
 
 import json
+import os
 import subprocess
 import threading
 import time
@@ -84,8 +85,11 @@ class Cluster:
         self.exporter.server_close()
 
     def start(self, name: str, *command: object) -> None:
+        # Coordinators keep their state there by default, and an old one has no option for it.
+        environment = os.environ | {"XDG_STATE_HOME": str(self.folder / "state")}
         with open(self.folder / f"{name}.log", "ab") as log:
-            self.running[name] = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
+            self.running[name] = subprocess.Popen(
+                list(map(str, command)), stdout=log, stderr=log, env=environment)
 
     def stop(self, *names: str) -> None:
         for name in names:

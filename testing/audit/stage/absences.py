@@ -57,17 +57,20 @@ class Absences(Drill):
         self.settle()
 
     def _stop_the_catalog_and_a_coordinator(self):
-        """A server dies meanwhile, so that `reported` has somebody to leave out."""
+        """Two zones also lose a relay, so only the other two have witnesses. A server dies
+        meanwhile, so that `reported` has somebody to leave out."""
         dead = [self.dice.choice(sorted(workload.servers()))]
         coordinator, members = self.dice.choice(self.coordinators), self.dice.sample(MEMBERS, 2)
-        fault, hosts = self._stopping(coordinator, members, dead), [coordinator, *members]
-        self.hold("pause", fault, hosts, 8, no_quorum=True, no_agreement=True)
+        witnessed, relays = self.witnesses_to_lose()
+        fault = self._stopping([coordinator, *relays], members, dead)
+        marks = {"no_quorum": True, "no_agreement": True, "witnessed": witnessed}
+        self.hold("pause", fault, [coordinator, *members, *relays], 8, **marks)
         self.cluster.await_catalog()
         self.settle()
 
     @contextmanager
-    def _stopping(self, coordinator, members, dead):
-        with each([coordinator], self.cluster.pause, self.cluster.resume):
+    def _stopping(self, hosts, members, dead):
+        with each(hosts, self.cluster.pause, self.cluster.resume):
             time.sleep(4 * BEAT_S)  # Its zones can move only while there is a catalog.
             with self.ordering(dead, "cut", "mend"):
                 with each(members, self.cluster.pause, self.cluster.resume):

@@ -21,6 +21,7 @@ RELAYS = {zone: [f"{zone}a", f"{zone}b"] for zone in workload.ZONES}
 ALL_RELAYS = [relay for pair in RELAYS.values() for relay in pair]
 # Unless the links are near, these are in a region of their own. The rest are in the east.
 WEST = ["m3", "c3", "c4", "z3", "z4", *RELAYS["z3"], *RELAYS["z4"]]
+WESTERN_ZONES = [zone for zone in workload.ZONES if zone in WEST]
 HTTP_PORT, LINK_PORT, RELAY_PORT, CATALOG_PORT = 7400, 7410, 7420, 7430
 ALERTMANAGER_PORT = 9093
 _JVM = ["java", "-Xmx400m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"]
@@ -55,9 +56,12 @@ def _stop_if_idle(thread):
     return False
 
 
-def _is_coordinators(thread):
+def _ticks_if_named(thread: Path, prefix: str) -> int:
+    """The processor time of a thread whose name begins so, and -1 for any other."""
     with suppress(OSError):  # It has just ended.
-        return (thread / "comm").read_text().startswith("coordinator-1-")
+        if (thread / "comm").read_text().startswith(prefix):
+            return int((thread / "stat").read_text().rpartition(")")[2].split()[11])
+    return -1
 
 
 class Cluster:
@@ -114,10 +118,13 @@ class Cluster:
         self._running(host).send_signal(signal.SIGCONT)
 
     @contextmanager
-    def stuck(self, coordinator):
-        """Stops the thread of its state machine, and leaves its API running."""
+    def stuck(self, coordinator, prefix="coordinator-1-"):
+        """Stops the busiest thread whose name begins so, and leaves the API running. By default
+        that is the thread of its state machine."""
         threads = Path(f"/proc/{self._running(coordinator).pid}/task").iterdir()
-        (thread,) = (int(t.name) for t in threads if _is_coordinators(t))
+        ticks, thread = max((_ticks_if_named(t, prefix), int(t.name)) for t in threads)
+        if ticks < 0:
+            raise RuntimeError(f"{coordinator} has no thread that is named {prefix}...")
         _ptrace(_PTRACE_SEIZE, thread)
         wait_until(lambda: _stop_if_idle(thread), f"{coordinator}'s thread to be idle")
         yield
@@ -228,6 +235,7 @@ class Cluster:
             words = ["coordinator", "--id", host, "--catalog", self._at(MEMBERS, CATALOG_PORT)]
             words += ["--listen", self._at([host], LINK_PORT)]
             words += ["--http", self._at([host], HTTP_PORT), "--clock-error", "1ms"]
+            words += ["--state-dir", self.disk(host)]
             words += ["--alertmanager", self.alertmanager] if self.has_series else []
         else:
             zone = host[:-1]

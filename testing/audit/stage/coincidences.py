@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from . import workload
-from .cluster import RELAYS, WEST
+from .cluster import RELAYS, WEST, WESTERN_ZONES
 from .drills import BEAT_S, LEASE_MS, Drill, sleep_until
 
 # Until after the 3 s that a silence has to show in, at whatever phase of the beat it begins.
@@ -91,6 +91,7 @@ class RegionsApart(Drill):
         for fault in (self.cut, self.mute):
             self.settle()
             time.sleep(self.dice.uniform(0, BEAT_S))
-            fault(WEST, east, seconds=6, silenced=_servers_in(WEST), apart=True, unconfirmed=True)
+            marks = {"apart": True, "unconfirmed": True, "witnessed": WESTERN_ZONES}
+            fault(WEST, east, seconds=6, silenced=_servers_in(WEST), **marks)
             time.sleep(2 * BEAT_S)  # So that the next fault cannot fall on the recovery.
         self.settle()

@@ -80,7 +80,8 @@ class RefusedRestore(Drill):
     def run(self):
         backup = self.api.insist(self.dice, "GET", "/v1/backup")
         coordinator = self.dice.choice(self.coordinators)
-        with self.network.partition([coordinator], MEMBERS):
+        peers = [other for other in self.coordinators if other != coordinator]
+        with self.network.partition([coordinator], MEMBERS + peers):
             self.restore(coordinator, backup, "restored-while-cut-off")
         self.settle()
 

@@ -51,6 +51,11 @@ class Lane(Actor):
         name = "unheard by " + " ".join(others)
         self.hold(name, self.network.dropping(hosts, others), hosts, **certain)
 
+    def witnesses_to_lose(self) -> tuple[list[str], list[str]]:
+        """Returns half of the zones, and one relay of each of the others."""
+        zones = self.dice.sample(workload.ZONES, len(workload.ZONES))
+        return zones[::2], [self.dice.choice(RELAYS[zone]) for zone in zones[1::2]]
+
     def ordering(self, servers, order, undo):
         return each(servers, partial(self.cluster.tell, order), partial(self.cluster.tell, undo))
 
@@ -82,11 +87,14 @@ class Coordinators(Lane):
         shuffled = some(len(self.coordinators))
         half, third, last = len(shuffled) // 2, shuffled[2], shuffled[-1]
         counts = (1, 2, len(shuffled))
+        alone = partial(self.cut, [last], seconds=5, unconfirmed=True)
+        witnessed, relays = self.witnesses_to_lose()
         return [
             *(partial(fault, some(n)) for fault in (self.kill, self.pause) for n in counts),
             partial(self.cut, shuffled[:half], shuffled[half:], seconds=5),
             partial(self.cut, some(1), MEMBERS, seconds=5, no_catalog=True),
-            partial(self.cut, [last], MEMBERS + shuffled[:-1], seconds=5, unconfirmed=True),
+            partial(alone, MEMBERS + shuffled[:-1], witnessed=workload.ZONES),
+            partial(alone, MEMBERS + shuffled[:-1] + relays, witnessed=witnessed),
             partial(self.cut, some(1), ALL_RELAYS + [CLIENTS, WEST_CLIENTS]),
             partial(self.mute, [third], [c for c in shuffled if c != third]),
             partial(self.mute, shuffled[:-1], [last]),

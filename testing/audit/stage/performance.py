@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from . import absences, coincidences, daemons, drills, membership, refusals, relapses, senders
-from . import applications, guests, living, moves, series, storm, upheavals, workload
+from . import applications, guests, living, moves, outages, series, storm, upheavals, workload
 from .clients import RANDOM_IDS, STEADY_IDS, TOLERANT_IDS, Actor, Load, cast_for
 from .cluster import MEMBERS, AttackedCluster, Cluster, DaemonCluster, RelapseCluster
 from .cluster import SeriesCluster, wait_until
@@ -114,17 +114,29 @@ def _with_guests(make_cluster, part, repository, folder, seed, links, coordinato
     _finish(operator, load, steady=guests.STEADY_IDS)
 
 
+def _with_outages(repository, folder, seed, links, coordinators):
+    cluster = outages.OutageCluster(repository, folder, seed, links, coordinators or 4)
+    cluster.start_alertmanager()
+    operator = _start(cluster, seed)
+    _put(operator, outages.steady_queries(operator.dice))
+    load = Load(cluster, seed, outages.cast_for(cluster.coordinators))
+    outages.Outages(cluster, seed).run()
+    _finish(operator, load, steady=outages.STEADY_IDS)
+
+
+# The longest come first, so that a run ends soon.
 PARTS = {
-    "drills": partial(_with_gauges, Cluster, _drills),
-    "storm": partial(_with_gauges, Cluster, _storm),
-    "series": _with_series,
-    "attacks": partial(_with_gauges, AttackedCluster, _attacks),
     "daemons": _with_daemons,
-    "relapses": _with_relapses,
-    "applications": partial(_with_guests, GuestCluster, applications),
+    "drills": partial(_with_gauges, Cluster, _drills),
     "upheavals": partial(_with_guests, ClockCluster, upheavals),
+    "relapses": _with_relapses,
     "living": partial(_with_guests, LivingCluster, living),
+    "series": _with_series,
+    "outages": _with_outages,
+    "storm": partial(_with_gauges, Cluster, _storm),
+    "attacks": partial(_with_gauges, AttackedCluster, _attacks),
     "moves": partial(_with_guests, MovingCluster, moves),
+    "applications": partial(_with_guests, GuestCluster, applications),
 }
 
 

@@ -52,7 +52,10 @@ def steady_queries(dice):
 
 
 def _series_query(shape, dice):
-    where = workload.random_selector(dice)
+    return query_of(shape, workload.random_selector(dice))
+
+
+def query_of(shape: str, where: list) -> dict:
     text = SHAPES[shape].replace("SELECTOR", workload.selector_of(where)).replace(",}", "}")
     return {"shape": shape, "where": where, "text": text}
 

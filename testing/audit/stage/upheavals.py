@@ -7,6 +7,7 @@ import itertools
 import shutil
 import socket
 import struct
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -166,8 +167,9 @@ class Datagrams(Upheaval):
     """Bug 502. A server with a key begins a session with a number that is out of range."""
 
     _ID, _NUMBERS = "z2-loot", (-5, -(2**63), 2**63 - 1)
-    # In version 5 of docs/internals/protocol.md, with no labels and no gauges.
-    _HELLO = bytes([5, 5, 1, len(_ID)]) + _ID.encode() + bytes(13)
+    # A hello of version 13, with no labels, gauges or inputs. What follows the id is encrypted.
+    _GREETING = bytes([5, 13, 1, len(_ID)]) + _ID.encode()
+    _FIELDS = bytes(13) + bytes([13, 0])
 
     def run(self):
         self.cluster.run_keys("source", "z2", self._ID)
@@ -196,8 +198,11 @@ class Datagrams(Upheaval):
             self.journal.note("session", relay=relay, number=number)
 
     def _sealed(self, nonces, number):
-        packet = b"\x80" + nonces + struct.pack(">q", number) + self._HELLO
-        return packet + hmac.digest(self._key, packet, "sha256")[:16]
+        plain = b"\x88" + nonces + struct.pack(">q", number) + self._GREETING
+        tag = hmac.digest(self._key, plain + self._FIELDS, "sha256")[:16]
+        key = hmac.digest(self._key, b"packet cipher", "sha256")
+        cipher = ["openssl", "enc", "-aes-256-ctr", "-K", key.hex(), "-iv", tag.hex()]
+        return plain + subprocess.check_output(cipher, input=self._FIELDS) + tag
 
 
 class Rankings(Upheaval):

@@ -3,9 +3,11 @@
 import math
 from collections import defaultdict
 
+from .catalog import without_quorum
 from .record import Record
-from .results import Result, allowed_width, results, results_in
-from .truth import BEAT_US, aggregate
+from .results import Result, allowed_width, is_witnessed, results, results_in
+from .timing import ALONE_US, RECOVERY_US
+from .truth import BEAT_US, CLAIMANT, aggregate
 
 ANY_STATUS = ("bounded", "widened", "unavailable")
 # A width this near to the bound, as a share of it, may be judged either way in floating point.
@@ -97,6 +99,9 @@ def _own_width(r, id):
         declared = r.truth.metrics[r.query["metric"]]
         return declared["max"] - min(declared["min"], 0)
     least, greatest = r.truth.own_range(id, r.query["metric"])
+    if id + CLAIMANT in r.claimants:
+        # The claimant may be this server without its key, so the two are one missing member.
+        greatest = r.truth.metrics[r.query["metric"]]["max"]
     return greatest - least
 
 
@@ -200,7 +205,24 @@ def _pages_ended_until_us(told: list[Result], coordinator: str) -> int:
     return max((r.at_us for r in clear if r.answer["at_us"] < last_us), default=0)
 
 
-def _lacks_a_witness(r, told, coordinators):
+def _may_lack_the_catalog(record: Record, r: Result) -> bool:
+    """Whether its own coordinator may. The Python client does not say which one it asked."""
+    asked = [r.answer["to"]] if "to" in r.answer else record.end["coordinators"]
+    return any(
+        fault["began_us"] < r.answer["at_us"] < fault["at_us"] + RECOVERY_US
+        for coordinator in asked
+        for fault in without_quorum(record, coordinator)
+    )
+
+
+def _may_have_paged(record: Record, r: Result) -> bool:
+    """Without the catalog an alert with a tolerance pages, but is answered as unknown."""
+    holds = r.said.get("reported", {}).get("lo", -math.inf) > r.query["alert_above"]
+    is_untold = r.said.get("alert") == "unknown" and holds and _may_lack_the_catalog(record, r)
+    return r.said.get("alert") == "firing" or is_untold
+
+
+def _lacks_a_witness(record, r, told, coordinators):
     """Whether the alert has fired since its coordinator last ended its page, and a member that
     reported then is missing now. The Python client does not say which coordinator it asked."""
     earlier = [each for each in told if each.at_us < r.at_us]
@@ -210,7 +232,7 @@ def _lacks_a_witness(r, told, coordinators):
         each
         for each in earlier
         if each.at_us > ended_us
-        and each.said.get("alert") == "firing"
+        and _may_have_paged(record, each)
         and each.answer["data"]["revision"] == r.answer["data"]["revision"]
     ]
     return any(r.named - each.named for each in firings)
@@ -257,6 +279,13 @@ def _may_await_its_row(r, told):
     return "firing" in decided or all(each.at_us == r.at_us for each in later)
 
 
+def _starts_without_the_catalog(record: Record, r: Result, told: list[Result]) -> bool:
+    """Its row cannot be written until the catalog has a leader again, so it is not told yet."""
+    decided = [e for e in told if e.at_us < r.at_us and e.said.get("alert") in ("firing", "clear")]
+    was_firing = bool(decided) and max(decided, key=lambda e: e.at_us).said["alert"] == "firing"
+    return not was_firing and _may_lack_the_catalog(record, r)
+
+
 def tolerant_alerts_are_decided(record):
     """Whenever the missing are tolerated, and `reported` is wholly on one side. It may wait
     for a server that reported while it fired, and a firing may wait for its row to be written."""
@@ -266,9 +295,12 @@ def tolerant_alerts_are_decided(record):
             reported, level = r.said.get("reported"), r.query["alert_above"]
             if reported and not reported["lo"] <= level < reported["hi"]:
                 may_wait = r.said["alert"] == "unknown" and reported["hi"] <= level
-                if reported["lo"] > level and _may_await_its_row(r, told[_alert_of(r)]):
+                its = told[_alert_of(r)]
+                if reported["lo"] > level and (
+                    _may_await_its_row(r, its) or _starts_without_the_catalog(record, r, its)
+                ):
                     continue
-                if not (may_wait and _lacks_a_witness(r, told[_alert_of(r)], coordinators)):
+                if not (may_wait and _lacks_a_witness(record, r, its, coordinators)):
                     yield r.said["alert"] != "unknown", r.evidence
 
 
@@ -287,14 +319,21 @@ def unconfirmed_answers_are_open(record):
 
 
 def no_quorum_is_not_blind(record):
-    """At each beat, each watcher gets `reported` for each query, over all but the dead server."""
+    """At each beat, each watcher gets `reported` for each query, over all but the dead server.
+    One whose zones have their witnesses is confirmed instead, after 5 s at the latest."""
     for fault in record.faults_with("no_agreement"):
         watchers = set(record.watchers()) - {f"watcher-{host}" for host in fault["hosts"]}
         shown = set()
         for answer in record.answers_during(fault["from_us"], fault["at_us"]):
             data = answer["data"]
             has_reported = all("reported" in each for each in data.get("groups", [data]))
-            if has_reported and data["missing"] <= 1:
+            is_shown = has_reported
+            if is_witnessed(record, answer, fault):
+                is_early = data["timestamp_us"] < fault["from_us"] + ALONE_US
+                is_confirmed = "lo" in data or "groups" in data
+                is_confirmed &= data.get("reason") != "catalog_unconfirmed"
+                is_shown = is_confirmed or (is_early and has_reported)
+            if is_shown and data["missing"] <= 1:
                 beat_us = data["timestamp_us"] - data["timestamp_us"] % BEAT_US
                 shown.add((answer["actor"], data["query"], beat_us))
         for beat_us in _beats_of(fault):

@@ -3,10 +3,12 @@
 import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import Any
 
 from .reasons import MAX_NAMES
 from .record import Record
+from .results import is_witnessed
 from .truth import BEAT_US, LEASE_US, Truth
 
 # A relay believes neither twin until it has not heard them alternate for two leases.
@@ -46,9 +48,19 @@ def _shown_by(call, ids):
 
 
 def _stored(query):
-    """All but its warnings, which follow the roster and have a check of their own. Where the API
-    leaves out labels or annotations, the Python client gives empty ones."""
-    return {name: value for name, value in query.items() if name != "warnings" and value != {}}
+    """All but its warnings and whether it is pending, which change without a write and have checks
+    of their own. Where the API leaves out labels or annotations, the Python client gives empty
+    ones."""
+    passing = ("warnings", "pending")
+    return {name: value for name, value in query.items() if name not in passing and value != {}}
+
+
+def nothing_stays_pending(record: Record) -> Iterator[tuple[bool, object]]:
+    """The last lists come ten beats after the last fault, and after the last acknowledgement."""
+    for call in record.calls:
+        if (call["actor"], call["path"], call["status"]) == ("operator", "/v1/queries", 200):
+            for query in call["reply"]["queries"]:
+                yield not query.get("pending"), (query, call["to"])
 
 
 def _linearize(id, writes, reads):
@@ -129,29 +141,32 @@ def full_disks_stop_members(record):
 
 
 def _blackouts(record, coordinator):
-    """When a coordinator could certainly reach neither a quorum that may vote nor all its peers."""
-    return _spans(record, coordinator, "no_agreement", {"unconfirmed"})
+    """The faults in which a coordinator could certainly reach neither a quorum that may vote nor
+    all its peers. Each names the zones of which it may have reached both relays."""
+    return _faults(record, coordinator, "no_agreement", {"unconfirmed"})
 
 
-def _without_quorum(record, coordinator):
-    return _spans(record, coordinator, "no_quorum", {"unconfirmed", "no_catalog"})
+def without_quorum(record, coordinator):
+    return _faults(record, coordinator, "no_quorum", {"unconfirmed", "no_catalog"})
 
 
-def _spans(record, coordinator, of_all, of_its_hosts):
+def _faults(record, coordinator, of_all, of_its_hosts):
     return [
-        (fault["from_us"], fault["at_us"])
+        fault
         for fault in record.faults
         if of_all in fault or (fault.keys() & of_its_hosts and coordinator in fault["hosts"])
     ]
 
 
 def no_quorum_no_bound(record):
+    """Only the witnesses of a query's zones can then confirm it."""
     blackouts = {c: _blackouts(record, c) for c in [None, *record.end["coordinators"]]}
     for answer in record.answers:
         data = answer["data"]
-        for from_us, until_us in blackouts[answer.get("to")]:
-            if from_us < answer["at_us"] < until_us:
-                yield data["status"] != "bounded" or data["timestamp_us"] < from_us, answer
+        for fault in blackouts[answer.get("to")]:
+            is_during = fault["from_us"] < answer["at_us"] < fault["at_us"]
+            if is_during and not is_witnessed(record, answer, fault):
+                yield data["status"] != "bounded" or data["timestamp_us"] < fault["from_us"], answer
 
 
 def no_quorum_no_reply(record):
@@ -159,10 +174,12 @@ def no_quorum_no_reply(record):
     acknowledged = set()
     for call in record.calls:
         if call["path"].startswith("/v1/queries") and call["key"] not in acknowledged:
-            spans = _blackouts if call["method"] == "GET" else _without_quorum
-            for from_us, until_us in spans(record, call["to"]):
-                if from_us < call["sent_us"] and call["at_us"] < until_us:
-                    yield call["status"] not in (200, 404), call
+            faults = _blackouts if call["method"] == "GET" else without_quorum
+            for fault in faults(record, call["to"]):
+                if fault["from_us"] < call["sent_us"] and call["at_us"] < fault["at_us"]:
+                    is_answer = "/answer" in call["path"] and "query" in call.get("reply", ())
+                    if not (is_answer and is_witnessed(record, {"data": call["reply"]}, fault)):
+                        yield call["status"] not in (200, 404), call
         if call["key"] and call["status"] == 200:
             acknowledged.add(call["key"])
 

@@ -48,6 +48,15 @@ def old_query_warms_up(record):
     record.claims = [saying(answer, status="widened", reason="warming_up", missing=75)]
 
 
+def heard_zone_blamed(record):
+    def is_of_all(answer):
+        return answer["data"]["query"] == "roomy-sum" and answer["data"]["status"] == "bounded"
+
+    answer = first((a for a in record.answers if a["actor"].startswith("watcher")), is_of_all)
+    blaming = saying(answer, status="widened", reason="zone_silent", unheard_zones=["z1"])
+    record.answers = [answer, {**blaming, "at_us": answer["at_us"] + 200_000}]
+
+
 def peak_overstated(record):
     def is_of_max(answer):
         return "peak" in answer["data"] and record.put_of(answer)["query"]["kind"] == "max"
@@ -136,19 +145,28 @@ def replaced_revision(record):
 
 
 def write_lost(record):
-    """The last lists lack the write that the old disk did not have."""
+    """The last lists lack the write that the old disk did not have, or else the first of all."""
+    lost = "only-on-one-disk-old"
+    lost = lost if lost in record.writes else first(record.writes, bool)
 
     def without(call):
         listed = call.get("reply", {}).get("queries", [])
-        kept = [q for q in listed if q["id"] != "only-on-one-disk-old"]
+        kept = [q for q in listed if q["id"] != lost]
         return {**call, "reply": {"queries": kept}}
 
     lists = [c for c in record.calls if c["actor"] == "operator" and c["path"] == "/v1/queries"]
     record.calls = [without(call) for call in lists]
 
 
+def always_pending(record):
+    lists = (c for c in record.calls if c["actor"] == "operator" and c["path"] == "/v1/queries")
+    call = first(lists, lambda call: call["status"] == 200)
+    queries = [{**query, "pending": True} for query in call["reply"]["queries"]]
+    record.calls = [{**call, "reply": {"queries": queries}}]
+
+
 def revision_reused(record):
-    record.writes = {"a": record.writes["steady0"], "b": record.writes["steady0"]}
+    record.writes = dict.fromkeys("ab", first(record.writes.values(), bool))
 
 
 def retry_made_again(record):

@@ -18,6 +18,8 @@ Verdicts = Iterator[tuple[bool, object]]
 Forgery = Callable[[LivingRecord], None]
 
 WINDOW_US = 60_000_000
+# The usual servers give it a value only at the end of a run.
+UNSET_GAUGE = "phase"
 MARKS_OF_THE_UNHEARD = ("unchecked_above", "unchecked_below", "unheard_above", "unheard_below")
 RATE = 1000
 # A daemon's latest sample may be two intervals old, and a window's start may be off by half of one.
@@ -189,7 +191,8 @@ def questions_are_answered(record: LivingRecord) -> Verdicts:
 
 def a_restore_gives_all_back(record: LivingRecord) -> Verdicts:
     """A backup of the restored cluster has all that the first one had. It adds only that no range
-    is assumed of a server that has been dead since."""
+    is assumed of a server that has been dead since, nor of a gauge that has had no value since.
+    Profiles follow the servers' series, so it need only have one for each of the same servers."""
     for restored in record.restores:
         before, after = _lasting(restored["before"]), _lasting(restored["after"])
         for part in before.keys() - {"revision", "outliers"}:
@@ -197,6 +200,8 @@ def a_restore_gives_all_back(record: LivingRecord) -> Verdicts:
         dead = [id for id, life in record.lives.items() if not life.teams(restored["at_us"])]
         metrics = [metric["name"] for metric in before["metrics"]]
         doubts = set(itertools.product(dead, metrics, MARKS_OF_THE_UNHEARD))
+        unchecked = [mark for mark in MARKS_OF_THE_UNHEARD if mark.startswith("unchecked")]
+        doubts |= set(itertools.product(record.begin["founders"], [UNSET_GAUGE], unchecked))
         yield _marks(before) | doubts == _marks(after), "outliers"
 
 
@@ -213,7 +218,8 @@ def _lasting(backup: Json) -> Json:
     """Zones are in no order, and the pages of the random queries come and go."""
     zones = {zone["name"]: zone for zone in backup["zones"]}
     pages = [page for page in backup["pages"] if page["query"].startswith("Page")]
-    return backup | {"zones": zones, "pages": pages}
+    profiled = sorted(itertools.chain(*backup["profiles"]["servers"]))
+    return backup | {"zones": zones, "pages": pages, "profiles": profiled}
 
 
 def _changed(id: str, test: Callable[[Json], bool], change: Callable[[Json], Json]) -> Forgery:

@@ -1,11 +1,13 @@
 """Promises about who is missing and why, which is what an operator acts on."""
 
+import math
 from collections import Counter
+from collections.abc import Iterator
 from typing import Any
 
 from .record import Record
-from .results import allowed_width, results, selects_site
-from .timing import RECOVERY_US
+from .results import allowed_width, is_witnessed, results, selects_site
+from .timing import HANDOVER_US, RECOVERY_US
 from .truth import BEAT_US
 
 MAX_NAMES = 100
@@ -84,6 +86,24 @@ def _is_too_wide(query, interval):
     return interval["hi"] - interval["lo"] > allowed_width(query, interval) * (1 - 1e-12)
 
 
+def heard_zones_are_not_blamed(record: Record) -> Iterator[tuple[bool, object]]:
+    """Other checks excuse an answer for the zones that it names as unheard. It may not name one
+    whose servers its stream has already shown to have reported for that instant. Queries of series
+    are left out, since their threads may be behind."""
+    zones = {id: {one[:2] for one in members} for id, members in record.steady_members().items()}
+    heard_us: dict[tuple, int] = {}
+    for answer in (a for a in record.answers if a["actor"].startswith("watcher")):
+        data = answer["data"]
+        instant = answer["actor"], answer["stream"], data.get("timestamp_us")
+        for zone in zones.get(data["query"], ()) if data["status"] == "bounded" else ():
+            heard_us.setdefault((*instant, zone), answer["at_us"])
+        is_of_gauges = "text" not in (record.put_of(answer) or {}).get("query", {})
+        is_excused = is_of_gauges and data.get("reason") == "zone_silent"
+        for zone in data.get("unheard_zones", ()) if is_excused else ():
+            was_heard = heard_us.get((*instant, zone), math.inf) + HANDOVER_US < answer["at_us"]
+            yield not was_heard, (zone, answer)
+
+
 def only_new_queries_warm_up(record):
     """For a few beats after the put, or after a fault that was under way then and can have kept
     the query from a relay."""
@@ -144,7 +164,8 @@ def no_quorum_is_said(record):
     true_reasons = ("catalog_unconfirmed", "no_current_answer")
     for fault in (fault for fault in record.faults if "no_agreement" in fault):
         for answer in record.answers_during(fault["from_us"], fault["at_us"]):
-            yield answer["data"].get("reason") in true_reasons, answer
+            if not is_witnessed(record, answer, fault):
+                yield answer["data"].get("reason") in true_reasons, answer
 
 
 def twins_are_missing(record):

@@ -91,6 +91,10 @@ class Record:
     def watchers(self):
         return [f"watcher-{coordinator}" for coordinator in self.end["coordinators"]]
 
+    def watches(self) -> list[str]:
+        """The clients that watch every steady query."""
+        return ["library", *self.watchers()]
+
     def _add(self, write):
         earlier = self.writes[write["id"]]
         if earlier:
@@ -188,6 +192,29 @@ class LivingRecord(DaemonRecord):
         self.question_claims = [reply for reply in replies if "text" not in reply["query"]]
         known = filter(self.put_of, [*self._distinct_claims(), *replies])
         self.text_claims = [answer for answer in known if "text" in self.put_of(answer)["query"]]
+
+
+class OutageRecord(SeriesRecord):
+    """The queries that are there only to make work are set apart, and so are the windows."""
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder)
+        self.page_polls, self.dues = self.notes["pages"], self.notes["due"]
+        self.histories = [c for c in self.calls if "/history" in c["path"] and c["status"] == 200]
+        self.backups = [c for c in self.calls if (c["path"], c["status"]) == ("/v1/backup", 200)]
+        self.ballast_answers = list(filter(_is_ballast, self.answers))
+        self.answers = [answer for answer in self.answers if not _is_ballast(answer)]
+        self.claims = [answer for answer in self.claims if not _is_ballast(answer)]
+        _unlist(self.calls, "ballast")
+        known = filter(self.put_of, self._distinct_claims())
+        self.window_claims = [a for a in known if "window" in self.put_of(a)["query"]]
+
+    def watches(self) -> list[str]:
+        return self.watchers()
+
+
+def _is_ballast(answer: dict) -> bool:
+    return answer["data"]["query"].startswith("ballast")
 
 
 def _is_loot(event):

@@ -1,14 +1,16 @@
 """The list of checks, each with its forgery, and the table of results."""
 
 import copy
+import gc
 import json
 import multiprocessing
+import os
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
 from . import absences, alerts, catalog, daemon_forgeries, endurance, forgeries, inputs, membership
 from . import reasons, restarts, security, security_forgeries, series, series_forgeries, speed
-from . import applications, living, relapses, timing, upheavals, values
+from . import applications, living, outages, relapses, timing, upheavals, values
 from .forgeries import (
     beside,
     claim,
@@ -18,7 +20,7 @@ from .forgeries import (
     with_status,
 )
 from .record import AttackedRecord, DaemonRecord, GuestRecord, LivingRecord, Record
-from .record import RelapseRecord, SeriesRecord
+from .record import OutageRecord, RelapseRecord, SeriesRecord
 
 WORKERS = 4
 
@@ -56,6 +58,7 @@ CHECKS = {
     membership.maintenance_ends_on_time: forgeries.maintenance_overstays,
     membership.the_expected_are_missing: forgeries.everything_bounded,
     reasons.reasons_are_possible: claim(_widened, lambda d: {"missing": 1, "reason": "too_wide"}),
+    reasons.heard_zones_are_not_blamed: forgeries.heard_zone_blamed,
     reasons.only_new_queries_warm_up: forgeries.old_query_warms_up,
     reasons.the_missing_are_named: every_answer_says(missing=1, missing_sources=["z1-0"]),
     reasons.only_the_guilty_are_blamed: every_answer_says(reason="source_silent"),
@@ -89,6 +92,7 @@ CHECKS = {
     catalog.revisions_are_current: forgeries.replaced_revision,
     catalog.reads_are_linearizable: forgeries.write_lost,
     catalog.writes_survive: forgeries.write_lost,
+    catalog.nothing_stays_pending: forgeries.always_pending,
     catalog.warnings_are_true: forgeries.warnings_left_out,
     catalog.revisions_grow: forgeries.revision_reused,
     catalog.retries_count_once: forgeries.retry_made_again,
@@ -116,6 +120,7 @@ _FOR_ANY_CLUSTER = [
     *(timing.estimates_are_not_answers, reasons.the_missing_are_named),
     *(catalog.revisions_are_current, catalog.revisions_grow, catalog.writes_survive),
     *(catalog.reads_are_linearizable, catalog.no_quorum_no_bound, catalog.no_quorum_no_reply),
+    catalog.nothing_stays_pending,
 ]
 SERIES_CHECKS = {check: CHECKS[check] for check in _FOR_ANY_CLUSTER} | {
     series.bounded_series_are_true: series_forgeries.rate_beside,
@@ -197,15 +202,25 @@ UPHEAVAL_CHECKS = _GUEST_CHECKS | upheavals.CHECKS
 _BESIDE_LIVES = _GUEST_CHECKS | {endurance.pages_outlast_silence: daemon_forgeries.pages_restarted}
 LIVING_CHECKS = _BESIDE_LIVES | living.CHECKS
 MOVE_CHECKS = _BESIDE_LIVES | living.MOVE_CHECKS
+_FOR_OUTAGES = [
+    *_FOR_ANY_CLUSTER,
+    *(check for check in SERIES_CHECKS if check.__module__ == series.__name__),
+    *(timing.bystanders_stay_bounded, timing.everything_recovers),
+    *(speed.silences_are_flagged_soon, speed.silences_are_over_soon),
+    *(reasons.heard_zones_are_not_blamed, endurance.pages_come_and_go_in_time),
+]
+_ALL_SO_FAR = CHECKS | SERIES_CHECKS | DAEMON_CHECKS
+OUTAGE_CHECKS = {check: _ALL_SO_FAR[check] for check in _FOR_OUTAGES} | outages.CHECKS
 _FORGERIES = FAR_CHECKS | SERIES_CHECKS | ATTACK_CHECKS | DAEMON_CHECKS | RELAPSE_CHECKS
-_FORGERIES |= APPLICATION_CHECKS | UPHEAVAL_CHECKS | LIVING_CHECKS | MOVE_CHECKS
+_FORGERIES |= APPLICATION_CHECKS | UPHEAVAL_CHECKS | LIVING_CHECKS | MOVE_CHECKS | OUTAGE_CHECKS
 
 
-def judge(parts):
+def judge(parts, is_whole):
     """A check passes if it found no breach in any part, and in some part it looked at something and
-    noticed its forgery. A part that is run alone lacks the faults that some checks need, so only
+    noticed its forgery. Less than the whole audit lacks the faults that some checks need, so only
     a breach fails it."""
-    with ProcessPoolExecutor(len(parts), multiprocessing.get_context("fork")) as judges:
+    at_once = max(1, len(os.sched_getaffinity(0)) // WORKERS)
+    with ProcessPoolExecutor(at_once, multiprocessing.get_context("fork")) as judges:
         verdicts = list(judges.map(_judge_part, parts))
     print(f"{'check':34}{'looked at':>10}{'breaches':>10}  forgery")
     by_check = defaultdict(list)
@@ -215,13 +230,18 @@ def judge(parts):
     for name, counts in by_check.items():
         looked_at, breaches, noticed = map(sum, zip(*counts))
         print(f"{name:34}{looked_at:10}{breaches:10}  {'noticed' if noticed else 'MISSED'}")
-        failed += bool(breaches or (len(parts) > 1 and not (looked_at and noticed)))
+        failed += bool(breaches or (is_whole and not (looked_at and noticed)))
+    for part, verdict in zip(parts, verdicts):
+        broken = [f"{name} ({breaches})" for name, (_, breaches, _) in verdict.items() if breaches]
+        print(f"{part.name}: {len(verdict) - len(broken)} of {len(verdict)} kept", *broken)
     print(f"{len(by_check) - failed} passed, {failed} failed")
     return not failed
 
 
 def _judge_part(folder):
     """By check: how much it looked at, its breaches, and whether it noticed its forgery."""
+    # A record is millions of objects with no cycles, which the collector would keep scanning.
+    gc.disable()
     if folder.name == "series":
         record, checks = SeriesRecord(folder), SERIES_CHECKS
     elif folder.name == "attacks":
@@ -238,9 +258,13 @@ def _judge_part(folder):
         record, checks = LivingRecord(folder), LIVING_CHECKS
     elif folder.name == "moves":
         record, checks = LivingRecord(folder), MOVE_CHECKS
+    elif folder.name == "outages":
+        record, checks = OutageRecord(folder), OUTAGE_CHECKS
     else:
         record = Record(folder)
         checks = CHECKS if record.begin["links"] == "near" else CHECKS | FAR_CHECKS
+    gc.freeze()
+    gc.enable()
     _describe(folder.name, record)
     verdict = {}
     # Forked workers inherit the record, which is too large to send to them.

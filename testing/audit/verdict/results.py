@@ -6,6 +6,7 @@ from collections import Counter
 from dataclasses import dataclass, replace
 from functools import cached_property
 
+from .record import Record
 from .truth import BEAT_US, CLAIMANT, Truth, aggregate, passes
 
 # How long an agent or a relay that the run cuts off, or pauses, can keep to a lease that has gone.
@@ -23,6 +24,18 @@ def rosters_of(truth, where, data):
 
 def selects_site(where: list, site: str) -> bool:
     return all(passes({"site": site}, *matcher) for matcher in where if matcher[0] == "site")
+
+
+def selects_only(where: list, some: set[str], sites: set[str]) -> bool:
+    """Whether the pins of some of these sites allow it a member, and those of no other site."""
+    selected = {site for site in sites if selects_site(where, site)}
+    return bool(selected) and selected <= some
+
+
+def is_witnessed(record: Record, answer: dict, fault: dict) -> bool:
+    """Whether both relays of every zone that it needs were within reach during a fault."""
+    some, sites = set(fault.get("witnessed", ())), record.truth.sites
+    return any(selects_only(where, some, sites) for where in record.selectors_of(answer))
 
 
 def allowed_width(query, interval):
@@ -195,10 +208,13 @@ def _with_claimants_apart(r: Result) -> Result:
     """A claimant may have a usual server's id. The number of members tells which is missing."""
     named = Counter(r.said.get("missing_sources", ()))
     doubtful = sorted(r.truth.claimants(r.where, r.at_us) & named.keys())
+    if r.said["missing"] - named.total() == len(doubtful):
+        named.update(doubtful)  # An id is listed once though both are missing.
     for count in range(len(doubtful) + 1):
         for chosen in itertools.combinations(doubtful, count):
             names = [*(named - Counter(chosen)).elements(), *(id + CLAIMANT for id in chosen)]
             apart = replace(r, said=r.said | {"missing_sources": names})
-            if any(apart.named - apart.guests <= set(members) for members in apart.rosters):
+            fits = any(apart.named - apart.guests <= set(members) for members in apart.rosters)
+            if fits and len(apart.named) == len(names):
                 return apart
     return r

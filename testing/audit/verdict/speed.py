@@ -3,6 +3,7 @@
 from collections import defaultdict
 from typing import NamedTuple
 
+from .results import selects_only
 from .timing import HANDOVER_US, PAST_THE_LEASE_US, is_whole
 from .truth import BEAT_US, LEASE_US
 
@@ -27,11 +28,16 @@ def targets(record):
     return TARGETS[record.begin["links"]]
 
 
+def _tells_of_a_silence(answer: dict) -> bool:
+    """One that is bounded tells of none, even if it has `late`."""
+    return answer["data"]["status"] != "bounded" and not is_whole(answer)
+
+
 class Watches:
     """What the clients that never leave a working coordinator were shown."""
 
     def __init__(self, record):
-        self._names = ["library", *record.watchers()]
+        self._record, self._names = record, record.watches()
         self._members = record.steady_members()
         self._answers = defaultdict(list)
         for answer in record.answers:
@@ -50,15 +56,24 @@ class Watches:
         """From then until the fault ends, the last answer of each query that it touches."""
         for id in self.touched_by(fault):
             for name in self._without(fault.get("out_of_action", [])):
+                if self._may_be_inside(name, id, fault):
+                    continue
                 due_us = from_us + (HANDOVER_US if name == "library" else 0)
                 answers = [a for a in self._answers[name, id] if a["at_us"] < fault["at_us"]]
                 first_held = max(0, sum(a["at_us"] <= due_us for a in answers) - 1)
-                whole = list(filter(is_whole, answers[first_held:]))
+                whole = [a for a in answers[first_held:] if not _tells_of_a_silence(a)]
                 yield not whole, (name, id, fault["name"], due_us, whole)
 
     def touched_by(self, fault):
         victims = fault.get("harms_only") or fault.get("silenced")
         return [id for id, of in self._members.items() if not of.isdisjoint(victims or of)]
+
+    def _may_be_inside(self, name: str, id: str, fault: dict) -> bool:
+        """Whether the client may be with a coordinator that still hears all the query's servers."""
+        may_be_there = name == "library" or name.removeprefix("watcher-") in fault["hosts"]
+        where = self._record.writes[id][0]["query"]["where"]
+        witnessed = set(fault.get("witnessed", ()))
+        return may_be_there and selects_only(where, witnessed, self._record.truth.sites)
 
     def _without(self, hosts):
         return [name for name in self._names if name.removeprefix("watcher-") not in hosts]
@@ -71,7 +86,9 @@ class Watches:
 def _flagged(record, watches, fault):
     """The answer itself must show it, since a client need not read every group."""
     due_us = fault["began_us"] + targets(record).flagged_us
-    return watches.show(lambda a: not is_whole({"data": a["data"] | {"groups": ()}}), fault, due_us)
+    return watches.show(
+        lambda a: _tells_of_a_silence({"data": a["data"] | {"groups": ()}}), fault, due_us
+    )
 
 
 def _recovered(record, watches, fault):

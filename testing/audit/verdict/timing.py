@@ -17,6 +17,10 @@ CLOCK_ERROR_US = 1_000
 # From the Python client's decision to our reading of the clock, which may wait for a processor.
 HANDOVER_US = 100_000
 RECOVERY_US = 10 * BEAT_US
+# A beat's answers are due when those of the last beat expire.
+DUE_US = GRACE_US + PAST_THE_LEASE_US
+# Witnesses confirm the queries of their zones within this long of a cut.
+ALONE_US = 5_000_000
 # The coordinator's 1 ms either way, the 8 ms of drift that makes an agent ask, and round trips.
 DOUBT_MS = 12
 # A reading is of its instant and of at least this long before, even by a perfect clock.
@@ -185,24 +189,28 @@ def _lacks_only_claimants(record: Record, answer: dict[str, Any]) -> bool:
     )
 
 
-def _could_be_bounded(record):
+def could_be_bounded(record):
     """By watcher, query and instant, whether an answer was whole but for claimants."""
     instants = defaultdict(lambda: defaultdict(bool))
     for answer in record.answers:
         key = answer["actor"], answer["data"]["query"]
         is_unharmed = is_whole(answer) or _lacks_only_claimants(record, answer)
-        instants[key][_timestamp_us(answer)] |= is_unharmed
+        instant_us = _timestamp_us(answer)
+        if instant_us % BEAT_US >= VERDICT_US:
+            is_unharmed &= answer["at_us"] <= instant_us - instant_us % BEAT_US + DUE_US
+        instants[key][instant_us] |= is_unharmed
     return instants
 
 
-def _is_answered(instants, beat_us):
-    """A fresh answer can overtake a beat's, which is then never sent."""
-    at_us = min((at for at in instants if beat_us <= at < beat_us + VERDICT_US), default=None)
+def is_answered(instants, beat_us):
+    """An answer between beats can overtake a beat's, which is then never sent. One that is of an
+    instant after the relays' verdict stands in only if it came before the last beat's expired."""
+    at_us = min((at for at in instants if beat_us <= at < beat_us + DUE_US), default=None)
     return instants.get(at_us, False)
 
 
 def bystanders_stay_bounded(record):
-    instants = _could_be_bounded(record)
+    instants = could_be_bounded(record)
     for fault in (fault for fault in record.faults if "harms_only" in fault):
         first_us = fault["from_us"] - fault["from_us"] % BEAT_US + BEAT_US
         for id, members in record.steady_members().items():
@@ -210,7 +218,7 @@ def bystanders_stay_bounded(record):
             if (members | record.truth.guests(where, first_us)).isdisjoint(fault["harms_only"]):
                 for beat_us in range(first_us, fault["at_us"], BEAT_US):
                     for coordinator in record.end["coordinators"]:
-                        answered = _is_answered(instants[f"watcher-{coordinator}", id], beat_us)
+                        answered = is_answered(instants[f"watcher-{coordinator}", id], beat_us)
                         yield answered, (fault, id, beat_us, coordinator)
 
 
@@ -223,7 +231,7 @@ def everything_recovers(record):
         and calm_us < _timestamp_us(answer)
         and answer["at_us"] <= calm_us + RECOVERY_US
     }
-    for watcher in ["library", *record.watchers()]:
+    for watcher in record.watches():
         for id in record.end["steady"]:
             yield (watcher, id) in recovered, (watcher, id, record.writes[id][0]["query"])
 

@@ -70,6 +70,7 @@ class Window:
 class Truth:
     def __init__(self, folder, begin, notes):
         self.labels = {id: {**labels, "id": id} for id, labels in begin["labels"].items()}
+        self.sites = {labels["site"] for labels in self.labels.values()}
         self.metrics, self._limits = begin["metrics"], begin["limits"]
         self.windows = [Window(note) for note in notes["maintenance"]]
         self.leases = Leases(notes["settings"])

@@ -91,9 +91,27 @@ def prepare(machine: Machine) -> None:
     file = machine.workload / "faults.jsonl"
     planned = "".join(json.dumps(fault) + "\n" for fault in plan.faults)
     file.write_text(planned + file.read_text(encoding="utf-8"), encoding="utf-8")
+    if plan.has_regions:
+        place_clients(machine)
     if {fault.get("victim") for fault in plan.faults} & {seat.name for seat in machine.seats}:
         zones = machine.work / "zones.jsonl"
         machine.bench("layout", zones, "--workload", machine.workload, *machine.layout())
+
+
+def place_clients(machine: Machine) -> None:
+    """Writes the clients' regions into the workload, where the judge finds their side of a cut.
+
+    A host that has no region is spared by every cut, so it is given one that is never cut off.
+    """
+    plan = machine.plan
+    cuts = [fault["where"]["region"] for fault in plan.faults if fault["fault"] == "cut_region"]
+    spared = {seat.region for seat in plan.seats("fleet")}.difference(*cuts)
+    if not spared and not all(seat.region for seat in plan.seats("clients")):
+        raise ValueError("every region is cut off, so each host of clients needs a region")
+    regions = [seat.region or min(spared) for seat in plan.seats("clients")]
+    file = machine.workload / "network.json"
+    network = json.loads(file.read_text(encoding="utf-8"))
+    file.write_text(json.dumps({**network, "clients": regions}), encoding="utf-8")
 
 
 def run(machine: Machine, start: float, linger_s: float, gathered: Path) -> None:

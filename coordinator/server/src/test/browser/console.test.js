@@ -1012,6 +1012,9 @@ test("of 5,000 queries only those in view are drawn and watched", async () => {
     await page.waitForTimeout(100);
     await see(".query:focus", id);
   }
+  await cluster.delete("queries/z0038");
+  await page.locator(".query", { hasText: "z0038" }).waitFor({ state: "detached" });
+  assert.match(await page.textContent(".query:focus"), /z0039/);
   await page.locator("#query-list").evaluate((list) => list.scrollTo(0, list.scrollHeight));
 
   await see(".query", /z4999.*bounded/);

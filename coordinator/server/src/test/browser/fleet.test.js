@@ -334,18 +334,31 @@ test("all the missing servers of a query can be listed", async () => {
   await cluster.delete("queries/young");
 });
 
-expectedToFail(3280, "an alert leads to over 1,000 servers at fault", async () => {
+test("an alert leads to over 1,000 servers at fault", async () => {
   await visit("queries/everywhere");
   await page
     .locator("#alert")
     .getByRole("link", { name: /^and \d+ more$/ })
     .click();
-  await askUntil(/listed first/);
+  // A question is answered once, and a busy machine can make that answer miss servers.
+  for (let tries = 1; ; tries++) {
+    await see("#asked", /Answered: 2 of 2/);
+    if (/1,099 groups/.test(await page.textContent("#asked .headline"))) {
+      break;
+    }
+    assert.ok(tries < MOST_TRIES, "no answer had every server");
+    await press("Ask");
+    await see("#asked", "Asking the fleet");
+  }
 
-  assert.match(await page.textContent("#asked .headline"), /1,099 groups/);
+  await press("List all 1,099");
+  await page.locator("#asked tbody tr").nth(1098).waitFor();
+  const living = Array.from({ length: SOURCES - 1 }, (_, n) => `server=s${n + 1}`);
+  assert.deepEqual((await texts("#asked tbody .group")).toSorted(), living.toSorted());
+  await see("#asked .explanation", /Missings0What/);
 });
 
-expectedToFail(3281, "an alert is found by any of its servers at fault", async () => {
+test("an alert is found by any of its servers at fault", async () => {
   await visit("alerts");
   await see(".alert", /^busyregion=us-east.*and \d+ more/);
   const { alerts } = await read("alerts?search=busy");
@@ -355,5 +368,19 @@ expectedToFail(3281, "an alert is found by any of its servers at fault", async (
     others.map(async (id) => (await read(`alerts?search=busy+${id}`)).firing),
   );
 
-  assert.ok(counts.every((count) => count > 0));
+  assert.deepEqual(counts, [1, 1, 1, 1, 1]);
+  await page.getByLabel("Search alerts").fill(`busy ${others[0]}`);
+  await see(".alert", new RegExp(`^busyregion=us-east.*Also at fault${others[0]}`));
+});
+
+test("an alert that names only some of its servers is not found by an innocent one", async () => {
+  // Every server but s1099 is at fault, and that one is a member too.
+  const query = 'count(connections >= 0 unless connections{id="s1099"}) > 5';
+  await cluster.put("queries/most", { query });
+  await visit("alerts");
+  await see(".alert", /^most.*and \d+ more/);
+
+  await page.getByLabel("Search alerts").fill("most s1099");
+  await see("#alerts", "None matches");
+  await cluster.delete("queries/most");
 });

@@ -119,9 +119,23 @@ class ArchitectureTest {
   }
 
   @Test
+  void anAgentsFeedsKnowNothingOfItsWindowsOrItsGraph() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.leeway.agent.series", "io.leeway.agent.series.value")
+        .and()
+        .haveNameNotMatching(".*\\.SeriesStore(\\$.*)?")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.leeway.agent.series.window", "io.leeway.agent.series.graph")
+        .check(LEEWAY);
+  }
+
+  @Test
   void theCoresPackagesFormNoCycle() {
     slices().matching("io.leeway.coordinator.(*)..").should().beFreeOfCycles().check(LEEWAY);
     slices().matching("io.leeway.model.(*)..").should().beFreeOfCycles().check(LEEWAY);
+    slices().matching("io.leeway.agent.series.(*)..").should().beFreeOfCycles().check(LEEWAY);
   }
 
   @Test

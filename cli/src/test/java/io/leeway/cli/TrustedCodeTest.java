@@ -33,7 +33,7 @@ class TrustedCodeTest {
           .importPackages("io.leeway");
 
   private static final String[] TRUSTED = {
-    "io.leeway.agent.series",
+    "io.leeway.agent.series..",
     "io.leeway.agent.instrument",
     "io.leeway.daemon.input",
     "io.leeway.daemon.otlp",

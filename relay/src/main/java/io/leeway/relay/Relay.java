@@ -14,6 +14,8 @@ import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RunRecords;
+import io.leeway.link.RunsAsked;
+import io.leeway.link.RunsTold;
 import io.leeway.link.SoughtSources;
 import io.leeway.link.Twins;
 import io.leeway.link.evidence.Digest;
@@ -221,6 +223,8 @@ public final class Relay implements StateMachine, Link.Listener {
     } else if (datagram instanceof BudgetShare use && sender != null) {
       fullest.onHeard(use, now.monotonicUs());
     } else if (datagram instanceof ProfilePart part && sender != null) {
+      // After a challenge an agent repeats only its last datagram, so this may be all of a twin.
+      sender.detectDuplicate(part.incarnation(), now.monotonicUs(), assignment.timetable());
       ProfileRequest reply = sender.isCurrent(part.incarnation()) ? profiles.onPart(part) : null;
       if (reply != null) {
         port.send(from, reply);
@@ -616,8 +620,7 @@ public final class Relay implements StateMachine, Link.Listener {
     profiles.onAssignment(takingOver, /* isNewSession= */ continued == null);
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
-      sourceTable.all().forEach(source -> source.lastHeard().forget());
-      sourceTable.all().forEach(source -> source.twins().onTakeover());
+      sourceTable.all().forEach(source -> source.onTakeover(nowUs, next.timetable()));
     }
     if (next.active()) {
       twins.onTakeover(nowUs, next.timetable());
@@ -833,6 +836,11 @@ public final class Relay implements StateMachine, Link.Listener {
     @Override
     public void onReassignment(Assignment changed) {
       Relay.this.onAssignment(changed, session, clock.monotonicUs());
+    }
+
+    @Override
+    public RunsTold replyTo(RunsAsked asked) {
+      return new RunsTold(runs.listAll(asked.mostNamed(), clock.monotonicUs()));
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.leeway.protocol.time.ClockStep;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.RunTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
@@ -214,6 +215,19 @@ final class SourceState {
     current = newcomer;
     leaving = false;
     canEcho = false;
+  }
+
+  /**
+   * Notes that this relay takes over. If it has not heard the source for two leases, any of its
+   * runs may be the only one left, so it starts with no more than a restarted relay would.
+   */
+  void onTakeover(long nowUs, Timetable timetable) {
+    lastHeard.forget();
+    twins.onTakeover();
+    if (nowUs - heardAtUs >= RunTimes.successionUs(timetable)) {
+      twins.forgetReplaced();
+      previous = null;
+    }
   }
 
   TwinDetector twins() {

@@ -45,6 +45,11 @@ final class TwinDetector {
     heardAtUs = Long.MAX_VALUE;
   }
 
+  /** Forgets who has replaced whom, which another relay may since have seen undone. */
+  void forgetReplaced() {
+    replacedIncarnations.clear();
+  }
+
   /** Takes it that there were twins when they were last heard, here or elsewhere. */
   void inheritDoubt(long nowUs, Timetable timetable) {
     doubtedUntilUs = nowUs + RunTimes.inheritedDoubtUs(timetable);

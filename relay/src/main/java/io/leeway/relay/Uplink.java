@@ -13,6 +13,8 @@ import io.leeway.link.Requirement;
 import io.leeway.link.RequirementAsked;
 import io.leeway.link.Route;
 import io.leeway.link.RunRecords;
+import io.leeway.link.RunsAsked;
+import io.leeway.link.RunsTold;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.seal.Expiry;
@@ -55,6 +57,9 @@ final class Uplink {
 
     /** The roster of the last assignment has changed, and its session goes on. */
     void onReassignment(Assignment changed);
+
+    /** Any coordinator may ask, since a zone that the catalog lacks has no owner. */
+    RunsTold replyTo(RunsAsked asked);
 
     /** Any other frame from the owner. */
     void onOwnerFrame(Frame frame);
@@ -171,6 +176,8 @@ final class Uplink {
       }
     } else if (frame instanceof RequirementAsked asked) {
       from.send(required.replyTo(asked));
+    } else if (frame instanceof RunsAsked asked) {
+      from.send(listener.replyTo(asked));
     } else if (link == assignedBy || (mayPrecedeAssignment(frame) && mayAssign(link))) {
       listener.onOwnerFrame(frame);
     }

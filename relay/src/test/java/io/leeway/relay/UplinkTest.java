@@ -8,7 +8,10 @@ import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.Route;
+import io.leeway.link.RunsAsked;
+import io.leeway.link.RunsTold;
 import io.leeway.link.ShortAssignment;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Fingerprint;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.ClockError;
@@ -64,6 +67,11 @@ class UplinkTest {
     @Override
     public void onAssignment(Assignment assignment) {
       sessions.add(assignment.session());
+    }
+
+    @Override
+    public RunsTold replyTo(RunsAsked asked) {
+      return new RunsTold(UndescribedRuns.NONE);
     }
 
     @Override

@@ -1,9 +1,12 @@
 package io.leeway.daemon;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.daemon.config.DaemonConfig;
 import io.leeway.protocol.time.Clock;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
@@ -30,25 +33,27 @@ final class Checkpointer implements AutoCloseable {
 
   private final SeriesStore store;
   private final Supplier<DaemonConfig> config;
+  private final Path usersState;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Checkpointer::newThread);
   private boolean isFailing;
 
   /** Starts saving a store, to the folder that the config of the moment names. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failure to save is logged.
-  Checkpointer(SeriesStore store, Supplier<DaemonConfig> config) {
+  Checkpointer(SeriesStore store, Supplier<DaemonConfig> config, Path usersState) {
+    this.usersState = usersState;
     this.store = store;
     this.config = config;
     thread.scheduleWithFixedDelay(() -> save(false), 0, PERIOD_S, TimeUnit.SECONDS);
   }
 
   /** Gives a new store what the last run saved, if that can be believed. */
-  static void restore(SeriesStore store, DaemonConfig config) {
+  static void restore(SeriesStore store, DaemonConfig config, Path usersState) {
+    restore(bootTimesOf(config, usersState), store.bootTimes()::restore, "boots");
     config
         .stateDir()
         .ifPresent(
             folder -> {
-              restore(LastingFile.ofBootTimes(folder), store.bootTimes()::restore, "boots");
               restore(LastingFile.ofSenders(folder), store.knownSenders()::restore, "senders");
               restore(LastingFile.ofPages(folder), store.lastingNotes()::restore, "pages");
             });
@@ -98,6 +103,11 @@ final class Checkpointer implements AutoCloseable {
       } else if (file != null) {
         file.saveNotes(store);
       }
+      if (!store.bootTimes().isEmpty()) {
+        LastingFile boots = bootTimesOf(present, usersState);
+        Files.createDirectories(boots.path().getParent());
+        boots.save(store.bootTimes().save());
+      }
       if (present.stateDir().isPresent()) {
         saveWhatOutlastsReboots(present.stateDir().get());
       }
@@ -105,16 +115,14 @@ final class Checkpointer implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       if (!isFailing) {
         LOG.warn(
-            "Windows will not outlast a restart, as state_dir cannot be written: {}", e.toString());
+            "Windows will not outlast a restart, until state_dir names a folder that can be written: {}",
+            e.toString());
       }
       isFailing = true;
     }
   }
 
   private void saveWhatOutlastsReboots(Path folder) throws IOException {
-    if (!store.bootTimes().isEmpty()) {
-      LastingFile.ofBootTimes(folder).save(store.bootTimes().save());
-    }
     LastingFile.ofPages(folder).save(store.lastingNotes().save());
     LastingFile senders = LastingFile.ofSenders(folder);
     if (store.knownSenders().isEmpty()) {
@@ -122,6 +130,12 @@ final class Checkpointer implements AutoCloseable {
     } else {
       senders.save(store.knownSenders().save());
     }
+  }
+
+  /** A rule about reboots cannot fire without this file, so it is kept even with no state_dir. */
+  private static LastingFile bootTimesOf(DaemonConfig config, Path usersState) {
+    Path own = usersState.resolve("agent-" + URLEncoder.encode(config.source().id(), UTF_8));
+    return LastingFile.ofBootTimes(config.stateDir().orElse(own));
   }
 
   private static @Nullable CheckpointFile fileOf(DaemonConfig config) {

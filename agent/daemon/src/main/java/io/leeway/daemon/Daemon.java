@@ -2,12 +2,13 @@ package io.leeway.daemon;
 
 import io.leeway.agent.Agent;
 import io.leeway.agent.SourceConfig;
-import io.leeway.agent.series.SeriesLimits;
+import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.daemon.config.DaemonConfig;
 import io.leeway.daemon.input.Input;
 import io.leeway.daemon.input.SpareMemory;
 import io.leeway.protocol.time.Clock;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,8 +46,20 @@ public final class Daemon implements AutoCloseable {
   private Daemon(DaemonConfig config, Agent agent) {
     this.config = config;
     this.agent = agent;
-    this.checkpointer = new Checkpointer(agent.series(), () -> this.config);
+    this.checkpointer = new Checkpointer(agent.series(), () -> this.config, usersStateFolder());
     stalls.start();
+  }
+
+  /**
+   * Returns where this user's processes of Leeway keep their state, if they are given no folder.
+   */
+  public static Path usersStateFolder() {
+    String given = System.getenv().getOrDefault("XDG_STATE_HOME", "");
+    Path base =
+        given.isEmpty()
+            ? Path.of(System.getProperty("user.home"), ".local", "state")
+            : Path.of(given);
+    return base.resolve("leeway");
   }
 
   /** Fails only for errors that retrying cannot fix, such as a port in use. Inputs may be down. */
@@ -142,7 +155,7 @@ public final class Daemon implements AutoCloseable {
     return Agent.start(
         config.source(),
         store -> {
-          Checkpointer.restore(store, config);
+          Checkpointer.restore(store, config, usersStateFolder());
           store.recordGauges();
           store.allowWindows(Runtime.getRuntime().maxMemory() / PARTS_OF_THE_HEAP);
           config.inputs().forEach(it -> it.addFeeds(store));

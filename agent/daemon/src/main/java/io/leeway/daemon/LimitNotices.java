@@ -1,7 +1,7 @@
 package io.leeway.daemon;
 
-import io.leeway.agent.series.PassedLimit;
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.agent.series.graph.PassedLimit;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.EnumSet;

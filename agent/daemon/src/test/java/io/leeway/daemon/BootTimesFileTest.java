@@ -8,6 +8,8 @@ import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.daemon.config.ConfigFile;
+import io.leeway.daemon.config.DaemonConfig;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.SeriesSelector;
@@ -68,6 +70,21 @@ class BootTimesFileTest {
     Boot first = new Boot(0);
     assertThat(first.show(700, 100)).isEmpty();
     file.save(first.store.bootTimes().save());
+  }
+
+  @Test
+  void aDaemonWithNoStateDirKeepsTheFileInItsUsersFolder(@TempDir Path folder) throws IOException {
+    Path text = folder.resolve("agent.toml");
+    Files.writeString(text, "id = 'web-1'\nrelays = ['127.0.0.1:7402']\n[host]\n");
+    DaemonConfig config = ConfigFile.read(text);
+    Boot first = new Boot(0);
+    first.show(700, 100);
+    new Checkpointer(first.store, () -> config, folder.resolve("home")).close();
+
+    Boot next = new Boot(760);
+    Checkpointer.restore(next.store, config, folder.resolve("home"));
+
+    assertThat(next.show(1, 200)).isEqualTo("1.0..600000.0");
   }
 
   @Test

@@ -8,7 +8,7 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesProbe;
-import io.leeway.agent.series.SeriesStore;
+import io.leeway.agent.series.graph.ExpressionReader;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -94,8 +94,7 @@ class CheckpointFileTest {
     publishNow(rebooted, page, 3_730);
     rebooted.store.slips().onTime(fixAt(rebooted, lostUs + wallErrorS * 1_000_000L), List.of());
 
-    SeriesStore.Reader reader =
-        rebooted.store.allowingForSlips(rate, rebooted.store.readerOf(rate));
+    ExpressionReader reader = rebooted.store.allowingForSlips(rate, rebooted.store.readerOf(rate));
     assertThat(SeriesProbe.text(reader.between(rebooted.nowUs + 1, rebooted.nowUs + 1)))
         .matches(expected);
   }

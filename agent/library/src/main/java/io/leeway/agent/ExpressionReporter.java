@@ -1,11 +1,12 @@
 package io.leeway.agent;
 
 import io.leeway.agent.series.ClockSlips;
-import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
-import io.leeway.agent.series.SeriesStore.Reader;
-import io.leeway.agent.series.Sheet;
 import io.leeway.agent.series.Streaks;
+import io.leeway.agent.series.graph.ExpressionReader;
+import io.leeway.agent.series.graph.LimitMeter;
+import io.leeway.agent.series.graph.Sheet;
+import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.protocol.datagram.BudgetShare.Budget;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.ExpressionPiece;
@@ -176,7 +177,8 @@ final class ExpressionReporter {
 
   private void addLine(Ordered ordered) {
     Decoded decoded = ordered.decoded();
-    Reader reader = decoded.expression().map(this::readerOf).orElse(Reader.NOT_EVALUATED);
+    ExpressionReader reader =
+        decoded.expression().map(this::readerOf).orElse(ExpressionReader.NOT_EVALUATED);
     int row = sheet.add(decoded.encoded().id(), ordered.token(), reader);
     decoded
         .expression()
@@ -203,8 +205,8 @@ final class ExpressionReporter {
   /**
    * The sheet reads a store's own reader fastest, so a clock that has never slipped costs nothing.
    */
-  private Reader readerOf(ServerExpression expression) {
-    Reader reader = gauges.readerOf(expression);
+  private ExpressionReader readerOf(ServerExpression expression) {
+    ExpressionReader reader = gauges.readerOf(expression);
     return store.slips().isEmpty() ? reader : store.allowingForSlips(expression, reader);
   }
 
@@ -316,7 +318,7 @@ final class ExpressionReporter {
   }
 
   /** Shows the use of each budget, through the meter that is given for it. */
-  void measure(Function<Budget, SeriesStore.Meter> meters) {
+  void measure(Function<Budget, LimitMeter> meters) {
     if (!byId.isEmpty()) {
       meters.apply(Budget.EXPRESSIONS).accept(byId.size(), EncodedReadings.MAX_EXPRESSIONS);
       meters.apply(Budget.REPORT_BYTES).accept(reportBytes, EncodedReadings.MAX_BYTES);

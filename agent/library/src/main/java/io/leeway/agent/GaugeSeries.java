@@ -7,6 +7,7 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.agent.series.graph.ExpressionReader;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
@@ -92,8 +93,8 @@ final class GaugeSeries {
   }
 
   /** Reads the present values of gauges at the instant itself, and anything else from samples. */
-  SeriesStore.Reader readerOf(ServerExpression expression) {
-    SeriesStore.Reader sampled = store.readerOf(expression, atInstant);
+  ExpressionReader readerOf(ServerExpression expression) {
+    ExpressionReader sampled = store.readerOf(expression, atInstant);
     if (!atInstant.evaluates(expression)) {
       return sampled;
     }

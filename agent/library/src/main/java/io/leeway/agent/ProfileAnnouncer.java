@@ -6,11 +6,18 @@ import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.wire.Bytes;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each new relay the server's profile, and gives it again when it changes. The relay asks for
  * one part after another, and a part that gets no reply is sent again at each beat.
+ *
+ * <p>Changes of the values of labels are rationed, but the relay's profile never rules out a value
+ * that the server has. A label that gains one out of turn is <em>restless</em>: it is sent at once
+ * as having any value, and stays so until it has gained none for a whole turn.
  */
 final class ProfileAnnouncer {
   /** Profiles that only lose names are rationed, so that a metric which flaps costs little. */
@@ -23,6 +30,15 @@ final class ProfileAnnouncer {
 
   private final String source;
 
+  /** For each restless label, the beats for which it must still gain no value. */
+  private final Map<String, Integer> restless = new HashMap<>(0);
+
+  /**
+   * The server's profile at the last beat, and that profile without its restless labels' values.
+   */
+  private Profile last = Profile.EMPTY;
+
+  private Profile shown = Profile.EMPTY;
   private @Nullable InetSocketAddress told;
   private @Nullable Profile profile;
   private long incarnation;
@@ -45,10 +61,13 @@ final class ProfileAnnouncer {
   @Nullable ProfilePart onBeat(Profile present, long run, InetSocketAddress relay) {
     credit = Math.min(MOST_CREDIT, credit + 1);
     beatsUntilValues = Math.max(0, beatsUntilValues - 1);
-    if (takeAsNews(present) || !relay.equals(told) || run != incarnation) {
+    boolean hasChanged = follow(present);
+    if (takeAsNews(shown) || !relay.equals(told) || run != incarnation) {
       told = relay;
       incarnation = run;
-      begin(present);
+      begin(shown);
+    } else if (hasChanged && profile != null) {
+      unlist(shown.labelsGainedSince(profile));
     }
     maySendBetweenBeats = true;
     return next();
@@ -63,7 +82,7 @@ final class ProfileAnnouncer {
       return null;
     }
     maySendBetweenBeats = false;
-    begin(present);
+    begin(present.unlisting(restless.keySet()));
     return next();
   }
 
@@ -78,6 +97,29 @@ final class ProfileAnnouncer {
     }
     nextPart = request.index();
     return next();
+  }
+
+  /** Takes a beat's profile, and returns whether what is to be shown of it may have changed. */
+  private boolean follow(Profile present) {
+    boolean hasChanged = !present.equals(last);
+    if (!restless.isEmpty()) {
+      Set<String> gained = hasChanged ? present.labelsGainedSince(last) : Set.of();
+      restless.replaceAll(
+          (label, beats) -> gained.contains(label) ? BEATS_PER_CHANGE_OF_VALUES : beats - 1);
+      hasChanged |= restless.values().removeIf(beats -> beats == 0);
+    }
+    last = present;
+    shown = hasChanged ? present.unlisting(restless.keySet()) : shown;
+    return hasChanged;
+  }
+
+  /** Makes some labels restless, and tells the relay if there are any. */
+  private void unlist(Set<String> labels) {
+    if (!labels.isEmpty()) {
+      labels.forEach(label -> restless.put(label, BEATS_PER_CHANGE_OF_VALUES));
+      shown = last.unlisting(restless.keySet());
+      begin(shown);
+    }
   }
 
   private void begin(Profile present) {

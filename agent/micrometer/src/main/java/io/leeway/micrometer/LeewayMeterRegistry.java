@@ -44,11 +44,11 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
   private static final Duration MAX_AGE = INTERVAL.multipliedBy(2);
 
   private final Agent agent;
-  private final List<Selection> selections;
+  private final List<MeterGroup> selections;
   private final MeterSeries series = new MeterSeries();
   private final Thread sampler = new Thread(this::sampleUntilClosed, "leeway-micrometer");
 
-  private LeewayMeterRegistry(Agent agent, List<Selection> selections) {
+  private LeewayMeterRegistry(Agent agent, List<MeterGroup> selections) {
     this.agent = agent;
     this.selections = selections;
     config().onMeterAdded(series::add).onMeterRemoved(series::remove);
@@ -96,7 +96,7 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
     Repeater.untilInterrupted(
         () -> {
           scheduler.awaitSample();
-          for (Selection selection : selections) {
+          for (MeterGroup selection : selections) {
             double value = sample(selection);
             scheduler.awaitClearOfBeat();
             agent.gauge(selection.metric()).set(value);
@@ -104,7 +104,7 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
         });
   }
 
-  private double sample(Selection selection) {
+  private double sample(MeterGroup selection) {
     long startUs = Clock.SYSTEM.monotonicUs();
     try {
       double value = selection.sample(this, Clock.SYSTEM::monotonicUs);
@@ -124,13 +124,13 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
    * meters that have a name, and tags given as keys and values in turn.
    */
   public static final class Builder {
-    private final List<Selection> selections = new ArrayList<>();
+    private final List<MeterGroup> selections = new ArrayList<>();
 
     private Builder() {}
 
     /** Reports gauges as they are. */
     public Builder gauge(String metric, String meterName, String... tags) {
-      selections.add(new Selection(metric, meterName, Tags.of(tags), null));
+      selections.add(new MeterGroup(metric, meterName, Tags.of(tags), null));
       return this;
     }
 
@@ -139,7 +139,7 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
       if (window.compareTo(INTERVAL) < 0) {
         throw new IllegalArgumentException("give " + metric + " a window of a second or more");
       }
-      selections.add(new Selection(metric, meterName, Tags.of(tags), new Rate(window, MAX_AGE)));
+      selections.add(new MeterGroup(metric, meterName, Tags.of(tags), new Rate(window, MAX_AGE)));
       return this;
     }
 

@@ -22,6 +22,7 @@ final class ClusterFacts {
 
   private @Nullable Set<String> exported;
   private @Nullable List<String> declared;
+  private @Nullable Set<String> paging;
 
   ClusterFacts(LeewayClient client, Consumer<String> remark) {
     this.client = client;
@@ -48,6 +49,13 @@ final class ClusterFacts {
       declared = client.listMetrics().stream().map(Metric::name).toList();
     }
     return declared.contains(metric);
+  }
+
+  boolean hasOpenPages(String id) {
+    if (paging == null) {
+      paging = client.countOpenPages().keySet();
+    }
+    return paging.contains(id);
   }
 
   void noteRefusal(String id, Manifest.Entry entry, String reason) {

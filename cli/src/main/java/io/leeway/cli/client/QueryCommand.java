@@ -217,7 +217,7 @@ public final class QueryCommand {
     }
     Interval reported = answer.reported();
     if (reported != null) {
-      table.row(answer.missing() > 0 ? "without them" : "reported", AnswerText.interval(reported));
+      table.row("reported", AnswerText.interval(reported));
     }
     if (answer.status() == Answer.Status.WIDENED) {
       table.row("within bound", answer.withinBound() ? "yes" : "no");

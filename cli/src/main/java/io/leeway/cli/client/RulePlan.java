@@ -12,6 +12,7 @@ import io.leeway.client.LeewayException.Kind;
 import io.leeway.client.Query;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.RecordedName;
+import io.leeway.model.query.Term;
 import io.leeway.protocol.datagram.Names;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -92,6 +93,7 @@ final class RulePlan {
         own.stream().filter(rule -> !rule.isAlert()).map(Rule::name).collect(toSet());
     refuseIfReadersCannotFollow(others, recorded, registered);
     others.rules().forEach((rule, query) -> follow(rule, query, recorded));
+    registered.forEach(this::keepRatesOfPages);
     registered.forEach(this::keepSpelling);
     leaveOutWhatWasRefused();
   }
@@ -296,6 +298,33 @@ final class RulePlan {
     readBefore.stream()
         .filter(name -> !translator.records(name))
         .forEach(name -> warnings.add(rule.remark(name + " is no longer recorded")));
+  }
+
+  /**
+   * Leaves a paging alert's long rates on the agents. Windows over answers start empty, so they
+   * would end a page whose trouble came before.
+   */
+  private void keepRatesOfPages(Query old) {
+    Rule rule = byId.get(old.id());
+    Manifest.Entry next = entries.get(rule);
+    if (rule == null
+        || next == null
+        || !rule.isAlert()
+        || next.query().expression().lookups().isEmpty()) {
+      return;
+    }
+    io.leeway.model.query.Query onAgents = translator.onAgents(rule);
+    Set<Term> lost =
+        new HashSet<>(io.leeway.model.query.Query.parseStored(old.query()).expression().terms());
+    next.query().expression().terms().forEach(lost::remove);
+    if (onAgents != null
+        && !Collections.disjoint(lost, onAgents.expression().terms())
+        && facts.hasOpenPages(old.id())) {
+      entries.put(rule, new Manifest.Entry(onAgents, next.metadata()));
+      warnings.add(
+          rule.remark(
+              "it is paging, so its long rates stay on the agents; apply it again once its pages have ended"));
+    }
   }
 
   /** The cluster would take a new spelling of an unchanged alert for an edit, and end its pages. */

@@ -30,6 +30,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the query that means what a rule does in Prometheus. */
 final class RuleTranslator {
@@ -130,6 +131,15 @@ final class RuleTranslator {
     }
   }
 
+  /** Returns a rule's query with its long rates left to the agents, or null if that cannot run. */
+  @Nullable Query onAgents(Rule rule) {
+    try {
+      return queryOf(rule, /* rewritesRates= */ false);
+    } catch (QuerySyntaxException refused) {
+      return null;
+    }
+  }
+
   /** A rule that cannot run with windows in place of its long rates leaves those to the agents. */
   private Query queryOf(Rule rule) {
     try {
@@ -201,7 +211,7 @@ final class RuleTranslator {
     if (Liveness.looksForReboots(syntax)) {
       warnings.add(
           rule.remark(
-              "a reboot leaves it unknown, unless it takes changes of node_boot_time_seconds and agents have a state_dir; time() - node_boot_time_seconds < 600 would fire"));
+              "a reboot leaves it unknown, unless it takes changes of node_boot_time_seconds and agents have a disk that outlasts it; time() - node_boot_time_seconds < 600 would fire"));
     }
     boolean isOfUp =
         query.expression().metrics().equals(List.of(Liveness.UP))

@@ -3,6 +3,7 @@ package io.leeway.cli.node;
 import io.leeway.cli.LoopbackRule;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.share.Answering;
+import io.leeway.daemon.Daemon;
 import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.text.Notation;
@@ -225,13 +226,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
 
   /** Null if the user has no home to write in, which must not keep a coordinator from starting. */
   private @Nullable Path makeUsersStateDir() {
-    String given = System.getenv().getOrDefault("XDG_STATE_HOME", "");
-    Path base =
-        given.isEmpty()
-            ? Path.of(System.getProperty("user.home"), ".local", "state")
-            : Path.of(given);
     Path folder =
-        base.resolve("leeway")
+        Daemon.usersStateFolder()
             .resolve("coordinator-" + URLEncoder.encode(id, StandardCharsets.UTF_8));
     try {
       if (!folder.isAbsolute() || !Files.isWritable(Files.createDirectories(folder))) {

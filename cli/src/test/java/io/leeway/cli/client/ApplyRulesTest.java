@@ -2,6 +2,7 @@ package io.leeway.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +10,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leeway.cli.client.StubCoordinator.Reply;
 import io.leeway.cli.client.StubCoordinator.Run;
+import io.leeway.model.query.Query;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -95,6 +97,36 @@ class ApplyRulesTest {
     assertThat(textOf("Down"))
         .isNotEmpty()
         .matches(text -> text.contains("tolerate") == isTolerant);
+  }
+
+  /** Bug 4042. */
+  @ParameterizedTest
+  @CsvSource({"sum(rate(bad[1h])) / sum(rate(all[1h])) > 0.1", "busy > 0.1"})
+  void rewritingARatioEndsNoPage(String expression) throws IOException {
+    String rules =
+        file(
+            "a.yml",
+            "{record: busy, expr: 'sum(rate(bad[1h])) / sum(rate(all[1h]))'}",
+            "{alert: Hot, expr: '%s'}".formatted(expression));
+    apply(rules);
+    String asWindows = textOf("Hot");
+    ((ObjectNode) requireNonNull(registered.get("Hot")))
+        .put(
+            "query",
+            "sum(rate(bad[1h])) / sum(rate(all[1h])) > 0.1 within 5% tolerate 5% or 1 missing"
+                + " allow partial windows, no series");
+    coordinator.reply("GET /v1/pages", 200, "{\"open\":{\"Hot\":1}}");
+    Query paging = Query.parse(textOf("Hot"));
+
+    assertThat(apply(rules).err()).contains("it is paging, so its long rates stay on the agents");
+    assertThat(Query.parse(textOf("Hot"))).matches(paging::meansTheSameAs);
+
+    coordinator.reply("GET /v1/pages", 200, "{\"open\":{}}");
+    apply(rules);
+    assertThat(textOf("Hot")).isEqualTo(asWindows).contains("_over_time");
+
+    coordinator.reply("GET /v1/pages", 200, "{\"open\":{\"Hot\":1}}");
+    assertThat(apply(rules).out()).isEqualTo("Nothing to change.\n");
   }
 
   @Test

@@ -100,7 +100,7 @@ class ClientCommandsTest {
         members       30
         reason        source_silent
         missing       3 of 30: s1, s2, ...
-        without them  [100.00, 102.00]
+        reported      [100.00, 102.00]
         within bound  no
         act on        nothing
         """,

@@ -41,7 +41,7 @@ final class EventStream {
   }
 
   private final URI coordinator;
-  private final Selection selection;
+  private final WatchedQueries selection;
   private final LocalClock clock;
   private final Executor executor;
   private final Owner owner;
@@ -68,7 +68,7 @@ final class EventStream {
 
   EventStream(
       URI coordinator,
-      Selection selection,
+      WatchedQueries selection,
       Transport transport,
       LocalClock clock,
       Executor executor,
@@ -132,7 +132,7 @@ final class EventStream {
     return coordinator;
   }
 
-  Selection selection() {
+  WatchedQueries selection() {
     return selection;
   }
 

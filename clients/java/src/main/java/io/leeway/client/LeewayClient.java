@@ -197,12 +197,12 @@ public final class LeewayClient implements AutoCloseable {
 
   /** Watches these queries, which need not exist yet. The set may be empty, and changed later. */
   public Watch watch(Collection<String> ids, WatchListener listener) {
-    return start(Selection.of(ids), listener);
+    return start(WatchedQueries.of(ids), listener);
   }
 
   /** Watches every query, including those that are registered later. */
   public Watch watchAll(WatchListener listener) {
-    return start(Selection.ALL, listener);
+    return start(WatchedQueries.ALL, listener);
   }
 
   /** Begins a plan. No write of an earlier one, by any client, can be made after this returns. */
@@ -355,7 +355,7 @@ public final class LeewayClient implements AutoCloseable {
     return latest.admit(Held.of(reply.body(), reply.time())).at(clock.nowUs()).answer();
   }
 
-  private Watch start(Selection selection, WatchListener listener) {
+  private Watch start(WatchedQueries selection, WatchListener listener) {
     Watch watch =
         new Watch(selection, listener, transport, coordinators, latest, clock, watches::remove);
     watches.add(watch);

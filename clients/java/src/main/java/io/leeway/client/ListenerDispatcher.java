@@ -27,7 +27,7 @@ final class ListenerDispatcher {
   private static final long READING_US = 20_000;
 
   private final WatchListener listener;
-  private final Supplier<Selection> wanted;
+  private final Supplier<WatchedQueries> wanted;
   private final LatestAnswers latest;
   private final LocalClock clock;
   private final Map<String, Held> shown = new HashMap<>();
@@ -46,7 +46,10 @@ final class ListenerDispatcher {
   private long nextExpiryUs = Long.MAX_VALUE;
 
   ListenerDispatcher(
-      WatchListener listener, Supplier<Selection> wanted, LatestAnswers latest, LocalClock clock) {
+      WatchListener listener,
+      Supplier<WatchedQueries> wanted,
+      LatestAnswers latest,
+      LocalClock clock) {
     this.listener = listener;
     this.wanted = wanted;
     this.latest = latest;

@@ -80,8 +80,8 @@ final class Subscription implements EventStream.Owner {
   }
 
   /** Does whatever is due, and returns the local time by which to be called again. */
-  long poll(Selection wanted) {
-    if (wanted.equals(Selection.NONE)) {
+  long poll(WatchedQueries wanted) {
+    if (wanted.equals(WatchedQueries.NONE)) {
       closeAll();
       return Long.MAX_VALUE;
     }
@@ -150,7 +150,7 @@ final class Subscription implements EventStream.Owner {
    * change waits for the current stream to catch up, or frequent ones would starve the queries that
    * each stream sends last.
    */
-  private boolean needsCandidate(Selection wanted) {
+  private boolean needsCandidate(WatchedQueries wanted) {
     return current == null
         || !current.healthy()
         || isSilent()
@@ -160,7 +160,7 @@ final class Subscription implements EventStream.Owner {
   }
 
   /** A move by preference gives way to one that is needed, and a needed one ends with the need. */
-  private boolean isWorthOpening(EventStream stream, Selection wanted) {
+  private boolean isWorthOpening(EventStream stream, WatchedQueries wanted) {
     return candidateIsOptional != needsCandidate(wanted)
         && !isNoBetter(stream.coordinator(), wanted);
   }
@@ -182,7 +182,7 @@ final class Subscription implements EventStream.Owner {
   }
 
   /** If there is none, the question comes up again at the current stream's next heartbeat. */
-  private Optional<URI> nextCoordinator(Selection wanted) {
+  private Optional<URI> nextCoordinator(WatchedQueries wanted) {
     if (current == null) {
       return coordinators.inOrder().stream().findFirst();
     }
@@ -195,7 +195,7 @@ final class Subscription implements EventStream.Owner {
         : coordinators.inOrder().stream().filter(each -> !isNoBetter(each, wanted)).findFirst();
   }
 
-  private boolean isNoBetter(URI coordinator, Selection wanted) {
+  private boolean isNoBetter(URI coordinator, WatchedQueries wanted) {
     return current != null
         && !isSilent()
         && current.selection() == wanted
@@ -203,7 +203,7 @@ final class Subscription implements EventStream.Owner {
         && ConnectionLimiter.of(transport.http(), coordinator).isKnownUnhealthy();
   }
 
-  private void openCandidate(URI coordinator, Selection wanted) {
+  private void openCandidate(URI coordinator, WatchedQueries wanted) {
     candidate = new EventStream(coordinator, wanted, transport, clock, executor, this);
     candidate.open();
     coordinators.probeIfDue();

@@ -20,7 +20,7 @@ public final class Watch implements AutoCloseable {
   private final Consumer<Watch> onClose;
 
   // Written under this object's lock, by whoever changes the watch.
-  private volatile Selection wanted;
+  private volatile WatchedQueries wanted;
   private Set<String> removed = new HashSet<>();
   private boolean changePending;
   private boolean closed;
@@ -29,7 +29,7 @@ public final class Watch implements AutoCloseable {
   private long wakeUpUs = Long.MAX_VALUE;
 
   Watch(
-      Selection selection,
+      WatchedQueries selection,
       WatchListener listener,
       Transport transport,
       Coordinators coordinators,
@@ -70,13 +70,13 @@ public final class Watch implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    wanted = Selection.NONE;
+    wanted = WatchedQueries.NONE;
     changed();
     onClose.accept(this);
   }
 
   private void end(LeewayException why) {
-    if (!wanted.equals(Selection.NONE)) {
+    if (!wanted.equals(WatchedQueries.NONE)) {
       dispatcher.end(why);
       close();
     }

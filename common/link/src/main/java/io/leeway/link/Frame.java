@@ -42,6 +42,8 @@ public interface Frame extends MessageCodec.Message {
         .with(47, GaugeStatistics.class, GaugeStatistics::read)
         .with(48, RunRecords.class, RunRecords::read)
         .with(120, OverheardRuns.class, OverheardRuns::read)
+        .with(123, RunsAsked.class, RunsAsked::read)
+        .with(124, RunsTold.class, RunsTold::read)
         .with(121, SoughtSources.class, SoughtSources::read)
         .with(119, Unanswering.class, Unanswering::read)
         .with(140, HeardProfiles.class, HeardProfiles::read)

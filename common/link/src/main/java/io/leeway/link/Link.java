@@ -11,6 +11,11 @@ public interface Link {
   /** Closes it after what was sent. The listener is not told, and hears nothing more from it. */
   void close();
 
+  /** Returns, at the dialling end, whether the other end has read the first frame and replied. */
+  default boolean isAccepted() {
+    return true;
+  }
+
   /** Returns the pins in the other end's present certificate, or null if the link does not tell. */
   default @Nullable Pins pins() {
     return null;

@@ -12,7 +12,8 @@ import java.util.List;
  * @param whole whether the records are all that the zone has
  * @param records the run that each id's record names, which is unknown if there is no record
  * @param restored the ids that a restore has shown to be older than this catalog
- * @param withheld the ids whose records are pending. The relay keeps what it knew of them
+ * @param withheld the ids whose records are pending, or whose goodbyes are not settled. The relay
+ *     keeps what it knew of them until it is told more
  */
 public record RunRecords(
     boolean whole,

@@ -64,12 +64,21 @@ public final class MachineRunner implements Executor {
   /** Hands the machine an event from any thread. After {@link #stop} it is dropped. */
   @Override
   public void execute(Runnable event) {
+    onLoop(
+        () -> {
+          inbox.add(event);
+          workOnInbox();
+        });
+  }
+
+  /** Hands over a short and rare event ahead of those that wait, and outside the turn's limit. */
+  public void executeFirst(Runnable event) {
+    onLoop(() -> deliver(event));
+  }
+
+  private void onLoop(Runnable task) {
     try {
-      loop.execute(
-          () -> {
-            inbox.add(event);
-            workOnInbox();
-          });
+      loop.execute(task);
     } catch (RejectedExecutionException e) {
       // The loop has been shut down, and the machine with it.
     }

@@ -117,6 +117,11 @@ final class TcpLink implements Link, TcpConnection.Listener {
   }
 
   @Override
+  public boolean isAccepted() {
+    return endpoint.isAccepted();
+  }
+
+  @Override
   public void resume(long spentUs, Runnable handling) {
     handle(() -> requireNonNull(authorization).runCharged(spentUs, handling));
   }

@@ -12,6 +12,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
@@ -34,6 +35,12 @@ public final class TcpLinks implements Link.Dialer {
 
   /** Every relay of a coordinator that has died dials the next at the same moment. */
   private static final int ACCEPT_BACKLOG = 4_096;
+
+  /**
+   * Netty accepts only 16 at a turn. A busy loop would then leave connections in the backlog until
+   * their diallers had given up and dialled again, and would shake hands only with those.
+   */
+  private static final int ACCEPTS_PER_TURN = 256;
 
   private final FrameEncoder encoder;
   private final LinkDatagrams datagrams;
@@ -80,6 +87,9 @@ public final class TcpLinks implements Link.Dialer {
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.AUTO_READ, false)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN))
             .handler(newcomers)
             .childHandler(acceptor())
             .bind(address)

@@ -47,6 +47,25 @@ class MachineRunnerTest {
   }
 
   @Test
+  void anEventCanOvertakeThoseThatATurnHadNoTimeFor() throws InterruptedException {
+    runner.call(
+        () -> {
+          runner.execute(
+              () -> {
+                long endUs = Clock.SYSTEM.monotonicUs() + 60_000;
+                while (Clock.SYSTEM.monotonicUs() < endUs) {
+                  Thread.onSpinWait();
+                }
+              });
+          runner.execute(() -> seen.add("waiting"));
+          runner.executeFirst(() -> seen.add("first"));
+          return runner;
+        });
+
+    assertThat(seen.take() + " " + seen.take()).isEqualTo("first waiting");
+  }
+
+  @Test
   void pollsAgainAtTheTimeAskedFor() throws InterruptedException {
     long dueUs = Clock.SYSTEM.monotonicUs() + 50_000;
     runner.execute(

@@ -51,12 +51,14 @@ import io.leeway.coordinator.frame.RecordedZones;
 import io.leeway.coordinator.keeper.Steps;
 import io.leeway.coordinator.load.Shedding;
 import io.leeway.coordinator.membership.NeededZones;
+import io.leeway.coordinator.membership.UnopenedList;
 import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.notice.CatalogConfirmations;
 import io.leeway.coordinator.notice.SpikeNotifier;
 import io.leeway.coordinator.probe.SubjectNumbers;
 import io.leeway.coordinator.profile.NewNames;
 import io.leeway.coordinator.profile.ProfileKeeper;
+import io.leeway.coordinator.profile.UnreadInputs;
 import io.leeway.coordinator.round.RoundContext;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.AnsweredQueries;
@@ -72,6 +74,7 @@ import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.coordinator.zone.RosterUpdater;
 import io.leeway.coordinator.zone.SilenceRetirer;
 import io.leeway.coordinator.zone.WitnessAsker;
+import io.leeway.link.EncodedFrame;
 import io.leeway.link.Frame;
 import io.leeway.link.GaugeStatistics;
 import io.leeway.link.HeardProfiles;
@@ -255,6 +258,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.pages =
         new PageKeeper(replica, config.id(), wiring, lastReports, wiring::latestTimeUs, failures);
     this.latestAnswers = new LatestAnswers(estimator, clock, wallClock::steps);
+    latestAnswers.setCaveats(new UnreadInputs(replica, registry.unwrittenNames(), clock)::addTo);
     this.alerts = new Alerts(replica, pages, latestAnswers);
     this.sharing =
         new Sharing(
@@ -545,6 +549,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private Map<String, List<Frame>> greetingsOfAll() {
     Map<String, List<Frame>> greetings = lastReports.greetingsOfAll();
     knownOfAllZones()
+        .map(EncodedFrame::plain)
         .forEach(greetings.computeIfAbsent(config.id(), first -> new ArrayList<>())::add);
     return greetings;
   }
@@ -589,7 +594,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     health.onBeatClosed(rounds.reachAt(beatUs));
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
-    shedding.onBeatClosed();
+    shedding.onBeatClosed(health.catalogRoundTripUs());
     rosterUpdater.submitWaiting();
     planner.onBeatClosed(beatUs);
     lastReports.onBeatClosed(beatUs, replica.catalog().placement());
@@ -771,6 +776,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
       plans.onSession();
       rounds.onSession(relaySession, wallClock.read());
       onProgress();
+    }
+
+    @Override
+    public void onUnopenedList(UnopenedList list) {
+      zoneLists().unopened().learn(list);
     }
 
     @Override

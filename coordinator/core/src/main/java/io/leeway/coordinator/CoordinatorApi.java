@@ -192,18 +192,26 @@ public final class CoordinatorApi {
       write(key, command, done);
     } else {
       replica.await(
-          catalog -> catalog.placement().isEstablished(id),
+          this::isEstablishedIn,
           isEstablished -> {
             if (isEstablished) {
               write(key, command, done);
             } else {
-              done.accept(
-                  Outcome.failed(
-                      Outcome.Kind.UNCERTAIN,
-                      Objects.requireNonNullElse(health.problem(), UNKNOWN_TO_THE_OTHERS)));
+              done.accept(unknownToTheOthers());
             }
           });
     }
+  }
+
+  /** The others ask only such a coordinator how far it has read before they answer. */
+  private boolean isEstablishedIn(Catalog catalog) {
+    return catalog.placement().isEstablished(id);
+  }
+
+  private Outcome unknownToTheOthers() {
+    return Outcome.failed(
+        Outcome.Kind.UNCERTAIN,
+        Objects.requireNonNullElse(health.problem(), UNKNOWN_TO_THE_OTHERS));
   }
 
   private void write(WriteKey key, Command command, Consumer<Outcome> done) {
@@ -224,7 +232,11 @@ public final class CoordinatorApi {
     boolean isFinal =
         outcome.kind() == Outcome.Kind.DONE
             || (outcome.kind() == Outcome.Kind.NOT_FOUND && command instanceof Command.Retire);
-    if (!isFinal || !catalog().pending().hasWitnesses()) {
+    if (isFinal && !(command instanceof Command.Forget) && !isEstablishedIn(catalog())) {
+      // It was forgotten while it ran, and has read of that only on the way to this write.
+      done.accept(unknownToTheOthers());
+      return;
+    } else if (!isFinal || !catalog().pending().hasWitnesses()) {
       done.accept(settledChanges.dated(outcome));
       return;
     }
@@ -403,6 +415,11 @@ public final class CoordinatorApi {
 
   /** Returns an unavailable answer unless this coordinator {@link #answers} the query. */
   public Answer latest(StandingQuery query) {
+    return latestAnswers.asShown(latestOfWhatIsRead(query));
+  }
+
+  /** The same, as if there were no inputs that have never been read. Pages go by this one. */
+  public Answer latestOfWhatIsRead(StandingQuery query) {
     return latestAnswers.serve(query, wallClock.read().time());
   }
 

@@ -12,6 +12,7 @@ import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.frame.UnservedZones;
 import io.leeway.coordinator.frame.WitnessedZones;
 import io.leeway.coordinator.frame.ZoneAmendment;
+import io.leeway.coordinator.membership.UnopenedList;
 import io.leeway.coordinator.profile.NewNames;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.link.Frame;
@@ -30,6 +31,7 @@ record EvidenceRouter(
           LastTallies.class,
           UnservedZones.class,
           ListOfRuns.class,
+          UnopenedList.class,
           ZoneAmendment.class,
           RecordedZones.class,
           NewNames.class,
@@ -51,6 +53,8 @@ record EvidenceRouter(
       lastReports.onChanges(sender, changes);
     } else if (frame instanceof UnservedZones unserved) {
       rounds.onUnservedZones(unserved, now);
+    } else if (frame instanceof UnopenedList list) {
+      rounds.zoneLists().unopened().learn(list);
     } else if (frame instanceof DarkZones dark) {
       rounds.onDarkZones(dark);
     } else if (frame instanceof Refresh refresh) {

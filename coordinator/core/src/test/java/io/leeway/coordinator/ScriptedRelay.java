@@ -16,6 +16,7 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.RowCodec;
@@ -66,6 +67,11 @@ public final class ScriptedRelay {
   /** Follows a plan that the session has already recorded. */
   public void follow(Plan plan) {
     layout.apply(plan);
+  }
+
+  /** Follows a version of the zone that the session has already recorded. */
+  public void follow(Zone zone) {
+    layout.reassign(zone.slots(), zone.size());
   }
 
   public int numberOf(ResolvedTerm term) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.evidence.OutlierDisk.Note;
+import io.leeway.server.timeline.Timelines;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,18 @@ class OutlierFileTest {
 
     try (OutlierFile file = new OutlierFile(folder.resolve("new"))) {
       assertThat(file.read()).isEqualTo(last);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "state-fb4b3ceaa.zip")
+  void theFileOfEachReleaseIsRead(String name) throws IOException {
+    Timelines.unzip(name, folder);
+
+    try (OutlierFile file = new OutlierFile(folder.resolve("state"))) {
+      assertThat(file.read())
+          .containsExactlyInAnyOrder(
+              new Note("a1", "load", Mark.WAS_ABOVE), new Note("a1", "load", Mark.ABOVE));
     }
   }
 

@@ -42,7 +42,8 @@ class StoredDataTest {
         "524638c4",
         "0414671e9",
         "295e4b20d",
-        "0c237e072");
+        "0c237e072",
+        "fb4b3ceaa");
   }
 
   @ParameterizedTest

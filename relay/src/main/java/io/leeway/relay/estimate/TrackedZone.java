@@ -99,6 +99,8 @@ public final class TrackedZone {
 
   /** Takes the session's next roster. Nothing is lost of the sources that keep their positions. */
   public void reassign(Assignment next, List<TrackedSource> nextSources) {
+    // A move that waits to be sent names only a position, which another source may now have.
+    ofSources.removeIf(move -> sources.get(move.position()) != nextSources.get(move.position()));
     for (int position = 0; position < nextSources.size(); position++) {
       if (position >= sources.size() || sources.get(position) != nextSources.get(position)) {
         nextSources.get(position).place(position, metricNumbers, trackedMetrics);

@@ -47,6 +47,9 @@ public final class HeardRuns {
   /** The few ids that have something to list, claim or forget. */
   private final Set<RunsOfId> unsettled = new LinkedHashSet<>();
 
+  /** The ids that may have records of which this relay has not been told. */
+  private final Set<String> withheld = new HashSet<>();
+
   private final BiPredicate<String, Fingerprint> rosterDescribes;
   private final Predicate<String> isTwinned;
   private final long startedAtUs;
@@ -223,8 +226,11 @@ public final class HeardRuns {
     if (news.whole()) {
       byId.keySet().forEach(id -> numbers.put(id, RunId.UNKNOWN));
       news.withheld().forEach(numbers::remove);
+      withheld.clear();
+      withheld.addAll(news.withheld());
     }
     news.records().forEach(record -> numbers.put(record.source(), record.number()));
+    news.records().forEach(record -> withheld.remove(record.source()));
     for (String id : news.restored()) {
       Optional.ofNullable(byId.get(id))
           .ifPresent(ofId -> ofId.runs().forEach(run -> run.isOfRestoredId = true));
@@ -328,10 +334,10 @@ public final class HeardRuns {
     return ofId != null && run != null && ofId.isReady(run, nowUs);
   }
 
-  /** Returns whether the catalog has a record of an id, as far as this relay has been told. */
+  /** Returns whether answers may still go by a record of an id, so that it must get no receipt. */
   public boolean hasRecord(String id) {
     RunsOfId ofId = byId.get(id);
-    return ofId != null && ofId.hasRecord();
+    return (ofId != null && ofId.hasRecord()) || (!withheld.isEmpty() && withheld.contains(id));
   }
 
   /** Returns whether the catalog has made the first record of an id for this run. */
@@ -353,16 +359,37 @@ public final class HeardRuns {
    * Lists the runs that were heard by a time, for the instant that had surely passed at another.
    */
   public UndescribedRuns listAt(long atUs, long heardByUs, List<Metric> metrics, long nowUs) {
+    return list(
+        unsettled,
+        run -> run.knownSinceUs <= heardByUs && !run.isDescribed(),
+        atUs,
+        metrics,
+        nowUs);
+  }
+
+  /**
+   * Lists every run, for a coordinator that has no roster of the zone. A relay with no owner makes
+   * no {@link #review}, so the runs that have ended are dropped here.
+   */
+  public UndescribedRuns listAll(int mostNamed, long nowUs) {
+    unsettled.forEach(ofId -> ofId.dropEnded(nowUs, timetable));
+    unsettled.removeIf(RunsOfId::isUnused);
+    byId.values().removeIf(RunsOfId::isUnused);
+    return list(byId.values(), run -> true, nowUs, List.of(), nowUs).namingAtMost(mostNamed);
+  }
+
+  private UndescribedRuns list(
+      Collection<RunsOfId> ids,
+      Predicate<Run> wanted,
+      long atUs,
+      List<Metric> metrics,
+      long nowUs) {
     List<UndescribedRun> listed = new ArrayList<>();
     boolean isCrowded = nowUs - fullAtUs < RunTimes.successionUs(timetable);
-    for (RunsOfId ofId : unsettled) {
+    for (RunsOfId ofId : ids) {
       isCrowded |= ofId.isCrowded(nowUs, timetable);
       for (Run run : ofId.runs()) {
-        if (run.knownSinceUs <= heardByUs
-            && !run.isDescribed()
-            && !run.leaving
-            && !run.hasEnded()
-            && !ofId.isSucceeded(run)) {
+        if (wanted.test(run) && !run.leaving && !run.hasEnded() && !ofId.isSucceeded(run)) {
           RunState state = ofId.stateOf(run, servingSinceUs, nowUs, timetable);
           if (state == RunState.JOINING && isTwinned.test(ofId.id())) {
             state = RunState.TWIN;

@@ -126,6 +126,9 @@ public final class OutcomeText {
           share(fault.boundedShareIndependent()),
           percent(fault.peak().sourceMessagesPercent()),
           percent(fault.peak().coordinatorMessagesPercent()));
+      if (fault.usableShareInside() != null) {
+        line("    inside it, its own queries were %s usable", share(fault.usableShareInside()));
+      }
     }
   }
 

@@ -37,6 +37,10 @@ public record Network(
     }
   }
 
+  public String regionOfClient(int client) {
+    return clients.get(client % clients.size());
+  }
+
   /** Every region that is named here. */
   public List<String> regions() {
     return Stream.concat(

@@ -5,7 +5,7 @@ import static java.util.function.Function.identity;
 
 import io.leeway.agent.SourceConfig;
 import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.MetricNames;
+import io.leeway.agent.series.value.MetricNames;
 import io.leeway.daemon.input.Endpoint;
 import io.leeway.daemon.input.HostInput;
 import io.leeway.daemon.input.Input;

@@ -3,7 +3,7 @@ package io.leeway.daemon.config;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.agent.instrument.PrometheusNames;
-import io.leeway.agent.series.MetricNames;
+import io.leeway.agent.series.value.MetricNames;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.agent.instrument.Histogram;
 import io.leeway.agent.series.Scrape;
-import io.leeway.agent.series.SeriesLimits;
+import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.protocol.expression.Unknown;
 import java.util.HashMap;
 import java.util.Map;

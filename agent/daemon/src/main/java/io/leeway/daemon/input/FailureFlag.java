@@ -1,8 +1,8 @@
 package io.leeway.daemon.input;
 
 import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Scrape.Family;
+import io.leeway.agent.series.value.MetricNames;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -30,7 +30,7 @@ final class FormatChoice {
   /** Returns the {@code Accept} header of the next read. */
   String accept() {
     if (state == State.UNTRIED || state == State.TEXT) {
-      return asksForUtf8Names ? Page.UTF8_NAMES : Page.CLASSIC_NAMES;
+      return asksForUtf8Names ? HttpPage.UTF8_NAMES : HttpPage.CLASSIC_NAMES;
     }
     String escaping = asksForUtf8Names ? ";escaping=allow-utf-8" : "";
     return "application/openmetrics-text;version=1.0.0%s,text/plain;version=0.0.4%s;q=0.5,*/*;q=0.1"

@@ -1,7 +1,7 @@
 package io.leeway.daemon.input;
 
 import io.leeway.agent.series.InputNotes;
-import io.leeway.agent.series.SeriesLimits;
+import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Set;

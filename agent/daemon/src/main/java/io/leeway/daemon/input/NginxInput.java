@@ -28,7 +28,7 @@ public final class NginxInput implements Input {
 
   private final List<?> settings;
   private final URI statusUrl;
-  private final Page statusPage;
+  private final HttpPage statusPage;
   private final Rate requests;
   private final Rate recentRequests;
   private final @Nullable AccessLog log;
@@ -38,7 +38,7 @@ public final class NginxInput implements Input {
     this.statusUrl = status.url();
     this.settings = Arrays.asList(status, accessLog, sampling);
     URI markedUrl = marked(statusUrl);
-    this.statusPage = new Page(status.at(markedUrl), "text/plain");
+    this.statusPage = new HttpPage(status.at(markedUrl), "text/plain");
     this.requests = sampling.newRate();
     this.recentRequests = sampling.newRecentRate();
     this.log = accessLog == null ? null : new AccessLog(accessLog, markedUrl, sampling);

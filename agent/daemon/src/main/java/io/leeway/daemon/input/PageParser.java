@@ -3,7 +3,7 @@ package io.leeway.daemon.input;
 import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
-import io.leeway.agent.series.SeriesLimits;
+import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;

@@ -8,11 +8,11 @@ import io.leeway.agent.instrument.ExactSum;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.Scrape.Family;
-import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.agent.series.value.MetricNames;
+import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TimeInterval;
@@ -52,7 +52,7 @@ public final class PrometheusInput implements Input {
 
   private final List<?> settings;
   private final Endpoint endpoint;
-  private final Page page;
+  private final HttpPage page;
   private final FormatChoice format;
 
   /** What tells this page from others in a checkpoint. It is a digest, as a URL may be secret. */
@@ -107,7 +107,7 @@ public final class PrometheusInput implements Input {
         List.of(endpoint, asksForUtf8Names, labels, expected, filter, gauges, rates, sampling);
     this.filter = filter;
     this.format = new FormatChoice(asksForUtf8Names);
-    this.page = new Page(endpoint, format.accept());
+    this.page = new HttpPage(endpoint, format.accept());
     String url = endpoint.url() + (filter.equals(SeriesFilter.NONE) ? "" : " " + filter);
     this.identity = digestOf(url, asksForUtf8Names, labels);
     this.exporter = digestOf(url, asksForUtf8Names);

@@ -3,7 +3,7 @@ package io.leeway.daemon.input;
 import io.leeway.agent.instrument.ExactSum;
 import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.SeriesLimits;
+import io.leeway.agent.series.value.SeriesLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

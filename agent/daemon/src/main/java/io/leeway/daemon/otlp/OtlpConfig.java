@@ -1,7 +1,7 @@
 package io.leeway.daemon.otlp;
 
 import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.MetricNames;
+import io.leeway.agent.series.value.MetricNames;
 import io.leeway.daemon.input.Staleness;
 import java.time.Duration;
 

@@ -2,7 +2,7 @@ package io.leeway.daemon.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.agent.series.MetricNames;
+import io.leeway.agent.series.value.MetricNames;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

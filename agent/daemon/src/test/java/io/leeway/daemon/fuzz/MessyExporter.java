@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.agent.series.value.MetricNames;
 import io.leeway.daemon.FakeEndpoint;
 import io.leeway.daemon.input.Endpoint;
 import io.leeway.daemon.input.InputSample;

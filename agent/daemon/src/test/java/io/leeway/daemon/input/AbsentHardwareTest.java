@@ -3,8 +3,8 @@ package io.leeway.daemon.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.value.MetricNames;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

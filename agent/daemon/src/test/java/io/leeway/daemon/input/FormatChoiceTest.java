@@ -3,7 +3,7 @@ package io.leeway.daemon.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.MetricNames;
+import io.leeway.agent.series.value.MetricNames;
 import io.leeway.daemon.FakeEndpoint;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.WindowCall;

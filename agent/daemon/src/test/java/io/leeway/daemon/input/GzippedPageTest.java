@@ -55,7 +55,7 @@ class GzippedPageTest {
     try {
       URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/");
       List<String> lines = new ArrayList<>();
-      new Page(new Endpoint(url, Duration.ofSeconds(60), null, null), Page.CLASSIC_NAMES)
+      new HttpPage(new Endpoint(url, Duration.ofSeconds(60), null, null), HttpPage.CLASSIC_NAMES)
           .fetch(lines::add);
       return lines;
     } finally {

@@ -3,9 +3,9 @@ package io.leeway.daemon.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.MetricNames;
-import io.leeway.agent.series.PassedLimit;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.agent.series.graph.PassedLimit;
+import io.leeway.agent.series.value.MetricNames;
 import io.leeway.daemon.FakeEndpoint;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelMatcher;

@@ -4,14 +4,15 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.agent.series.value.MetricNames;
 import io.leeway.daemon.FakeEndpoint;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.profile.NameList;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -181,20 +182,21 @@ class NeighbouringInputsTest {
     server.want("sessions");
     readBoth(2, readerOf(troubledPage, "proxy-2", "*"), NO_ANSWER);
 
-    assertThat(server.read("sessions")).isEqualTo("INPUT_FAILED");
+    assertThat(server.read("sessions")).isEqualTo("[job, proxy]=7.0");
+    assertThat(jobsListedAsUnread()).containsExactly("proxy-2");
   }
 
   @ParameterizedTest
   @CsvSource({
-    "redis-cache, redis-queue, redis_clients, INPUT_FAILED, INPUT_FAILED",
-    "cache, redis2, redis_clients, INPUT_FAILED, INPUT_FAILED",
-    "cache, queue, redis_clients, INPUT_FAILED, 7.0",
-    "haproxy, varnish, process_open_fds, INPUT_FAILED, 7.0",
-    "edge, varnish, haproxy_sessions, 7.0, 7.0",
-    "prod-haproxy-exporter, prod-shop-exporter, haproxy_sessions, 7.0, 7.0"
+    "redis-cache, redis-queue, redis_clients",
+    "cache, redis2, redis_clients",
+    "cache, queue, redis_clients",
+    "haproxy, varnish, process_open_fds",
+    "edge, varnish, haproxy_sessions",
+    "prod-haproxy-exporter, prod-shop-exporter, haproxy_sessions"
   })
-  void whereNoServerHasReadAJobASumGoesOnOnlyIfTheNamesShowAnotherKind(
-      String job, String unread, String metric, String sum, String series) {
+  void whereNoServerHasReadAJobTheOthersGoOnAndTheProfileListsItWhateverItIsCalled(
+      String job, String unread, String metric) {
     server = new SeriesProbe();
     healthy = readerOf(healthyPage, job, "*");
     Reader troubled = readerOf(troubledPage, unread, "*");
@@ -207,8 +209,20 @@ class NeighbouringInputsTest {
       read(troubled, NO_ANSWER);
     }
 
-    assertThat(server.read(total)).endsWith(sum);
-    assertThat(server.read(each)).endsWith(series);
+    assertThat(server.read(total)).endsWith("7.0");
+    assertThat(server.read(each)).endsWith("7.0");
+    assertThat(jobsListedAsUnread()).containsExactly(unread);
+
+    read(troubled, "orders 1");
+    assertThat(jobsListedAsUnread()).isEmpty();
+  }
+
+  /** Coordinators open the answers that these may change, if they list no metric of their own. */
+  private List<String> jobsListedAsUnread() {
+    return server.store.profile().unreadJobs().stream()
+        .filter(job -> NameList.of(List.of("up")).includesAll(job.names()))
+        .map(job -> job.labels().get("job"))
+        .toList();
   }
 
   private void readBoth(int seconds, Reader troubled, String trouble) {

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.Scrape;
-import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.agent.series.value.MetricNames;
+import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.daemon.FakeEndpoint;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;

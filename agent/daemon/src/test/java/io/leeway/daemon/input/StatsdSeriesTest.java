@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.Scrape;
-import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.agent.series.value.MetricNames;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;

@@ -2,8 +2,8 @@ package io.leeway.daemon.otlp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.SeriesSelector;

@@ -1,7 +1,7 @@
 package io.leeway.agent.instrument;
 
 import io.leeway.agent.series.Scrape;
-import io.leeway.agent.series.SeriesLimits;
+import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.protocol.expression.Unknown;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -22,7 +22,7 @@ public final class BootTimes {
 
   private final Map<Labels, Seen> bySeries = new HashMap<>(0);
 
-  BootTimes() {}
+  public BootTimes() {}
 
   public synchronized boolean isEmpty() {
     return bySeries.isEmpty();
@@ -47,7 +47,7 @@ public final class BootTimes {
         .forEach(it -> bySeries.putIfAbsent(it.getKey(), it.getValue()));
   }
 
-  synchronized void note(WindowCall call, Labels labels, double value, long wallUs) {
+  public synchronized void note(WindowCall call, Labels labels, double value, long wallUs) {
     Labels series = keyOf(call, labels);
     long bits = Double.doubleToLongBits(value);
     Seen last = bySeries.getOrDefault(series, new Seen(bits, 0, 0));
@@ -64,7 +64,8 @@ public final class BootTimes {
   }
 
   /** Returns whether a series was seen between two times, and has since changed or been reset. */
-  synchronized boolean differedBetween(WindowCall call, Labels series, long fromUs, long untilUs) {
+  public synchronized boolean differedBetween(
+      WindowCall call, Labels series, long fromUs, long untilUs) {
     Seen seen = bySeries.get(keyOf(call, series));
     return seen != null
         && Math.max(0, fromUs) < seen.differedAtUs()

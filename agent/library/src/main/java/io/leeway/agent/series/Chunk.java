@@ -1,6 +1,7 @@
 package io.leeway.agent.series;
 
 import io.leeway.agent.series.Scrape.Family;
+import io.leeway.agent.series.value.Origins;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.agent.series.value.MetricNames;
 import io.leeway.protocol.profile.UnreadInput;
 import java.util.List;
 import java.util.Set;
@@ -14,7 +15,7 @@ import java.util.function.Predicate;
  * @param flags the metrics by which its page reports the failure. It is empty if there is no page.
  */
 public record Claim(Predicate<String> given, MetricNames listed, Set<String> flags) {
-  static final String JOB = "job";
+  public static final String JOB = "job";
 
   private static final int MOST_FLAGS = 4;
 

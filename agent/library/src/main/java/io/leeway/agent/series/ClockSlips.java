@@ -2,6 +2,7 @@ package io.leeway.agent.series;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.leeway.agent.series.value.Arithmetic;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
@@ -67,7 +68,7 @@ public final class ClockSlips {
   /** The steps that the known time already has in it. */
   private List<ClockStep> spentSteps = List.of();
 
-  ClockSlips() {}
+  public ClockSlips() {}
 
   /**
    * Takes the time as a round trip has just given it, and returns whether it has moved against the
@@ -176,7 +177,7 @@ public final class ClockSlips {
    *
    * @param maxAgeOf gives how long a sample of each metric may stand
    */
-  synchronized boolean spares(
+  public synchronized boolean spares(
       ServerExpression expression, ToLongFunction<String> maxAgeOf, long atUs) {
     if (expression instanceof SeriesSelector selector) {
       return spares(selector, 0, Long.MAX_VALUE, maxAgeOf, atUs);
@@ -258,7 +259,7 @@ public final class ClockSlips {
    * Returns what a rate must be multiplied by to allow for the slips that it was worked out
    * without, or null if slips have made its window another.
    */
-  synchronized @Nullable Range correctionOf(
+  public synchronized @Nullable Range correctionOf(
       WindowCall rate, ToLongFunction<String> maxAgeOf, long atUs) {
     if (!isSameWindow(rate, maxAgeOf, atUs)) {
       return null;
@@ -277,7 +278,7 @@ public final class ClockSlips {
     return Arithmetic.dividedBy(coveredUs, Arithmetic.plus(coveredUs, lostUs));
   }
 
-  synchronized void write(WireWriter out) {
+  public synchronized void write(WireWriter out) {
     out.list(slips, (it, to) -> to.signed(it.fromUs()).signed(it.untilUs()).signed(it.lostUs()));
     out.optional(
         known,
@@ -287,7 +288,7 @@ public final class ClockSlips {
                 .signed(it.time().latestUs()));
   }
 
-  synchronized void read(WireReader in, long shiftUs) {
+  public synchronized void read(WireReader in, long shiftUs) {
     slips.addAll(
         in.list(one -> new Slip(one.signed() + shiftUs, one.signed() + shiftUs, one.signed())));
     hasEverSlipped = !slips.isEmpty();

@@ -9,4 +9,4 @@ package io.leeway.agent.series;
  * @param successorAtUs when the latest process that may have taken its place started, or {@link
  *     Long#MIN_VALUE}
  */
-record Departure(boolean mayBeIdle, long silenceUs, String job, long successorAtUs) {}
+public record Departure(boolean mayBeIdle, long silenceUs, String job, long successorAtUs) {}

@@ -4,9 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.stream.Collectors.toSet;
 
+import io.leeway.agent.series.value.MetricNames;
+import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.profile.Kinship;
-import io.leeway.protocol.profile.UnreadInput;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.time.Duration;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How one input hands its series to a {@link SeriesStore}. Any thread may call. The expressions
+ * How one input hands its series to a {@code SeriesStore}. Any thread may call. The expressions
  * that depend on it are evaluated before a call returns, so call away from beats.
  */
 public final class Feed implements AutoCloseable {
@@ -30,7 +31,7 @@ public final class Feed implements AutoCloseable {
   /** A saved feed with this mark has two more times. Earlier builds wrote 0 or 1 in its place. */
   private static final int HAS_RESUMED = 2;
 
-  private final Evaluator evaluator;
+  private final FeedSink sink;
   private final FeedConfig config;
   private volatile long maxAgeUs;
   private volatile long intervalUs = Long.MAX_VALUE;
@@ -67,7 +68,7 @@ public final class Feed implements AutoCloseable {
   private long firstReadAtUs;
   private long firstSampledAtUs;
 
-  /** A {@link Youth} learns that the server is new only at a scrape, so no window may sooner. */
+  /** A {@code Youth} learns that the server is new only at a scrape, so no window may sooner. */
   private boolean wasReadAsNew;
 
   private volatile @Nullable Recording recording;
@@ -88,9 +89,9 @@ public final class Feed implements AutoCloseable {
 
   private Set<String> formerMetrics = Set.of();
 
-  Feed(Evaluator evaluator, FeedConfig config, boolean isOfGauges) {
-    this.evaluator = evaluator;
-    this.obeyedDrops = evaluator.dropsOfSenders();
+  public Feed(FeedSink sink, FeedConfig config, boolean isOfGauges) {
+    this.sink = sink;
+    this.obeyedDrops = sink.dropsOfSenders();
     this.config = config;
     this.isOfGauges = isOfGauges;
     this.profileLabels = config.labels();
@@ -99,26 +100,26 @@ public final class Feed implements AutoCloseable {
 
   /** Whether some expression needs the metric. The series of any other are only recorded. */
   public boolean wants(String metric) {
-    return evaluator.wants(metric);
+    return sink.wants(metric);
   }
 
   /** Returns whether only one-off questions need the metric, so that it is given up first. */
   public boolean isOnlyAskedAbout(String metric) {
-    return evaluator.isOnlyAskedAbout(metric);
+    return sink.isOnlyAskedAbout(metric);
   }
 
   /** Returns, by metric, the numbers of the tokens whose standing queries need it. */
   public Map<String, Set<Integer>> tokensByMetric() {
-    return evaluator.tokensByMetric();
+    return sink.tokensByMetric();
   }
 
   Set<String> wantedMetrics() {
-    return evaluator.wantedMetrics();
+    return sink.wantedMetrics();
   }
 
   /** Returns the tests of the selectors that may find its series of a metric, and which stand. */
   Map<SeriesTests, Boolean> selectorsOf(String metric) {
-    return evaluator.selectorsOf(metric, config.labels());
+    return sink.selectorsOf(metric, config.labels());
   }
 
   /** Begins a scrape that gathers what the expressions need. */
@@ -146,10 +147,10 @@ public final class Feed implements AutoCloseable {
   @SuppressWarnings("ReferenceEquality") // The sets of names are replaced only when they change.
   private void publish(Scrape scrape, long earliestUs, long doubtUs, long readAtUs) {
     ScrapeContext context =
-        new ScrapeContext(this, earliestUs, doubtUs, evaluator.wallUs(), maxAgeUs, false);
+        new ScrapeContext(this, earliestUs, doubtUs, sink.wallUs(), maxAgeUs, false);
     Set<String> had = metrics;
     Set<String> lacked = goneMetrics;
-    evaluator.publish(this, scrape, context, readAtUs);
+    sink.publish(this, scrape, context, readAtUs);
     if (had != metrics || lacked != goneMetrics) {
       namesListener.run();
     }
@@ -167,7 +168,7 @@ public final class Feed implements AutoCloseable {
    * Publishes unless it would have to wait for another feed's evaluation, and says whether it did.
    */
   public boolean tryToPublish(Scrape scrape, long sampledAtUs) {
-    return evaluator.runIfIdle(() -> publish(scrape, sampledAtUs));
+    return sink.runIfIdle(() -> publish(scrape, sampledAtUs));
   }
 
   /**
@@ -243,11 +244,11 @@ public final class Feed implements AutoCloseable {
   }
 
   private void noteDropOf(FeedConfig pushed) {
-    evaluator.onDrop(this, Loss.of(pushed, Loss.Kind.DROPPED));
+    sink.onDrop(this, Loss.of(pushed, Loss.Kind.DROPPED));
   }
 
   /** An input that has yet to hear all its senders once cannot say what was never pushed. */
-  void onDrop(MetricNames mayBeLost) {
+  public void onDrop(MetricNames mayBeLost) {
     dropped = listsAllItsMetrics || dropped != null ? mayBeLost : null;
   }
 
@@ -261,23 +262,23 @@ public final class Feed implements AutoCloseable {
   public void takeFromSenders(String job) {
     jobOfSender = job;
     if (!job.isEmpty()) {
-      evaluator.onSenderStarted(job);
+      sink.onSenderStarted(job);
     }
   }
 
   /**
-   * Returns true once after each {@link SeriesStore#dropSilentSenders}. The input must then forget
+   * Returns true once after each {@code SeriesStore.dropSilentSenders}. The input must then forget
    * its silent senders, and not say so.
    */
   public boolean takeOrderToDropSenders() {
     int obeyed = obeyedDrops;
-    obeyedDrops = evaluator.dropsOfSenders();
+    obeyedDrops = sink.dropsOfSenders();
     return obeyed != obeyedDrops;
   }
 
   /** Says that senders have just pushed these metrics, which they never leave idle. */
   public void noteSent(Set<String> names) {
-    evaluator.knownSenders().note(names, jobOfSender());
+    sink.knownSenders().note(names, jobOfSender());
   }
 
   /**
@@ -297,15 +298,15 @@ public final class Feed implements AutoCloseable {
 
   private void noteForgotten(Set<String> names, Departure departure) {
     if (!names.isEmpty()) {
-      evaluator.onForgotten(this, names, departure);
+      sink.onForgotten(this, names, departure);
     }
   }
 
-  boolean hasSenders() {
+  public boolean hasSenders() {
     return jobOfSender != null;
   }
 
-  String jobOfSender() {
+  public String jobOfSender() {
     return requireNonNullElse(jobOfSender, "");
   }
 
@@ -315,7 +316,7 @@ public final class Feed implements AutoCloseable {
 
   /** Says that the input could not be read, so that the metrics which it has had are unknown. */
   public void fail() {
-    evaluator.fail(this);
+    sink.fail(this);
   }
 
   /**
@@ -344,7 +345,7 @@ public final class Feed implements AutoCloseable {
   /** Says that the input is gone for good. Windows that still hold its samples are unknown. */
   @Override
   public void close() {
-    evaluator.remove(this);
+    sink.remove(this);
   }
 
   /**
@@ -361,9 +362,8 @@ public final class Feed implements AutoCloseable {
    *
    * @param shiftUs what turns that run's monotonic times into this one's
    */
-  static Feed read(WireReader in, Iterator<byte[]> parts, Evaluator evaluator, long shiftUs) {
-    Feed feed =
-        new Feed(evaluator, FeedConfig.of(Duration.ZERO).withLabels(Labels.read(in)), in.flag());
+  public static Feed read(WireReader in, Iterator<byte[]> parts, FeedSink sink, long shiftUs) {
+    Feed feed = new Feed(sink, FeedConfig.of(Duration.ZERO).withLabels(Labels.read(in)), in.flag());
     feed.onClose();
     feed.isOfEarlierRun = true;
     if (in.octet() == HAS_RESUMED) {
@@ -378,7 +378,7 @@ public final class Feed implements AutoCloseable {
     return feed;
   }
 
-  void write(WireWriter out, List<byte[]> parts, List<SavedWindow> longWindows) {
+  public void write(WireWriter out, List<byte[]> parts, List<SavedWindow> longWindows) {
     config.labels().write(out);
     boolean hasResumed = resumedAtUs != Long.MIN_VALUE || clockLeadUs != 0;
     out.flag(isOfGauges).octet(hasResumed ? HAS_RESUMED : 1);
@@ -390,12 +390,12 @@ public final class Feed implements AutoCloseable {
         outlastsRestarts() ? recording : null, (it, to) -> it.write(to, parts, longWindows));
   }
 
-  boolean outlastsRestarts() {
+  public boolean outlastsRestarts() {
     return !lastingName.isEmpty();
   }
 
   /** Takes over the samples of an earlier run's feed, if that is of the same input. */
-  void inheritFrom(Feed earlier) {
+  public void inheritFrom(Feed earlier) {
     Recording inherited = earlier.recording;
     if (recording == null && inherited != null && lastingName.equals(earlier.lastingName)) {
       recording = inherited;
@@ -410,14 +410,14 @@ public final class Feed implements AutoCloseable {
   }
 
   /** Returns what it is losing, without the metrics that only other inputs have given. */
-  @Nullable Loss loss() {
+  public @Nullable Loss loss() {
     Loss whole = loss;
     Claim own = claim;
     if (whole == null || own == null) {
       return whole;
     }
     Set<String> spared = new HashSet<>(whole.metrics().exceptions());
-    evaluator.metricsOfFeeds().filter(own.given().negate()).forEach(spared::add);
+    sink.metricsOfFeeds().filter(own.given().negate()).forEach(spared::add);
     return new Loss(whole.metrics().except(spared), whole.labels(), whole.kind());
   }
 
@@ -426,84 +426,79 @@ public final class Feed implements AutoCloseable {
     return config.labels().get(Claim.JOB);
   }
 
-  boolean hasAJob() {
+  public boolean hasAJob() {
     return !job().isEmpty();
   }
 
-  boolean hasAClaim() {
+  public boolean hasAClaim() {
     return claim != null;
   }
 
   /** Returns its claim, if that stands for metrics that it cannot read. Any thread may call. */
-  @Nullable Claim claimIfUnread() {
+  public @Nullable Claim claimIfUnread() {
     return listsAllItsMetrics || !metrics.isEmpty() ? null : claim;
   }
 
   /**
-   * Judges whether the input has a metric, given the server's other feeds that have had it. What
-   * the fleet has read comes before what the jobs' names suggest.
+   * Returns whether a metric that the input has not given is another's. It is if some other input
+   * here gives it or the cluster says so, and nothing shows this one to be of the same kind.
+   *
+   * @param givers the server's other feeds that have had the metric
    */
-  Kinship kinshipWith(String metric, List<Feed> givers) {
+  public boolean leaves(String metric, List<Feed> givers) {
     Claim own = claim;
     if (own == null || own.isSureOf(metric) || own.isLikeAnyOf(givers, this)) {
-      return Kinship.SAME;
+      return false;
     }
-    UnreadInput input = own.inputOf(this);
-    Kinship told = evaluator.kinships().of(input, metric);
-    if (told != Kinship.UNKNOWN || givers.isEmpty()) {
-      return told;
-    }
-    // Only a page can be a copy of an exporter.
-    List<String> jobs =
-        givers.stream().filter(it -> !it.isOfGauges && !it.hasSenders()).map(Feed::job).toList();
-    return jobs.isEmpty() ? Kinship.OTHER : input.kinshipWith(metric, jobs, false);
+    Kinship told = sink.kinships().of(own.inputOf(this), metric);
+    return told == Kinship.OTHER || (told == Kinship.UNKNOWN && !givers.isEmpty());
   }
 
-  void setLoss(@Nullable Loss present) {
+  public void setLoss(@Nullable Loss present) {
     loss = present;
   }
 
-  boolean mayHaveForgotten(long absenceUs) {
+  public boolean mayHaveForgotten(long absenceUs) {
     return absenceUs >= memoryUs;
   }
 
   /** Returns the graph's edition in which it last may have gained a metric. */
-  long edition() {
+  public long edition() {
     return edition;
   }
 
-  void setEdition(long latest) {
+  public void setEdition(long latest) {
     edition = latest;
   }
 
-  long intervalUs() {
+  public long intervalUs() {
     return intervalUs;
   }
 
-  boolean isOfEarlierRun() {
+  public boolean isOfEarlierRun() {
     return isOfEarlierRun;
   }
 
   /** Whether it was first read while its server was new to a window that looks so far back. */
-  boolean mayBePartial(long reachUs) {
-    LostTime lost = evaluator.lostTime();
+  public boolean mayBePartial(long reachUs) {
+    LostTime lost = sink.lostTime();
     return lost.isOfNewServer() && wasReadAsNew && lost.isReachedBy(reachUs, firstReadAtUs);
   }
 
   /** Returns when its first samples were taken, on the input's own clock. */
-  long firstSampledAtUs() {
+  public long firstSampledAtUs() {
     return firstSampledAtUs;
   }
 
   /** Returns how far off the time between two readings of the input's own clock may be. */
   long slipBetweenUs(long fromUs, long untilUs) {
     long leadUs = readAtUs - sampledAtUs;
-    ClockSlips slips = evaluator.slips();
+    ClockSlips slips = sink.slips();
     return slips.unseenDriftUs(untilUs - fromUs)
         + slips.errorBetweenUs(fromUs + leadUs - maxAgeUs, untilUs + leadUs);
   }
 
-  long resumedAtUs() {
+  public long resumedAtUs() {
     return resumedAtUs;
   }
 
@@ -512,16 +507,16 @@ public final class Feed implements AutoCloseable {
   }
 
   /** Counts the scrapes that it has published. */
-  long scrapes() {
+  public long scrapes() {
     return scrapes;
   }
 
-  long prefetch() {
+  public long prefetch() {
     Recording kept = recording;
     return kept == null ? 0 : kept.prefetch();
   }
 
-  void onRead(Scrape scrape, ScrapeContext context, long nowUs) {
+  public void onRead(Scrape scrape, ScrapeContext context, long nowUs) {
     Recording kept = recording;
     if (kept == null) {
       kept = new Recording();
@@ -540,11 +535,11 @@ public final class Feed implements AutoCloseable {
     }
     readAtUs = nowUs;
     sampledAtUs = context.atUs();
-    wasReadAsNew = evaluator.isIdNew();
+    wasReadAsNew = sink.isIdNew();
   }
 
   /** Returns whether it will be thought to have the same metrics after a scrape as before. */
-  boolean keepsItsMetricsIn(Scrape scrape) {
+  public boolean keepsItsMetricsIn(Scrape scrape) {
     return listsAllItsMetrics == (scrape.others().problem() == null)
         && (dropped == null || mayOnlyLackADrop(scrape))
         && (hasHadTooManyMetrics || metrics.containsAll(scrape.metrics().keySet()));
@@ -556,7 +551,7 @@ public final class Feed implements AutoCloseable {
     return ofOthers != null && ofOthers != Unknown.TOO_MANY_SERIES;
   }
 
-  void noteMetricsOf(Scrape scrape) {
+  public void noteMetricsOf(Scrape scrape) {
     dropped = mayOnlyLackADrop(scrape) ? dropped : null;
     listsAllItsMetrics = scrape.others().problem() == null;
     if (!hasHadTooManyMetrics && !metrics.containsAll(scrape.metrics().keySet())) {
@@ -570,7 +565,7 @@ public final class Feed implements AutoCloseable {
   }
 
   /** Notes which of its metrics a whole scrape lacks, and returns whether that has changed. */
-  boolean noteGoneMetricsOf(Scrape scrape) {
+  public boolean noteGoneMetricsOf(Scrape scrape) {
     Set<String> listed = scrape.metrics().keySet();
     if (!listsAllItsMetrics
         || (listed.size() + goneMetrics.size() >= metrics.size()
@@ -582,7 +577,7 @@ public final class Feed implements AutoCloseable {
   }
 
   /** Returns the metrics that it has had, but for those that its last whole scrape lacked. */
-  Stream<String> presentMetrics() {
+  public Stream<String> presentMetrics() {
     return metrics.stream().filter(name -> !goneMetrics.contains(name));
   }
 
@@ -602,7 +597,7 @@ public final class Feed implements AutoCloseable {
     return awaitedMetrics;
   }
 
-  void whenNamesChange(Runnable listener) {
+  public void whenNamesChange(Runnable listener) {
     namesListener = listener;
   }
 
@@ -611,37 +606,37 @@ public final class Feed implements AutoCloseable {
   }
 
   /** Returns whether the input has come to have any metric, as one may that has shown none. */
-  boolean onFailure() {
+  public boolean onFailure() {
     failed = true;
     boolean mayHaveMore = listsAllItsMetrics && metrics.isEmpty();
     listsAllItsMetrics &= !mayHaveMore;
     return mayHaveMore;
   }
 
-  void onClose() {
+  public void onClose() {
     failed = true;
     closed = true;
     forgetRecording();
   }
 
-  void forgetRecording() {
+  public void forgetRecording() {
     recording = null;
   }
 
   /** Returns the list of a metric's series that was last published, if it is equal to this one. */
-  List<Labels> sharedCopy(String metric, List<Labels> series) {
+  public List<Labels> sharedCopy(String metric, List<Labels> series) {
     Recording kept = recording;
     List<Labels> published = kept == null ? series : kept.seriesOf(metric);
     return published.equals(series) ? published : series;
   }
 
   /** Returns its recent scrapes, or null if it has none. */
-  @Nullable Recording recording() {
+  public @Nullable Recording recording() {
     return recording;
   }
 
   /** Whether the input has ever had the metric, or nothing rules out that it has. */
-  boolean mayHave(String metric) {
+  public boolean mayHave(String metric) {
     return config.mayHave().test(metric)
         && (hasHadTooManyMetrics
             || hasHad(metric)
@@ -653,12 +648,12 @@ public final class Feed implements AutoCloseable {
     return mayBeLost != null && !mayBeLost.lists(metric) && isOnlyOnPages(metric);
   }
 
-  boolean isOnlyOnPages(String metric) {
-    return evaluator.origins().isOnlyOnPages(metric);
+  public boolean isOnlyOnPages(String metric) {
+    return sink.origins().isOnlyOnPages(metric);
   }
 
   /** Notes what the same input had in an earlier run. */
-  void recallMetricsOf(Feed earlier) {
+  public void recallMetricsOf(Feed earlier) {
     if (outlastsRestarts()
         && lastingName.equals(earlier.lastingName)
         && !earlier.metrics.isEmpty()) {
@@ -667,18 +662,18 @@ public final class Feed implements AutoCloseable {
   }
 
   /** Whether it was never read, and neither its configuration nor its past names the metric. */
-  boolean isUnreadFor(String metric) {
+  public boolean isUnreadFor(String metric) {
     return scrapes == 0
         && !hasHad(metric)
         && !formerMetrics.contains(metric)
         && config.mayHave().test("");
   }
 
-  Set<String> metrics() {
+  public Set<String> metrics() {
     return metrics;
   }
 
-  boolean hasHad(String metric) {
+  public boolean hasHad(String metric) {
     return metrics.contains(metric);
   }
 
@@ -691,31 +686,31 @@ public final class Feed implements AutoCloseable {
     return outlastsRestarts() && !isOfGauges;
   }
 
-  boolean isOfGauges() {
+  public boolean isOfGauges() {
     return isOfGauges;
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return closed;
   }
 
-  boolean hasFailed() {
+  public boolean hasFailed() {
     return failed;
   }
 
-  FeedConfig config() {
+  public FeedConfig config() {
     return config;
   }
 
-  long maxAgeUs() {
+  public long maxAgeUs() {
     return maxAgeUs;
   }
 
-  long readAtUs() {
+  public long readAtUs() {
     return readAtUs;
   }
 
-  long freshUntilUs() {
+  public long freshUntilUs() {
     return readAtUs + maxAgeUs;
   }
 }

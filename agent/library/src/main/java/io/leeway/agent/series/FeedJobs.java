@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.agent.series.value.MetricNames;
 import io.leeway.protocol.profile.Job;
 import io.leeway.protocol.profile.LabelValues;
 import io.leeway.protocol.profile.NameList;
@@ -21,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * What one feed adds to its server's profile. An input that has no {@code job} of its own is
  * divided by that of its series. Only the thread that reports may use it.
  */
-final class FeedJobs {
+public final class FeedJobs {
   /** These labels tell servers apart, so that no two would share a profile that listed them. */
-  static final Set<String> OF_ONE_SERVER = Set.of("instance", "exported_instance", "pod");
+  public static final Set<String> OF_ONE_SERVER = Set.of("instance", "exported_instance", "pod");
 
   /** So do many labels of the metrics with this ending, such as names and addresses. */
   private static final String INFO = "_info";

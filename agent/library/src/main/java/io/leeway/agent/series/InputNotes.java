@@ -21,7 +21,7 @@ public final class InputNotes {
   private final Map<String, Keeper> keepers = new HashMap<>(0);
   private final Map<String, byte[]> ofEarlierRun = new HashMap<>(0);
 
-  InputNotes() {}
+  public InputNotes() {}
 
   /** Hands a keeper the notes that were last kept under a name, and keeps its own from now on. */
   public synchronized void add(String name, Keeper keeper) {
@@ -47,11 +47,11 @@ public final class InputNotes {
     read(WireReader.ofTrusted(saved));
   }
 
-  synchronized void write(WireWriter out) {
+  public synchronized void write(WireWriter out) {
     out.list(keepers.entrySet(), (it, to) -> to.text(it.getKey()).bytes(notesOf(it.getValue())));
   }
 
-  synchronized void read(WireReader in) {
+  public synchronized void read(WireReader in) {
     in.list(one -> Map.entry(one.text(), one.bytes()))
         .forEach(it -> ofEarlierRun.put(it.getKey(), it.getValue()));
   }

@@ -28,13 +28,13 @@ public final class Kinships {
 
   private record Topic(UnreadInput input, String metric) {}
 
-  private final Evaluator evaluator;
+  private final FeedSink sink;
   private final Map<Topic, Kinship> verdicts = new ConcurrentHashMap<>(0);
   private Map<Topic, Long> dueAtUs = Map.of();
   private volatile boolean hasNews;
 
-  Kinships(Evaluator evaluator) {
-    this.evaluator = evaluator;
+  public Kinships(FeedSink sink) {
+    this.sink = sink;
   }
 
   /** Returns the requests that are due. There are none while every input is well. */
@@ -84,7 +84,7 @@ public final class Kinships {
   }
 
   /** Returns whether a verdict has changed since the last call. */
-  boolean takeNews() {
+  public boolean takeNews() {
     if (!hasNews) {
       return false;
     }
@@ -94,12 +94,12 @@ public final class Kinships {
 
   private Map<UnreadInput, Set<String>> soughtMetrics() {
     Map<UnreadInput, Set<String>> sought = Map.of();
-    for (Feed feed : evaluator.feeds()) {
+    for (Feed feed : sink.feeds()) {
       Claim claim = feed.claimIfUnread();
       if (claim != null && feed.hasAJob()) {
         sought = sought.isEmpty() ? new LinkedHashMap<>() : sought;
         Set<String> metrics = sought.computeIfAbsent(claim.inputOf(feed), first -> new TreeSet<>());
-        evaluator.wantedMetrics().stream()
+        sink.wantedMetrics().stream()
             .filter(metric -> feed.config().mayHave().test(metric) && !claim.isSureOf(metric))
             .forEach(metrics::add);
       }

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
  * clock, so that a later run knows which senders it has yet to hear. Any thread may call.
  */
 public final class KnownSenders {
+  /** How long a silent sender and its series are remembered. */
+  public static final long MEMORY_US = 86_400_000_000L;
+
   private static final int MOST = 20_000;
 
   /** The times are saved only now and then, and the wall clock may be wrong by some more. */
@@ -40,7 +43,7 @@ public final class KnownSenders {
   private final Function<String, Stream<Labels>> seriesOf;
 
   /** Takes what gives the pushed series that a metric has now. */
-  KnownSenders(Clock clock, Function<String, Stream<Labels>> seriesOf) {
+  public KnownSenders(Clock clock, Function<String, Stream<Labels>> seriesOf) {
     this.seriesOf = seriesOf;
     this.clock = clock;
   }
@@ -97,8 +100,8 @@ public final class KnownSenders {
    * Tells of the senders of some metrics that have not been heard in this run, though an earlier
    * run heard them within so long of now.
    */
-  synchronized ForgottenValues unheardOf(Collection<String> metrics, long withinUs) {
-    long fromUs = clock.wallUs() - Math.min(withinUs + SLACK_US, ForgottenSeries.LONGEST_US);
+  public synchronized ForgottenValues unheardOf(Collection<String> metrics, long withinUs) {
+    long fromUs = clock.wallUs() - Math.min(withinUs + SLACK_US, MEMORY_US);
     List<String> unheard =
         ofEarlierRuns.entrySet().stream()
             .filter(it -> it.getValue() >= fromUs && metrics.contains(it.getKey().metric()))
@@ -113,7 +116,7 @@ public final class KnownSenders {
         labelsByMetric.keySet().containsAll(unheard) ? labels : Set.of());
   }
 
-  synchronized void clear() {
+  public synchronized void clear() {
     heardAtUs.clear();
     ofEarlierRuns.clear();
   }
@@ -139,7 +142,7 @@ public final class KnownSenders {
   }
 
   private void dropTheOld() {
-    long oldestUs = clock.wallUs() - ForgottenSeries.LONGEST_US;
+    long oldestUs = clock.wallUs() - MEMORY_US;
     heardAtUs.values().removeIf(atUs -> atUs < oldestUs);
     ofEarlierRuns.values().removeIf(atUs -> atUs < oldestUs);
   }

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.wire.WireReader;
@@ -26,7 +27,7 @@ public final class Labels {
   public static final Labels NONE = new Labels(NO_PAIRS, NO_PAIRS);
 
   private static final int BYTES_PER_LABEL = 56;
-  static final String EXPORTED = "exported_";
+  public static final String EXPORTED = "exported_";
 
   /** The multiplier of Fibonacci hashing. */
   private static final long GOLDEN_RATIO = 0x9e37_79b9_7f4a_7c15L;
@@ -90,11 +91,11 @@ public final class Labels {
     return kept.isEmpty() ? NONE : new Labels(kept.toArray(String[]::new), NO_PAIRS);
   }
 
-  static Labels read(WireReader in) {
+  public static Labels read(WireReader in) {
     return of(in.labels());
   }
 
-  void write(WireWriter out) {
+  public void write(WireWriter out) {
     out.unsigned(size());
     for (String text : pairs()) {
       out.text(text);
@@ -126,7 +127,7 @@ public final class Labels {
   }
 
   /** Gives each of the {@link NumericLabels} its one spelling. */
-  Labels withNormalNumbers() {
+  public Labels withNormalNumbers() {
     Labels known = shared.length == 0 ? normal : null;
     if (known != null) {
       return known;
@@ -146,12 +147,12 @@ public final class Labels {
 
   /** Whether they are the very labels of an input's series, which all its windows share. */
   @SuppressWarnings("ReferenceEquality")
-  boolean areOfAnInput() {
+  public boolean areOfAnInput() {
     return normal == this;
   }
 
   /** Returns their values, in the order of the names. */
-  Key toKey() {
+  public Key toKey() {
     Key known = key;
     if (known == null) {
       known = size() == 0 ? Key.NONE : new Key(List.copyOf(toMap().values()));
@@ -161,11 +162,11 @@ public final class Labels {
   }
 
   /** Returns equal labels, which {@link #from} can share among series without copying them. */
-  Labels inOneArray() {
+  public Labels inOneArray() {
     return shared.length == 0 ? this : new Labels(pairs(), NO_PAIRS);
   }
 
-  Labels keeping(Predicate<String> names) {
+  public Labels keeping(Predicate<String> names) {
     String[] keptOwn = keeping(own, names);
     String[] keptShared = keeping(shared, names);
     if (keptOwn.length + keptShared.length == 0) {
@@ -178,7 +179,7 @@ public final class Labels {
     return keptOwn == own && keptShared == shared ? this : new Labels(keptOwn, keptShared);
   }
 
-  void forEachName(Consumer<String> action) {
+  public void forEachName(Consumer<String> action) {
     for (int i = 0; i < own.length; i += 2) {
       action.accept(own[i]);
     }
@@ -187,16 +188,16 @@ public final class Labels {
     }
   }
 
-  List<String> namesAndValues() {
+  public List<String> namesAndValues() {
     return List.of(pairs());
   }
 
-  int size() {
+  public int size() {
     return (own.length + shared.length) / 2;
   }
 
   /** Counts the characters in the names and the values. */
-  int length() {
+  public int length() {
     return ownLength + lengthOf(shared);
   }
 
@@ -204,7 +205,7 @@ public final class Labels {
    * Returns about how many numbers would take as much memory, if only the origin's text were
    * shared.
    */
-  int cells() {
+  public int cells() {
     return size() + ownLength / Double.BYTES;
   }
 
@@ -219,7 +220,7 @@ public final class Labels {
   }
 
   /** Whether they are Unicode text. Labels that are not could become equal on the wire. */
-  boolean areWellFormed() {
+  public boolean areWellFormed() {
     if (!areKnownWellFormed) {
       areKnownWellFormed = Arrays.stream(pairs()).allMatch(WireWriter::isWellFormed);
     }

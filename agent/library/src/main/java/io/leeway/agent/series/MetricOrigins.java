@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * Tells the names that only pages have from those that are pushed. Any thread may ask, and never
  * waits.
  */
-final class MetricOrigins {
+public final class MetricOrigins {
   /** Beyond so many pushed names, only those that a page has too are remembered. */
   private static final int MOST_PUSHED_NAMES = 20_000;
 
@@ -18,12 +18,12 @@ final class MetricOrigins {
   private final Set<String> pushed = ConcurrentHashMap.newKeySet(0);
 
   /** The list is that of the feeds in use, which its owner goes on changing. */
-  MetricOrigins(List<Feed> feeds) {
+  public MetricOrigins(List<Feed> feeds) {
     this.feeds = feeds;
   }
 
   /** Takes note of a feed that may have gained names. */
-  void noteNamesOf(Feed feed) {
+  public void noteNamesOf(Feed feed) {
     if (!feed.isPage() && !feed.isOfGauges()) {
       feed.metrics().stream()
           .filter(name -> pushed.size() < MOST_PUSHED_NAMES || isOnAPage(name))

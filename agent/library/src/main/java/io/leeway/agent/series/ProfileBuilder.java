@@ -6,12 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Makes a server's profile from its feeds. Only the thread that reports may use it. */
-final class ProfileBuilder {
+public final class ProfileBuilder {
   private List<Job> jobs = List.of();
   private Profile profile = Profile.EMPTY;
 
   /** It leaves the declared gauges out, since the roster lists them. */
-  Profile of(List<Feed> feeds, Labels server) {
+  public Profile of(List<Feed> feeds, Labels server) {
     List<Job> present = new ArrayList<>();
     for (Feed feed : feeds) {
       if (feed.hasHadTooManyMetrics()) {

@@ -1,6 +1,7 @@
 package io.leeway.agent.series;
 
 import io.leeway.agent.series.Scrape.Family;
+import io.leeway.agent.series.value.WorkBudget;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * One feed's recent scrapes, compressed without loss. A new window is filled by playing them to it,
  * so it holds just what it would if its query had been put that much earlier.
  */
-final class Recording {
+public final class Recording {
   /** A window of 15 minutes needs a sample from before its start. */
-  static final long KEPT_US = 16 * 60_000_000L;
+  public static final long KEPT_US = 16 * 60_000_000L;
 
   /** This is enough for the shortest interval at which the daemon reads. */
   private static final int MOST_SCRAPES = 10_240;
@@ -66,9 +68,9 @@ final class Recording {
   }
 
   /** Hands over a window of an earlier run, if every scrape since is recorded. */
-  @Nullable SavedWindow takeWindow(Selection leaf) {
+  public @Nullable SavedWindow takeWindow(Supplier<String> savedName) {
     forgetStrandedWindows();
-    String text = windows.isEmpty() ? "" : leaf.savedName();
+    String text = windows.isEmpty() ? "" : savedName.get();
     for (int i = 0; i < windows.size(); i++) {
       if (windows.get(i).leaf().equals(text)) {
         return windows.remove(i);
@@ -77,7 +79,7 @@ final class Recording {
     return null;
   }
 
-  boolean hasSavedWindows() {
+  public boolean hasSavedWindows() {
     return !windows.isEmpty();
   }
 
@@ -101,7 +103,7 @@ final class Recording {
    * Shortens the largest tracks of some recordings until they all fit in so many bytes. If their
    * metrics' names alone take more, the largest recording starts again.
    */
-  static void fit(List<Recording> recordings, long mostBytes) {
+  public static void fit(List<Recording> recordings, long mostBytes) {
     record Owned(Recording owner, Track track) {}
     PriorityQueue<Owned> largest =
         new PriorityQueue<>(Comparator.comparingLong(it -> -it.track().weight()));
@@ -159,23 +161,23 @@ final class Recording {
   }
 
   /** Returns the number that the next scrape will have. */
-  long next() {
+  public long next() {
     return timeline.next();
   }
 
   /** Returns about how many bytes it keeps in memory. */
-  long weight() {
+  public long weight() {
     return weight;
   }
 
   /** Returns a metric's present series. Any thread may call. */
-  List<Labels> seriesOf(String metric) {
+  public List<Labels> seriesOf(String metric) {
     Track track = byMetric.get(metric);
     return track == null ? List.of() : track.series();
   }
 
   /** Returns the number from which it has all that the scrapes said of a metric. */
-  long knownFrom(String metric) {
+  public long knownFrom(String metric) {
     Track track = byMetric.get(metric);
     return Math.max(timeline.first(), track == null ? othersKnownFrom : track.knownFrom());
   }
@@ -184,7 +186,7 @@ final class Recording {
    * Returns the scrape with which a window must begin if it is to look back so far, and to know
    * each series that may come back after so long an absence.
    */
-  long startFor(String metric, long reachUs, long absenceUs, Feed feed, WorkBudget budget) {
+  public long startFor(String metric, long reachUs, long absenceUs, Feed feed, WorkBudget budget) {
     long start = startFor(metric, reachUs, feed);
     Track track = byMetric.get(metric);
     long earliest = reachUs == 0 ? start : startFor(metric, reachUs + absenceUs, feed);
@@ -201,7 +203,7 @@ final class Recording {
   }
 
   /** Returns whether a new window that looks back so far would be filled. */
-  boolean reaches(String metric, long reachUs, Feed feed) {
+  public boolean reaches(String metric, long reachUs, Feed feed) {
     long start = startFor(metric, reachUs, feed);
     return start < next() && ageUs(start, feed) >= reachUs;
   }
@@ -210,7 +212,8 @@ final class Recording {
    * Plays one metric's scrapes, from a number that is {@linkplain #knownFrom known}, until the
    * listener returns false.
    */
-  void play(String metric, long from, Feed feed, BiPredicate<Scrape, ScrapeContext> listener) {
+  public void play(
+      String metric, long from, Feed feed, BiPredicate<Scrape, ScrapeContext> listener) {
     String creationMetric = SampleNotes.creationMetricOf(metric);
     Track.Cursor samples = cursorOf(metric);
     Track.Cursor creations = cursorOf(creationMetric);
@@ -246,7 +249,7 @@ final class Recording {
     }
   }
 
-  void startAgain() {
+  public void startAgain() {
     tracks.clear();
     byMetric.clear();
     othersKnownFrom = next();

@@ -2,6 +2,7 @@ package io.leeway.agent.series;
 
 import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.agent.series.Scrape.Family;
+import io.leeway.agent.series.value.Origins;
 import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.number.Range;
 import java.util.HashMap;
@@ -10,8 +11,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one scrape says of each selected sample, besides its value. */
-final class SampleNotes {
-  static final long NO_STAMP = Long.MIN_VALUE;
+public final class SampleNotes {
+  public static final long NO_STAMP = Origins.NO_TIME;
 
   private static final List<String> SUFFIXES = List.of("_total", "_count", "_sum", "_bucket");
 
@@ -24,7 +25,7 @@ final class SampleNotes {
   private @Nullable Map<Labels, Double> creations;
 
   /** Takes the index that each selected series has in its metric's family. */
-  SampleNotes(
+  public SampleNotes(
       Scrape scrape, String metric, String creationMetric, int[] indexes, boolean needsResults) {
     this.creationMetric = creationMetric;
     this.needsResults = needsResults;
@@ -35,13 +36,13 @@ final class SampleNotes {
   }
 
   /** Returns the metric in which OpenMetrics says when each series of a counter began. */
-  static String creationMetricOf(String metric) {
+  public static String creationMetricOf(String metric) {
     int suffix = SUFFIXES.stream().filter(metric::endsWith).findAny().orElse("").length();
     return (metric.substring(0, metric.length() - suffix) + "_created").intern();
   }
 
   /** Returns a digest of a family's times of creation, which is 0 if it has none. */
-  static long digestOf(Family creations) {
+  public static long digestOf(Family creations) {
     long digest = 0;
     for (int i = 0; i < creations.series().size(); i++) {
       digest = (digest ^ Double.doubleToLongBits(creations.values()[i])) * 0x9e37_79b9_7f4a_7c15L;
@@ -50,49 +51,49 @@ final class SampleNotes {
     return digest;
   }
 
-  long creationsDigest() {
+  public long creationsDigest() {
     return digestOf(scrape.family(creationMetric));
   }
 
   /** Returns false if the scrape only fills a window, whose results at it nothing will read. */
-  boolean needsResults() {
+  public boolean needsResults() {
     return needsResults;
   }
 
-  boolean hasResiduals() {
+  public boolean hasResiduals() {
     return !family.residuals().isEmpty();
   }
 
   /** Returns what rounding has taken from a total, or null if it has taken nothing. */
-  @Nullable Range residual(int series) {
+  public @Nullable Range residual(int series) {
     return hasResiduals() ? family.residuals().get(indexes[series]) : null;
   }
 
   /** Returns what it means that a counter was not in the feed's scrape before. */
-  NewCounters newCounters(ScrapeContext context) {
+  public NewCounters newCounters(ScrapeContext context) {
     return context.followsLoss() || scrape.mayBeOld().contains(metric)
         ? NewCounters.MAY_BE_OLD
         : context.feed().config().newCounters();
   }
 
   /** Returns how often a sample counts. One that has a timestamp of its own counts once. */
-  long weightOf(int series, ScrapeContext context) {
+  public long weightOf(int series, ScrapeContext context) {
     return stampUs(series) == NO_STAMP ? context.intervals() : 1;
   }
 
-  boolean hasStamps() {
+  public boolean hasStamps() {
     return !family.stampsUs().isEmpty();
   }
 
   /** Returns a sample's own timestamp, or {@link #NO_STAMP}. */
-  long stampUs(int series) {
+  public long stampUs(int series) {
     Long stampUs =
         hasStamps() && series < indexes.length ? family.stampsUs().get(indexes[series]) : null;
     return stampUs == null ? NO_STAMP : stampUs;
   }
 
   /** Returns when a counter began, in seconds since 1970, or NaN if the scrape does not say. */
-  double createdS(int series) {
+  public double createdS(int series) {
     if (creations == null) {
       Family created = scrape.family(creationMetric);
       creations = new HashMap<>();

@@ -13,7 +13,7 @@ import java.util.List;
  * @param server the labels that the server had, which its series' labels include
  */
 @SuppressWarnings("ArrayRecordComponent") // These are never compared, and never changed.
-record SavedWindow(String leaf, String metric, long needed, Labels server, byte[] state) {
+public record SavedWindow(String leaf, String metric, long needed, Labels server, byte[] state) {
   static SavedWindow read(WireReader in, Iterator<byte[]> parts) {
     return new SavedWindow(in.text(), in.text(), in.unsigned(), Labels.read(in), parts.next());
   }

@@ -1,5 +1,8 @@
 package io.leeway.agent.series;
 
+import io.leeway.agent.series.value.Arithmetic;
+import io.leeway.agent.series.value.SeriesLimits;
+import io.leeway.agent.series.value.Values;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
 import java.util.Collections;
@@ -80,7 +83,7 @@ public record Scrape(
     }
 
     /** Whether its values are known, exact, and all that the scrape says of its series. */
-    boolean isPlain() {
+    public boolean isPlain() {
       return problem == null
           && upperValues == values
           && residuals.isEmpty()
@@ -94,7 +97,7 @@ public record Scrape(
     }
 
     /** Writes one series' value into an array. A range with an open end is unknown. */
-    void copyValue(int index, Values target, int at) {
+    public void copyValue(int index, Values target, int at) {
       double lo = values[index];
       double hi = upperValues[index];
       if (lo != hi && (Double.isInfinite(lo) || Double.isInfinite(hi))) {
@@ -142,7 +145,7 @@ public record Scrape(
   }
 
   /** Returns what one selector of a sifted metric sees. One that came too late has no value yet. */
-  Scrape seenBy(String metric, SeriesTests tests, String creationMetric) {
+  public Scrape seenBy(String metric, SeriesTests tests, String creationMetric) {
     Map<SeriesTests, Family> all = selections.getOrDefault(metric, Map.of());
     Family found = all.getOrDefault(tests, all.equals(NO_SERIES) ? Family.NONE : Family.SKIPPED);
     return new Scrape(
@@ -150,7 +153,7 @@ public record Scrape(
   }
 
   /** Returns whether the input may have dropped samples of metrics that it cannot name. */
-  boolean mayHaveLostMetrics() {
+  public boolean mayHaveLostMetrics() {
     return others.problem() != null && others.problem() != Unknown.NOT_EVALUATED;
   }
 

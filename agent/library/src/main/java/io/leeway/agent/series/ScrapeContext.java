@@ -9,10 +9,10 @@ package io.leeway.agent.series;
  * @param maxAgeUs how long a scrape of the feed then stood
  * @param followsLoss whether a restart may have lost some scrapes just before it
  */
-record ScrapeContext(
+public record ScrapeContext(
     Feed feed, long atUs, long doubtUs, long wallUs, long maxAgeUs, boolean followsLoss) {
   /** Returns the same, on the clock that the feed's samples of earlier boots were dated by. */
-  ScrapeContext onLastingClock() {
+  public ScrapeContext onLastingClock() {
     long leadUs = feed.clockLeadUs();
     return leadUs == 0
         ? this
@@ -36,12 +36,12 @@ record ScrapeContext(
   }
 
   /** Returns how far the clock may have slipped in a window that ends with this scrape. */
-  long slipUs(long coveredUs) {
+  public long slipUs(long coveredUs) {
     return feed.slipBetweenUs(atUs - coveredUs, atUs + doubtUs);
   }
 
   /** Converts seconds since 1970 to the input's clock. The result may be early, and is not late. */
-  long timeOf(double unixSeconds) {
+  public long timeOf(double unixSeconds) {
     return atUs + doubtUs - (wallUs - (long) (unixSeconds * 1e6));
   }
 }

@@ -2,13 +2,21 @@ package io.leeway.agent.series;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.leeway.agent.series.graph.Demand;
+import io.leeway.agent.series.graph.Evaluator;
+import io.leeway.agent.series.graph.ExpressionReader;
+import io.leeway.agent.series.graph.GaugeValues;
+import io.leeway.agent.series.graph.LimitMeter;
+import io.leeway.agent.series.graph.Operands;
+import io.leeway.agent.series.graph.PassedLimit;
+import io.leeway.agent.series.graph.ResultLog;
+import io.leeway.agent.series.graph.SlippedReader;
+import io.leeway.agent.series.value.SeriesLimits;
+import io.leeway.agent.series.value.WorkBudget;
 import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.datagram.SenderCensus;
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
-import io.leeway.protocol.keyed.KeyTable;
-import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.time.Clock;
@@ -34,32 +42,6 @@ import org.jspecify.annotations.Nullable;
  * never waits for an evaluation.
  */
 public final class SeriesStore {
-  /** Reads one expression, as {@link #read} does. */
-  public interface Reader {
-    Reader NOT_EVALUATED = (fromUs, untilUs, into) -> Unknown.NOT_EVALUATED;
-
-    /** Adds cells to a row. If it returns why they are unknown, they must be discarded. */
-    @Nullable Unknown read(long fromUs, long untilUs, Rows into);
-
-    /** Returns the same as objects, for a caller that reads seldom. */
-    default ExpressionReading between(long fromUs, long untilUs) {
-      Rows rows = new Rows(new KeyTable());
-      int start = rows.nextCell();
-      Unknown reason = read(fromUs, untilUs, rows);
-      List<KeyedValue> values = new ArrayList<>();
-      for (int cell = start; reason == null && cell < rows.nextCell(); cell++) {
-        values.add(
-            new KeyedValue(rows.keyOf(cell), rows.lo(cell), rows.hi(cell), rows.surely(cell), 1));
-      }
-      return new ExpressionReading(reason, values);
-    }
-  }
-
-  /** Takes how much of a limit is used. */
-  public interface Meter {
-    void accept(long used, long limit);
-  }
-
   private final Clock clock;
   private volatile Labels server;
   private final Evaluator evaluator;
@@ -156,7 +138,7 @@ public final class SeriesStore {
   }
 
   /** Shows how full the windows and the fullest input are. It never waits, and may skip one. */
-  public void measure(Meter windows, Meter series) {
+  public void measure(LimitMeter windows, LimitMeter series) {
     evaluator.measureCells(windows);
     series.accept(evaluator.mostSeriesNeeded(), SeriesLimits.SERIES_PER_INPUT);
   }
@@ -217,7 +199,7 @@ public final class SeriesStore {
   }
 
   /** Makes an expression's reader allow for the slips of the clock. */
-  public Reader allowingForSlips(ServerExpression expression, Reader reader) {
+  public ExpressionReader allowingForSlips(ServerExpression expression, ExpressionReader reader) {
     return new SlippedReader(expression, reader, slips, this::maxAgeUsOf);
   }
 
@@ -397,7 +379,7 @@ public final class SeriesStore {
   public void charge(ServerExpression expression, int token) {
     Demand demand = demands.get(expression);
     if (demand != null) {
-      demand.token = token;
+      demand.chargeTo(token);
     }
   }
 
@@ -409,7 +391,7 @@ public final class SeriesStore {
   /**
    * Saves looking the expression up for each reading. It is good until the expression is dropped.
    */
-  public Reader readerOf(ServerExpression expression) {
+  public ExpressionReader readerOf(ServerExpression expression) {
     return readerOfLog(expression, null);
   }
 
@@ -429,11 +411,12 @@ public final class SeriesStore {
   }
 
   /** Returns a reader that takes the present values of gauges from the instant that it reads. */
-  public Reader readerOf(ServerExpression expression, GaugeValues gauges) {
+  public ExpressionReader readerOf(ServerExpression expression, GaugeValues gauges) {
     return readerOfLog(expression, new Operands.Reading(gauges, clock, server, readingBudget));
   }
 
-  private Reader readerOfLog(ServerExpression expression, Operands.@Nullable Reading reading) {
+  private ExpressionReader readerOfLog(
+      ServerExpression expression, Operands.@Nullable Reading reading) {
     Demand demand = demands.get(expression);
     if (demand == null) {
       Demand unasked = new Demand(expression, clock);

@@ -16,7 +16,7 @@ public record SeriesTests(List<LabelMatcher> matchers, Labels origin) {
   static final SeriesTests NONE = new SeriesTests(List.of(), Labels.NONE);
 
   /** Leaves out marks, tests of the origin, and those of {@code bucket}, which must see all. */
-  static SeriesTests of(SeriesSelector selector, Labels origin) {
+  public static SeriesTests of(SeriesSelector selector, Labels origin) {
     List<LabelMatcher> own =
         selector.matchers().stream()
             .filter(test -> origin.get(test.label()).isEmpty())
@@ -27,7 +27,7 @@ public record SeriesTests(List<LabelMatcher> matchers, Labels origin) {
   }
 
   /** Returns whether the labels that an input adds leave the selector any series to find. */
-  static boolean mayFindAny(SeriesSelector selector, Labels origin) {
+  public static boolean mayFindAny(SeriesSelector selector, Labels origin) {
     return selector.matchers().stream()
         .filter(matcher -> !origin.get(matcher.label()).isEmpty())
         .allMatch(matcher -> matcher.compile(steps -> {}).test(origin.get(matcher.label())));

@@ -1,6 +1,8 @@
 package io.leeway.agent.series;
 
 import io.leeway.agent.series.Scrape.Family;
+import io.leeway.agent.series.value.Origins;
+import io.leeway.agent.series.value.WorkBudget;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;

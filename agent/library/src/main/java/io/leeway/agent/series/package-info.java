@@ -2,16 +2,10 @@
  * One server's labelled series, and the server expressions over them. docs/series.md says what the
  * values mean.
  *
- * <p>An input publishes each {@link io.leeway.agent.series.Scrape} through its {@link
- * io.leeway.agent.series.Feed}. The expressions are a graph of {@code Node}s, in which equal parts
- * are shared. Its leaves keep a {@code SelectedSeries} for each feed, which holds the history of
- * the selected series and of no others. A node works out its labels only when those of its operands
- * change. Each result goes into a {@code ResultLog}.
- *
- * <p>Series seldom change, so the nodes seldom work. Once they have evaluated a {@code Block} of
- * expressions, a {@code Trace} writes their arithmetic down as a flat {@code Program}. That takes
- * the following scrapes for as long as it holds, and its results go on a {@code Tape}. Logs and
- * tapes are all that the agent's thread reads.
+ * <p>This package has what inputs use. Each publishes its {@code Scrape}s through a {@code Feed},
+ * which knows what the input may be lacking, and keeps a {@code Recording} from which new windows
+ * are filled. The packages {@code window} and {@code graph} work out the expressions, and only
+ * {@code SeriesStore} calls them from here.
  *
  * <p>This is trusted code, and docs/internals/soundness.md has its argument. Every value is a range
  * that holds the exact result, and whatever cannot be kept apart or be sure of is unknown.

@@ -3,6 +3,8 @@ package io.leeway.agent.series;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Scrape.Family;
+import io.leeway.agent.series.graph.ExpressionReader;
+import io.leeway.agent.series.graph.GaugeValues;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
 import io.leeway.protocol.expression.LabelReplace;
@@ -64,7 +66,7 @@ class DeepExpressionsTest extends StoreFixture {
     }
     want(expression);
     sample();
-    SeriesStore.Reader reader = store.readerOf(expression, SET_SINCE);
+    ExpressionReader reader = store.readerOf(expression, SET_SINCE);
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long startNs = threads.getCurrentThreadCpuTime();
     for (int i = 0; i < reports; i++) {

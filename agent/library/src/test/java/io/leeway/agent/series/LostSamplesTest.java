@@ -7,6 +7,7 @@ import static io.leeway.protocol.expression.WindowCall.Function.MAX_OVER_TIME;
 import static io.leeway.protocol.expression.WindowCall.Function.RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.value.MetricNames;
 import io.leeway.protocol.datagram.ForgottenValues;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;

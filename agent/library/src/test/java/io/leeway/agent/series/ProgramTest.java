@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.sun.management.ThreadMXBean;
+import io.leeway.agent.series.graph.ExpressionReader;
+import io.leeway.agent.series.graph.Sheet;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
@@ -110,7 +112,7 @@ class ProgramTest extends StoreFixture {
     FeedConfig config = EXPORTER.withNewCounters(oneOf(FeedConfig.NewCounters.values()));
     List<Feed> feeds = List.of(running.addFeed(config), awake.addFeed(config));
 
-    List<SeriesStore.Reader> lines = new ArrayList<>();
+    List<ExpressionReader> lines = new ArrayList<>();
 
     Sheet sheet = new Sheet();
     double[] totals = random.doubles(12, -300, 1_000).map(Math::rint).toArray();
@@ -142,7 +144,7 @@ class ProgramTest extends StoreFixture {
   }
 
   private static void assertSheetAgrees(
-      Sheet sheet, List<SeriesStore.Reader> lines, long fromUs, long untilUs) {
+      Sheet sheet, List<ExpressionReader> lines, long fromUs, long untilUs) {
     Readings together = new Readings();
     sheet.read(fromUs, untilUs, together);
     Readings apart = new Readings();

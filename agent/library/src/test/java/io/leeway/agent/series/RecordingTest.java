@@ -3,6 +3,8 @@ package io.leeway.agent.series;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Scrape.Family;
+import io.leeway.agent.series.value.Arithmetic;
+import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.number.Range;

@@ -4,6 +4,7 @@ import static io.leeway.protocol.expression.WindowCall.Function.MAX_OVER_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.instrument.Histogram;
+import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Constant;

@@ -12,20 +12,20 @@ import java.time.Duration;
 import java.util.List;
 
 /** A store with one exporter. */
-abstract class StoreFixture extends SeriesProbe {
+public abstract class StoreFixture extends SeriesProbe {
   static final FeedConfig EXPORTER =
       FeedConfig.of(Duration.ofSeconds(2))
           .withNewCounters(FeedConfig.NewCounters.START_AT_FIRST_VALUE);
   static final SeriesSelector X = SeriesSelector.of("x");
-  static final SeriesSelector Y = SeriesSelector.of("y");
+  public static final SeriesSelector Y = SeriesSelector.of("y");
 
-  Feed feed = store.addFeed(EXPORTER);
+  public Feed feed = store.addFeed(EXPORTER);
 
-  static ServerExpression sum(ServerExpression operand, String... by) {
+  public static ServerExpression sum(ServerExpression operand, String... by) {
     return Aggregation.of(Aggregation.Function.SUM, operand, by);
   }
 
-  static ServerExpression over(WindowCall.Function function, int seconds) {
+  public static ServerExpression over(WindowCall.Function function, int seconds) {
     return WindowCall.of(function, X, Duration.ofSeconds(seconds));
   }
 
@@ -57,7 +57,7 @@ abstract class StoreFixture extends SeriesProbe {
   }
 
   /** Publishes a second after the last time. */
-  void scrape(String... lines) {
+  public void scrape(String... lines) {
     nowUs += 1_000_000;
     feed.publish(scrapeOf(lines), nowUs);
   }

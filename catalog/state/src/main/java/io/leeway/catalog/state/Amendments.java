@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * Each zone's {@link Amendment} through time, as its owner has told it. None of this is in the log.
@@ -25,6 +27,10 @@ public final class Amendments {
   }
 
   private final SortedMap<Integer, OfZone> byZone = new TreeMap<>();
+
+  /** By id, how many zones' latest amendments have it as joined. */
+  private final Map<String, Integer> joins = new HashMap<>();
+
   private long changes;
   private long changesOfRecords;
 
@@ -32,6 +38,10 @@ public final class Amendments {
 
   /** Takes a zone's whole amendment for the instants from one until another. */
   public void put(String sender, int zone, long fromUs, long untilUs, Amendment whole) {
+    if (latestOf(zone) != whole) {
+      countJoins(latestOf(zone), -1);
+      countJoins(whole, 1);
+    }
     OfZone known = byZone.computeIfAbsent(zone, first -> new OfZone());
     if (!known.byStartUs.isEmpty() && known.untilUs < fromUs) {
       known.byStartUs.put(known.untilUs, Amendment.NONE);
@@ -64,7 +74,19 @@ public final class Amendments {
 
   /** Forgets those that had lapsed by an instant. */
   public void forgetLapsed(long instantUs) {
+    byZone.forEach(
+        (zone, known) -> {
+          if (known.untilUs <= instantUs) {
+            countJoins(latestOf(zone), -1);
+          }
+        });
     changes += byZone.values().removeIf(known -> known.untilUs <= instantUs) ? 1 : 0;
+  }
+
+  private void countJoins(Amendment amendment, int by) {
+    for (String id : amendment.joined().keySet()) {
+      joins.merge(id, by, (count, more) -> count + more == 0 ? null : count + more);
+    }
   }
 
   /** Returns the last that has been told of a zone, which may not count yet. */
@@ -83,6 +105,9 @@ public final class Amendments {
 
   /** Returns the number of the zone that a server has joined, or a negative number. */
   public int zoneJoinedBy(String id) {
+    if (!joins.containsKey(id)) {
+      return -1;
+    }
     for (int zone : byZone.keySet()) {
       if (latestOf(zone).joined().containsKey(id)) {
         return zone;
@@ -106,6 +131,16 @@ public final class Amendments {
           }
         });
     return inForce;
+  }
+
+  /** Returns the instants from which some zone has another amendment, or none. */
+  LongStream turnsUs() {
+    LongStream.Builder turnsUs = LongStream.builder();
+    for (OfZone known : byZone.values()) {
+      known.byStartUs.keySet().forEach(turnsUs::add);
+      turnsUs.add(known.untilUs);
+    }
+    return turnsUs.build();
   }
 
   /** Returns a count that grows whenever they, or the records that they depend on, change. */

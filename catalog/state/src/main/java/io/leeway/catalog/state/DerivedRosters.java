@@ -9,16 +9,19 @@ import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * Makes the changes to a roster that the catalog has been unable to record: the ends of
@@ -34,8 +37,8 @@ final class DerivedRosters {
     /** Returns whether a claim's run has since ended, or its id has enrolled in another zone. */
     boolean rulesOut(RunClaim claim, int zone);
 
-    /** Returns whether these records are of this version of a zone. */
-    boolean describe(Zone zone);
+    /** Returns the version of a zone that these records are of. */
+    Zone latestOf(Zone zone);
   }
 
   private static final int KEPT = 8;
@@ -51,9 +54,13 @@ final class DerivedRosters {
     }
   }
 
-  /** The result for one instant, as of some count of the amendments' changes. */
+  /** The result for the instants from one until before another, as of a count of changes. */
   private record Derived(
-      Roster recorded, long instantUs, long changes, Causes causes, Roster roster) {}
+      Roster recorded, long fromUs, long untilUs, long changes, Causes causes, Roster roster) {
+    boolean covers(long instantUs) {
+      return fromUs <= instantUs && instantUs < untilUs;
+    }
+  }
 
   private final Deque<Derived> latest = new ArrayDeque<>();
   private final Map<Zone, Zone> latestZones = new HashMap<>();
@@ -63,18 +70,20 @@ final class DerivedRosters {
   Roster at(Roster recorded, long instantUs, Amendments amendments, Records records) {
     for (Derived known : latest) {
       if (known.recorded == recorded
-          && known.instantUs == instantUs
+          && known.covers(instantUs)
           && known.changes == amendments.changes()) {
         return known.roster;
       }
     }
+    long[] endsUs =
+        recorded.zonesWithMaintenance().stream()
+            .flatMap(zone -> zone.maintenance().values().stream())
+            .mapToLong(Long::longValue)
+            .toArray();
     Causes causes =
         new Causes(
             amendments.changesOfRecords(),
-            recorded.zonesWithMaintenance().stream()
-                .flatMap(zone -> zone.maintenance().values().stream())
-                .filter(untilUs -> untilUs <= instantUs)
-                .count(),
+            Arrays.stream(endsUs).filter(endUs -> endUs <= instantUs).count(),
             amendments.at(instantUs));
     Roster roster =
         latest.stream()
@@ -82,7 +91,18 @@ final class DerivedRosters {
             .map(Derived::roster)
             .findFirst()
             .orElseGet(() -> derive(recorded, instantUs, causes.byZone, records));
-    latest.addFirst(new Derived(recorded, instantUs, amendments.changes(), causes, roster));
+    // Each spike asks about an instant of its own, and must not push the beats' rosters out.
+    long fromUs = Long.MIN_VALUE;
+    long untilUs = Long.MAX_VALUE;
+    for (long turnUs : LongStream.concat(Arrays.stream(endsUs), amendments.turnsUs()).toArray()) {
+      if (turnUs <= instantUs) {
+        fromUs = Math.max(fromUs, turnUs);
+      } else {
+        untilUs = Math.min(untilUs, turnUs);
+      }
+    }
+    latest.removeIf(known -> known.roster == roster && known.covers(instantUs));
+    latest.addFirst(new Derived(recorded, fromUs, untilUs, amendments.changes(), causes, roster));
     if (latest.size() > KEPT) {
       latest.removeLast();
     }
@@ -114,9 +134,12 @@ final class DerivedRosters {
     List<Zone> zones = new ArrayList<>();
     Set<String> placed = new HashSet<>();
     // The records rule out only those that are in another zone now, and not at the instant.
-    recorded.zones().stream()
-        .filter(zone -> !amendments.isEmpty() && !records.describe(zone))
-        .forEach(zone -> zone.members().forEach(member -> placed.add(member.id())));
+    for (Zone zone : amendments.isEmpty() ? List.<Zone>of() : recorded.zones()) {
+      zone.positionsUnlike(records.latestOf(zone)).stream()
+          .mapToObj(zone::occupant)
+          .filter(Objects::nonNull)
+          .forEach(member -> placed.add(member.id()));
+    }
     WireWriter content = new WireWriter().unsigned(recorded.version());
     for (Zone zone : recorded.zones()) {
       Amendment amendment = amendments.getOrDefault(zone.number(), Amendment.NONE);

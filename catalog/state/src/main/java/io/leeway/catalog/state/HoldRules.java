@@ -8,6 +8,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -131,7 +132,6 @@ final class HoldRules {
     return window == null ? List.of() : window.sources();
   }
 
-  @SuppressWarnings("ReferenceEquality") // A zone that has not changed is the same object.
   private void holdRoster(Command command, Roster before, Roster after, List<String> resting) {
     Scope scope = scopeOf(command);
     BitSet zones = new BitSet();
@@ -146,16 +146,17 @@ final class HoldRules {
         ofResting.set(zone.number());
       }
     }
-    for (Zone zone : after.zones()) {
-      Zone old = before.zone(zone.number());
+    BitSet touched = (BitSet) ofResting.clone();
+    Arrays.stream(after.zonesUnlike(before)).forEach(touched::set);
+    for (int number : touched.stream().toArray()) {
+      Zone zone = after.zones().get(number);
+      Zone old = before.zone(number);
       if (old == null && !zone.isOfUnenrolled()) {
         pending.onReshaped(zone.number(), catalog.revision());
         chooseWitnesses(zone.name());
       }
-      if (old != zone || ofResting.get(zone.number())) {
-        zones.set(zone.number(), !zone.isOfUnenrolled());
-        compare(before.versionOf(zone), zone, things, strays);
-      }
+      zones.set(zone.number(), !zone.isOfUnenrolled());
+      compare(before.versionOf(zone), zone, things, strays);
     }
     for (Member member : strays) {
       if (scope != Scope.EVERY_ZONE && !addZoneAllowing(member, zones, after)) {

@@ -123,11 +123,20 @@ public final class PendingWrites {
       return false;
     }
     return switch (hold.scope()) {
-      case ANY_OF -> hold.zones().stream().anyMatch(zone -> !mayLack(zone, revision, floor));
-      case EACH_OF, EACH_OF_OWNED ->
-          hold.zones().stream().noneMatch(zone -> mayLack(zone, revision, floor));
+      case ANY_OF -> hasZone(hold, floor, /* lacking= */ false);
+      case EACH_OF, EACH_OF_OWNED -> !hasZone(hold, floor, /* lacking= */ true);
       case EVERY_ZONE -> oldestAnywhere >= revision;
     };
+  }
+
+  private boolean hasZone(Hold hold, long floor, boolean lacking) {
+    BitSet zones = hold.zones();
+    for (int zone = zones.length() - 1; zone >= 0; zone = zones.previousSetBit(zone - 1)) {
+      if (mayLack(zone, hold.revision(), floor) == lacking) {
+        return true;
+      }
+    }
+    return false;
   }
 
   List<String> witnessesOf(int zone) {

@@ -62,9 +62,8 @@ public final class RecordedRuns {
           }
 
           @Override
-          public boolean describe(Zone zone) {
-            Zone latest = rosters.latest().zone(zone.number());
-            return latest != null && latest.version() == zone.version();
+          public Zone latestOf(Zone zone) {
+            return rosters.latest().versionOf(zone);
           }
         });
   }

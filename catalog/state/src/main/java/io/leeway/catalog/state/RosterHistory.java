@@ -11,6 +11,7 @@ import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -182,6 +183,17 @@ public final class RosterHistory {
   public @Nullable Zone zoneOf(String source) {
     Integer number = zoneBySource.get(source);
     return number == null ? null : latest().zone(number);
+  }
+
+  /**
+   * Returns whether a recent roster has a source, without searching the zones that are the same.
+   */
+  public boolean isIn(Roster recent, String source) {
+    Zone home = zoneOf(source);
+    return (home != null && recent.versionOf(home).positionOf(source) >= 0)
+        || Arrays.stream(recent.zonesUnlike(latest()))
+            .mapToObj(recent::zone)
+            .anyMatch(zone -> zone != null && zone.positionOf(source) >= 0);
   }
 
   Outcome declare(Metric metric, Effect effect) {

@@ -3,8 +3,11 @@ package io.leeway.catalog.state;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -27,7 +30,16 @@ final class ZoneWitnesses {
   }
 
   /** By zone number, oldest first. A zone that has none is left out. */
-  private final SortedMap<Integer, List<Span>> spans = new TreeMap<>();
+  private final Map<Integer, List<Span>> spans = new HashMap<>();
+
+  /** The zones that have a span which has ended. */
+  private final BitSet withEnded = new BitSet();
+
+  /** By revision, how many of the other zones have their one span from it. */
+  private final NavigableMap<Long, Integer> starts = new TreeMap<>();
+
+  /** No coordinator has an earlier copy, so a span that begins before it counts from here. */
+  private long appliedByAll;
 
   boolean isEmpty() {
     return spans.isEmpty();
@@ -64,24 +76,24 @@ final class ZoneWitnesses {
 
   /** Takes the news that no coordinator has an earlier copy than this. */
   void onAppliedByAll(long revision) {
-    for (int zone : List.copyOf(spans.keySet())) {
-      List<Span> next = new ArrayList<>(spansOf(zone));
-      next.replaceAll(span -> span.from(revision));
-      put(zone, next);
+    appliedByAll = Math.max(appliedByAll, revision);
+    for (int zone : withEnded.stream().toArray()) {
+      put(zone, new ArrayList<>(spansOf(zone)));
     }
   }
 
   /** Returns whether a relay would outdate some copy by requiring a revision. */
   boolean wouldOutdateAny(int zone, String relay, long revision) {
-    return spansOf(zone).stream()
-        .anyMatch(span -> span.from() < revision && span.relays().contains(relay));
+    return appliedByAll < revision
+        && spansOf(zone).stream()
+            .anyMatch(span -> span.from() < revision && span.relays().contains(relay));
   }
 
   /** Returns the earliest revision from a floor on that a zone's witnesses may vouch for. */
   long oldestIn(int zone, long floor) {
     for (Span span : spansOf(zone)) {
       if (span.until() > floor) {
-        return Math.max(span.from(), floor);
+        return Math.max(span.from(), Math.max(floor, appliedByAll));
       }
     }
     return NEVER;
@@ -89,8 +101,9 @@ final class ZoneWitnesses {
 
   /** Returns the same for all zones together. */
   long oldestAnywhere(long floor) {
-    long oldest = NEVER;
-    for (int zone : spans.keySet()) {
+    long oldest =
+        starts.isEmpty() ? NEVER : Math.max(starts.firstKey(), Math.max(floor, appliedByAll));
+    for (int zone = withEnded.nextSetBit(0); zone >= 0; zone = withEnded.nextSetBit(zone + 1)) {
       oldest = Math.min(oldest, oldestIn(zone, floor));
     }
     return oldest;
@@ -101,28 +114,45 @@ final class ZoneWitnesses {
   }
 
   private void put(int zone, List<Span> next) {
+    next.replaceAll(span -> span.from(appliedByAll));
     next.removeIf(Span::isEmpty);
+    countStart(zone, -1);
     if (next.isEmpty()) {
       spans.remove(zone);
     } else {
       spans.put(zone, next);
     }
+    withEnded.set(zone, !next.isEmpty() && next.get(0).until() != NEVER);
+    countStart(zone, 1);
+  }
+
+  private void countStart(int zone, int by) {
+    if (!withEnded.get(zone) && spans.containsKey(zone)) {
+      starts.merge(
+          spansOf(zone).get(0).from(),
+          by,
+          (count, more) -> count + more == 0 ? null : count + more);
+    }
   }
 
   void write(WireWriter out) {
     out.list(
-        spans.entrySet(),
+        new TreeMap<>(spans).entrySet(),
         (zone, to) ->
             to.unsigned(zone.getKey())
                 .list(
                     zone.getValue(),
                     (span, o) ->
-                        o.texts(span.relays()).unsigned(span.from()).unsigned(span.until())));
+                        o.texts(span.relays())
+                            .unsigned(span.from(appliedByAll).from())
+                            .unsigned(span.until())));
   }
 
   void read(WireReader in) {
     for (int left = in.length(); left > 0; left--) {
-      spans.put(in.index(), in.list(i -> new Span(i.texts(), i.unsigned(), i.unsigned())));
+      put(
+          in.index(),
+          new ArrayList<>(in.list(i -> new Span(i.texts(), i.unsigned(), i.unsigned()))));
     }
   }
 }

@@ -3,6 +3,8 @@ package io.leeway.catalog.zookeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.HistoryId;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,20 @@ class ReadingFileTest {
       awaitSaved(3);
 
       assertThat(recalledByNextRun()).isEqualTo(readingAt(3));
+    }
+  }
+
+  /** These are the bytes that a coordinator of fb4b3ceaa left. Never change them. */
+  @Test
+  void theFileOfTheFirstReleaseIsRead() throws IOException {
+    HistoryId history = new HistoryId(1_799_579_005_857L, 0);
+    Files.writeString(
+        folder.resolve("catalog-position-1799579005857"),
+        "598287723\n1799579005857 0 25 4294967362 1799579027369\n127.0.0.1:17631");
+
+    try (ReadingFile file = new ReadingFile(folder)) {
+      assertThat(file.recall(history, Set.of("127.0.0.1:17631")))
+          .isEqualTo(new Reading(history, 25, 4_294_967_362L, 1_799_579_027_369L));
     }
   }
 

@@ -19,6 +19,9 @@ class Filterer {
   /** The holders of a key that this share of the members have may come and go without a report. */
   private static final double NEARLY_ALL = 0.9;
 
+  /** They may not fall below this share unreported, since a tolerance goes by the fewest. */
+  private static final double STILL_MOST = 0.8;
+
   private final Combination combination;
   private int members;
   private Rule rule = Rule.exact(Listing.ALL);
@@ -106,7 +109,7 @@ class Filterer {
   /**
    * A filter does not take over any doubt that its centre had at its own instant, or the answer
    * would stay wide after the doubt had passed. It says how many of the servers have the key, which
-   * a tolerance needs, unless nearly all do.
+   * a tolerance needs. If nearly all do, it says only that most do.
    */
   private void widen(Rows rows, int cell, Slack slack) {
     int holders = rows.possibly(cell);
@@ -132,12 +135,11 @@ class Filterer {
       rows.set(cell, centreLo < band.filter().lo() ? lo : band.filter().lo(), hi, 0, members);
       return;
     }
+    boolean areKnown = combination != Combination.DISTRIBUTION && rows.surely(cell) == holders;
     boolean isCounted =
         (band == null && !isStretched && slack.halfWidth().amount() == 0)
-            || (combination != Combination.DISTRIBUTION
-                && rows.surely(cell) == holders
-                && holders < NEARLY_ALL * members);
-    int fewest = isCounted ? holders : 1;
+            || (areKnown && holders < NEARLY_ALL * members);
+    int fewest = isCounted ? holders : Math.max(1, areKnown ? (int) (STILL_MOST * members) : 1);
     int most = isCounted ? holders : members;
     if (band == null) {
       rows.set(cell, lo, hi, fewest, most);

@@ -70,6 +70,11 @@ public final class LinkEndpoint {
     writeToStream(reply);
   }
 
+  /** At the dialling end: returns whether that answer has come. */
+  public boolean isAccepted() {
+    return accepted;
+  }
+
   public void send(Frame frame) {
     long nowUs = clock.monotonicUs();
     if (frame instanceof Stamp stamp) {

@@ -29,10 +29,13 @@ public record UndescribedRuns(
     boolean hasWrongTokens) {
   public static final int MAX_NAMED = 500;
 
-  /** A list may name this many runs however many the other zones' lists name. */
+  /** A list may name this many runs though another zone's list has taken all the room. */
   public static final int ALWAYS_NAMED = 5;
 
   private static final int MAX_NAMED_TOGETHER = 2 * MAX_NAMED;
+
+  /** Once lists name so many together, the rest only count, however many zones there are. */
+  private static final int MAX_NAMED_IN_ALL = 6 * MAX_NAMED;
 
   public static final UndescribedRuns NONE = of(List.of());
 
@@ -68,7 +71,14 @@ public record UndescribedRuns(
    * coordinator reads each named run, and matches it with every term.
    */
   public UndescribedRuns beside(int namedElsewhere) {
-    return namingAtMost(Math.max(ALWAYS_NAMED, MAX_NAMED_TOGETHER - namedElsewhere));
+    return namingAtMost(roomBeside(namedElsewhere));
+  }
+
+  /** Returns how many runs a list may name beside others that name so many. */
+  public static int roomBeside(int namedElsewhere) {
+    return namedElsewhere >= MAX_NAMED_IN_ALL
+        ? 0
+        : Math.max(ALWAYS_NAMED, MAX_NAMED_TOGETHER - namedElsewhere);
   }
 
   /** Returns these runs, and those of another list that have other descriptions. */

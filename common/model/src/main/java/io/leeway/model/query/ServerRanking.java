@@ -5,11 +5,14 @@ import static java.util.stream.Collectors.joining;
 
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Texts;
 import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 
 /** The query that ranks the servers behind an alert, the worst first. */
@@ -18,6 +21,14 @@ public final class ServerRanking {
   public static final int SERVERS = 10;
 
   private static final Bound BOUND = new Bound(0, 0.05);
+
+  private static final String SERVER = "server";
+
+  /** An answer has room for this many groups. */
+  private static final int IDS_OF_A_PART = 1_000;
+
+  /** These leave room in a query for their escapes, and for the rest of it. */
+  private static final int CHARACTERS_OF_IDS = 40_000;
 
   /** An aggregate over servers, and whether it is its rise that makes the alert fire. */
   private record Cause(Syntax.Reduce reduce, boolean isUpward) {
@@ -109,13 +120,11 @@ public final class ServerRanking {
   }
 
   /**
-   * Returns a question whose groups are the servers at fault in one group of the alert. If they are
-   * too many for an answer, or no test tells them from the others, it ranks as many of the worst as
-   * a ranking may.
+   * Returns a question whose groups are the servers at fault in one group of the alert. If no test
+   * tells them from the others, it ranks as many of the worst as a ranking may.
    */
-  public static Optional<String> questionOf(
-      Query alert, Map<String, String> group, boolean areTooMany) {
-    Optional<String> atFault = areTooMany ? Optional.empty() : atFault(alert);
+  public static Optional<String> questionOf(Query alert, Map<String, String> group) {
+    Optional<String> atFault = atFault(alert);
     if (isOfEachSeries(alert)) {
       return atFault.map(culprits -> listing(Aggregate.MAX, culprits));
     }
@@ -130,6 +139,50 @@ public final class ServerRanking {
                 atFault
                     .map(culprits -> listing(cause.withinAServer(), narrowed(culprits, inGroup)))
                     .or(() -> cause.culprits().map(all -> ranking(cause, narrowed(all, inGroup)))));
+  }
+
+  /**
+   * Returns a question that has a group just if one server is at fault. There is none if no test
+   * tells such servers from the others.
+   */
+  public static Optional<String> questionOfOne(Query alert, String server) {
+    List<Matcher> only = List.of(new Matcher(Schema.INSTANCE, Matcher.Operator.EQUALS, server));
+    return atFault(alert)
+        .filter(any -> isOfEachSeries(alert) || of(alert).isPresent())
+        .map(culprits -> listing(Aggregate.COUNT, narrowed(culprits, only)));
+  }
+
+  /** Returns whether a question lists servers, as those that {@link #questionOf} gives may. */
+  public static boolean listsServers(Query question) {
+    return question.alert() == null
+        && question.expression().syntax() instanceof Syntax.Reduce reduce
+        && reduce.by().equals(LabelChoice.only(List.of(SERVER)))
+        && reduce.parameter() == null
+        && reduce.operand() instanceof Syntax.Apply copy
+        && Shapes.isCallOf(copy, "label_replace")
+        && isOfSingleServers(copy, question.expression().schema())
+        && copy.toString()
+            .equals(Syntax.parse(withServer(copy.operands().get(0).toString())).toString());
+  }
+
+  /**
+   * Divides a question that {@linkplain #listsServers lists servers} among some of them, so that no
+   * part has too many for an answer.
+   */
+  public static List<String> partsOf(Query question, List<String> servers) {
+    Syntax whole = question.expression().syntax();
+    long room = CHARACTERS_OF_IDS / whole.parts().filter(Syntax.Series.class::isInstance).count();
+    List<String> parts = new ArrayList<>();
+    for (int next = 0; next < servers.size(); ) {
+      StringJoiner ids = new StringJoiner("|");
+      int end = Math.min(servers.size(), next + IDS_OF_A_PART);
+      while (next < end && ids.length() < room) {
+        ids.add(servers.get(next++).replaceAll("[\\\\.+*?()|\\[\\]{}^$]", "\\\\$0"));
+      }
+      Matcher some = new Matcher(Schema.INSTANCE, Matcher.Operator.MATCHES, ids.toString());
+      parts.add(narrowed(whole.toString(), List.of(some)) + " " + question.bound());
+    }
+    return parts;
   }
 
   /** Returns the text of the series at fault, if a test tells them from the others. */
@@ -154,8 +207,12 @@ public final class ServerRanking {
    * group of every selected server, at fault or not, and a large fleet has too many.
    */
   private static String listing(Aggregate aggregate, String series) {
-    return "%s by (server) (label_replace(%s, \"server\", \"$1\", \"%s\", \"(.*)\")) %s"
-        .formatted(aggregate, series, Schema.INSTANCE, BOUND);
+    return "%s by (%s) (%s) %s".formatted(aggregate, SERVER, withServer(series), BOUND);
+  }
+
+  private static String withServer(String series) {
+    return "label_replace(%s, \"%s\", \"$1\", \"%s\", \"(.*)\")"
+        .formatted(series, SERVER, Schema.INSTANCE);
   }
 
   private static String ranking(Cause cause, String series) {

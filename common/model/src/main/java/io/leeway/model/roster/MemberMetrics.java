@@ -62,7 +62,7 @@ public record MemberMetrics(
   }
 
   /** Returns whether a gauge of this name is known to hide any series of the same name. */
-  boolean hasGauge(String metric) {
+  public boolean hasGauge(String metric) {
     return open ? declared.contains(metric) : includes(metric);
   }
 

@@ -282,12 +282,16 @@ public final class Roster {
   /**
    * The numbers, rising, of the zones that are not the same version in both, or are in only one.
    */
-  int[] zonesUnlike(Roster other) {
+  public int[] zonesUnlike(Roster other) {
     IntList unlike = new IntArrayList();
-    for (int number = 0; number < Math.max(byNumber.length, other.byNumber.length); number++) {
-      if (zone(number) != other.zone(number)) {
+    int inBoth = Math.min(byNumber.length, other.byNumber.length);
+    for (int number = 0; number < inBoth; number++) {
+      if (byNumber[number] != other.byNumber[number]) {
         unlike.add(number);
       }
+    }
+    for (int number = inBoth; number < Math.max(byNumber.length, other.byNumber.length); number++) {
+      unlike.add(number);
     }
     return unlike.toIntArray();
   }

@@ -3,7 +3,9 @@ package io.leeway.model.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.number.Range;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,19 +49,49 @@ class ServerRankingTest {
       delimiter = '|',
       textBlock =
           """
-          min by (site) (a / b) < 5 | false | min by (server) (label_replace(a{site="ams"} / b{site="ams"} < 5, %s))
-          count(rate(m[1m]) > 1) > 3 | false | count by (server) (label_replace(rate(m[1m]) > 1, %s))
-          rate(m[1m]) > 1 | false | max by (server) (label_replace(rate(m[1m]) > 1, %s))
-          max by (site) (m) > 5 | true | topk(100, max by (instance) (m{site="ams"}))
-          sum by (pool) (m) < 5 | false | bottomk(100, sum by (instance) (m{pool=""}))
+          min by (site) (a / b) < 5 | min by (server) (label_replace(a{site="ams"} / b{site="ams"} < 5, %s))
+          count(rate(m[1m]) > 1) > 3 | count by (server) (label_replace(rate(m[1m]) > 1, %s))
+          rate(m[1m]) > 1 | max by (server) (label_replace(rate(m[1m]) > 1, %s))
+          max by (site) (m) > 5 | max by (server) (label_replace(m{site="ams"} > 5, %s))
+          sum by (pool) (m) < 5 | bottomk(100, sum by (instance) (m{pool=""}))
           """)
-  void aQuestionListsTheServersOfOneGroup(String alert, boolean areTooMany, String question) {
+  void aQuestionListsTheServersOfOneGroup(String alert, String question) {
     String expected = question.formatted("'server', '$1', 'instance', '(.*)'") + " within 5%";
 
     assertThat(
-            ServerRanking.questionOf(Query.parse(alert), Map.of("site", "ams"), areTooMany)
+            ServerRanking.questionOf(Query.parse(alert), Map.of("site", "ams"))
                 .map(text -> Query.parseQuestion(text).toString()))
         .contains(Query.parseQuestion(expected).toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s", "cache.ams.a-long-name-of-a-company.example.com:"})
+  void thePartsOfAListSelectEachServerOnce(String prefix) {
+    Query whole =
+        Query.parseQuestion(
+            ServerRanking.questionOf(Query.parse("max(a / b) > 5"), Map.of()).orElseThrow());
+    List<String> servers = IntStream.range(0, 2_500).mapToObj(n -> prefix + n).toList();
+
+    List<List<String>> selected =
+        ServerRanking.partsOf(whole, servers).stream()
+            .map(part -> Query.parseQuestion(part).expression().terms().get(0).selector())
+            .map(tests -> servers.stream().filter(id -> tests.accepts("instance", id)).toList())
+            .toList();
+
+    assertThat(ServerRanking.listsServers(whole)).isTrue();
+    assertThat(selected).allMatch(some -> some.size() <= 1_000);
+    assertThat(selected.stream().flatMap(List::stream)).containsExactlyElementsOf(servers);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "max by (server) (m)",
+        "max by (server) (abs(m))",
+        "max by (server) (label_replace(m, 'server', '$1', 'pool', '(.*)'))"
+      })
+  void aQuestionWhoseGroupsMayJoinServersHasNoParts(String question) {
+    assertThat(ServerRanking.listsServers(Query.parseQuestion(question))).isFalse();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.leeway.protocol.profile;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
@@ -8,6 +10,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +71,35 @@ public record Job(
         && other.values != null
         && other.values.stream()
             .anyMatch(old -> values.stream().anyMatch(now -> now.lacksValuesOf(old)));
+  }
+
+  /** Returns the labels that have a value here which an earlier version of the job rules out. */
+  Stream<String> labelsGainedSince(Job earlier) {
+    List<LabelValues> old = earlier.values;
+    List<LabelValues> present = values;
+    if (old == null || present == null) {
+      return old == null ? Stream.empty() : Stream.of(LabelValues.EVERY_LABEL);
+    }
+    return Stream.concat(
+            present.stream(), old.stream().map(some -> some.whereAbsentFrom(names, present)))
+        .filter(some -> !some.isAllowedBy(old))
+        .map(LabelValues::label);
+  }
+
+  /** Returns the job in which some labels may have any values. */
+  Job unlisting(Set<String> unlisted) {
+    if (values == null) {
+      return this;
+    }
+    Stream<LabelValues> listed = values.stream().filter(some -> !unlisted.contains(some.label()));
+    Stream<LabelValues> open =
+        values.stream()
+            .filter(some -> unlisted.contains(some.label()))
+            .collect(toMap(LabelValues::label, LabelValues::metrics, NameList::union, TreeMap::new))
+            .entrySet()
+            .stream()
+            .map(one -> LabelValues.of(one.getKey(), List.of(), one.getValue()));
+    return new Job(labels, names, isUnread, Stream.concat(listed, open).toList());
   }
 
   Job withoutValues() {

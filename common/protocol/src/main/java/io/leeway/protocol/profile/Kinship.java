@@ -6,6 +6,6 @@ public enum Kinship {
   UNKNOWN,
   /** The input is of a kind that gives the metric. */
   SAME,
-  /** The metric is that of another kind of input. */
+  /** Nothing shows the input to give the metric, so the agent goes on without the input. */
   OTHER
 }

@@ -49,9 +49,30 @@ public record LabelValues(String label, List<String> values, NameList metrics) {
 
   boolean lacksValuesOf(LabelValues other) {
     return label.equals(other.label)
-        && !values.isEmpty()
         && !values.containsAll(other.values)
         && metrics.sharesAnyWith(other.metrics);
+  }
+
+  /** Returns whether some lists allow each of its metrics all its values. */
+  boolean isAllowedBy(List<LabelValues> lists) {
+    return lists.stream()
+        .filter(other -> other.label.equals(label) || other.label.equals(EVERY_LABEL))
+        .filter(
+            other ->
+                other.values.isEmpty() || (!values.isEmpty() && other.values.containsAll(values)))
+        .map(LabelValues::metrics)
+        .reduce(metrics, NameList::without)
+        .isEmpty();
+  }
+
+  /** Returns that those of its metrics which a job has without its label have the empty value. */
+  LabelValues whereAbsentFrom(NameList names, List<LabelValues> lists) {
+    NameList lacking =
+        lists.stream()
+            .filter(other -> other.label.equals(label))
+            .map(LabelValues::metrics)
+            .reduce(metrics.without(metrics.without(names)), NameList::without);
+    return new LabelValues(label, List.of(""), lacking);
   }
 
   private LabelValues union(LabelValues other) {

@@ -49,25 +49,40 @@ public final class NameList {
   }
 
   public boolean includes(String name) {
-    return Arrays.binarySearch(hashes, hashOf(name)) >= 0
-        || prefixes.stream().anyMatch(name::startsWith);
+    return has(hashOf(name)) || prefixes.stream().anyMatch(name::startsWith);
   }
 
   public boolean includesAll(NameList other) {
     return this == other
-        || (prefixes.containsAll(other.prefixes)
-            && IntStream.of(other.hashes).allMatch(it -> Arrays.binarySearch(hashes, it) >= 0));
+        || (prefixes.containsAll(other.prefixes) && IntStream.of(other.hashes).allMatch(this::has));
   }
 
   /** Returns those of its whole names that another list lacks. */
   NameList without(NameList other) {
-    return new NameList(
-        IntStream.of(hashes).filter(it -> Arrays.binarySearch(other.hashes, it) < 0),
-        Stream.empty());
+    return new NameList(IntStream.of(hashes).filter(it -> !other.has(it)), Stream.empty());
+  }
+
+  /** Returns whether all of some lists have one whole name that none of the others has. */
+  public static boolean shareANameBeyond(Collection<NameList> some, Collection<NameList> others) {
+    return some.stream()
+        .limit(1)
+        .flatMapToInt(first -> IntStream.of(first.hashes))
+        .anyMatch(
+            hash ->
+                others.stream().noneMatch(other -> other.has(hash))
+                    && some.stream().allMatch(one -> one.has(hash)));
+  }
+
+  private boolean has(int hash) {
+    return Arrays.binarySearch(hashes, hash) >= 0;
+  }
+
+  boolean isEmpty() {
+    return hashes.length == 0 && prefixes.isEmpty();
   }
 
   boolean sharesAnyWith(NameList other) {
-    return IntStream.of(other.hashes).anyMatch(it -> Arrays.binarySearch(hashes, it) >= 0);
+    return IntStream.of(other.hashes).anyMatch(this::has);
   }
 
   NameList union(NameList other) {

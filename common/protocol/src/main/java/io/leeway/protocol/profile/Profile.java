@@ -8,8 +8,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ public final class Profile {
 
   private final boolean isListed;
   private final List<Job> jobs;
+  private final List<Job> unreadJobs;
   private final long key;
   private final int bytes;
   private volatile @Nullable Profile withoutValues;
@@ -39,6 +42,7 @@ public final class Profile {
   private Profile(boolean isListed, List<Job> jobs) {
     this.isListed = isListed;
     this.jobs = jobs;
+    this.unreadJobs = jobs.stream().filter(Job::isUnread).toList();
     byte[] encoded = toBytes();
     this.key = ByteBuffer.wrap(Sha256.of(encoded)).getLong();
     this.bytes = encoded.length;
@@ -104,7 +108,26 @@ public final class Profile {
         || (other.isListed && other.jobs.stream().allMatch(this::includesAll));
   }
 
-  /** Returns whether a label that both list has a value in the other that it lacks here. */
+  /** Returns the labels that have a value here which an earlier profile rules out. */
+  public Set<String> labelsGainedSince(Profile earlier) {
+    Set<String> gained = new HashSet<>();
+    for (Job job : jobs) {
+      earlier.jobs.stream()
+          .filter(old -> hasSameLabels(job, old))
+          .flatMap(job::labelsGainedSince)
+          .forEach(gained::add);
+    }
+    return gained;
+  }
+
+  /** Returns the profile in which some labels may have any values. */
+  public Profile unlisting(Set<String> labels) {
+    return labels.isEmpty() || !isListed
+        ? this
+        : of(jobs.stream().map(job -> job.unlisting(labels)).toList());
+  }
+
+  /** Returns whether the other lists a value that is no longer listed here, of a label in both. */
   public boolean lacksValuesOf(Profile other) {
     return other.jobs.stream()
         .anyMatch(
@@ -150,16 +173,18 @@ public final class Profile {
         : UNLISTED;
   }
 
+  /** Returns the jobs whose inputs have never been read. */
+  public List<Job> unreadJobs() {
+    return unreadJobs;
+  }
+
   public Profile withoutUnreadJobs() {
-    return jobs.stream().noneMatch(Job::isUnread)
-        ? this
-        : of(jobs.stream().filter(job -> !job.isUnread()).toList());
+    return unreadJobs.isEmpty() ? this : of(jobs.stream().filter(job -> !job.isUnread()).toList());
   }
 
   /** Returns whether one of another profile's jobs is unread in this one. */
   public boolean hasUnreadJobOf(Profile other) {
-    return jobs.stream()
-        .filter(Job::isUnread)
+    return unreadJobs.stream()
         .anyMatch(job -> other.jobs.stream().anyMatch(old -> hasSameLabels(job, old)));
   }
 

@@ -125,6 +125,9 @@ public final class CatalogTimes {
   /** The catalog is told this often which writes every coordinator has applied. */
   public static final long ACKNOWLEDGEMENT_RECORD_US = 10_000_000;
 
+  /** A coordinator that is catching up records the word of witnesses at most this often. */
+  public static final long RECORD_GAP_US = 500_000;
+
   /** While a write is pending, a coordinator looks this often for witnesses to tell. */
   public static final long WITNESS_REVIEW_US = 100_000;
 

@@ -49,7 +49,7 @@ public final class Admission {
      *
      * @param groups predicts the groups of a hidden query that has had no step yet, by its id
      */
-    @Nullable String problemWith(Query query, ToIntFunction<String> groups);
+    @Nullable String problemWith(Query query, String owner, ToIntFunction<String> groups);
   }
 
   private final CatalogReplica replica;
@@ -138,18 +138,22 @@ public final class Admission {
       return;
     }
     waitingCharacters += characters;
+    // A new query is paced only here. It may wait for a far catalog until the spare time is over.
+    boolean isPaced = !replica.catalog().queries().containsKey(put.id());
+    Runnable ended = isPaced ? pacer.onAdmitted(put.owner()) : () -> {};
     Consumer<Outcome> finish =
         outcome -> {
+          ended.run();
           waitingCharacters -= characters;
           done.accept(outcome);
         };
     boolean isOfGauges = replica.catalog().areGauges(put.query().expression());
-    if (!isOfGauges || trySubmit(key, put, finish) != null) {
+    if (!isOfGauges || trySubmit(key, put, isPaced, finish) != null) {
       // This copy of the catalog may not have heard of a metric, a source or a deletion yet.
       replica.whenCurrent(
           current -> {
             if (current) {
-              submitOrRefuse(key, put, finish);
+              submitOrRefuse(key, put, isPaced, finish);
             } else {
               finish.accept(UNCONFIRMED);
             }
@@ -161,7 +165,7 @@ public final class Admission {
   public void submitQuestion(PutQuery put, Consumer<Outcome> done) {
     String problem =
         hasRoomForQuestions()
-            ? trySubmit(WriteKey.unchecked(""), put, done)
+            ? trySubmit(WriteKey.unchecked(""), put, /* isPaced= */ false, done)
             : "the standing queries leave no room for questions";
     if (problem != null) {
       done.accept(Outcome.failed(isPossible(put.query()) ? Kind.CONFLICT : Kind.INVALID, problem));
@@ -181,8 +185,8 @@ public final class Admission {
     }
   }
 
-  private void submitOrRefuse(WriteKey key, PutQuery put, Consumer<Outcome> done) {
-    String problem = trySubmit(key, put, done);
+  private void submitOrRefuse(WriteKey key, PutQuery put, boolean isPaced, Consumer<Outcome> done) {
+    String problem = trySubmit(key, put, isPaced, done);
     if (problem != null) {
       Outcome refusal = Outcome.failed(Kind.INVALID, problem);
       replica.submit(
@@ -192,23 +196,30 @@ public final class Admission {
     }
   }
 
-  /** Returns why it cannot be submitted, or null if it has been, or has been told to wait. */
-  private @Nullable String trySubmit(WriteKey key, PutQuery asTyped, Consumer<Outcome> done) {
+  /**
+   * Returns why it cannot be submitted, or null if it has been, or has been told to wait.
+   *
+   * @param isPaced whether the pacer has admitted it already
+   */
+  private @Nullable String trySubmit(
+      WriteKey key, PutQuery asTyped, boolean isPaced, Consumer<Outcome> done) {
     return tryAdmit(
         asTyped,
         (put, release) ->
             submitIfThereIsTime(
                 key,
                 put,
+                isPaced,
                 outcome -> {
                   release.run();
                   done.accept(outcome);
                 }));
   }
 
-  private void submitIfThereIsTime(WriteKey key, PutQuery put, Consumer<Outcome> done) {
+  private void submitIfThereIsTime(
+      WriteKey key, PutQuery put, boolean isPaced, Consumer<Outcome> done) {
     StandingQuery old = replica.catalog().queries().get(put.id());
-    if (old != null && costsNoMore(put, old)) {
+    if (isPaced || (old != null && costsNoMore(put, old))) {
       replica.submit(key, put, done);
       return;
     }
@@ -313,6 +324,7 @@ public final class Admission {
     }
     return stepRoom.problemWith(
         put.query(),
+        put.owner(),
         id -> {
           Cost cost = costs.getOrDefault(id, budget.costOf(id));
           return cost == null ? 1 : cost.groups();

@@ -21,6 +21,8 @@ import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,9 @@ final class AlertDecider {
 
   /** The latest instant at which the condition held. */
   private long heldAtUs = NEVER;
+
+  /** The members that it then held without, if the group had no page. */
+  private Set<String> missingWhenHeld = Set.of();
 
   AlertDecider() {
     this.overAll = new AlertHistory();
@@ -85,7 +90,11 @@ final class AlertDecider {
     if (value.holds() && mayHoldBySilence(query, value)) {
       overTolerated.askNothingUpTo(instantUs);
     }
-    heldAtUs = value.holds() ? instantUs : heldAtUs;
+    if (value.holds()) {
+      heldAtUs = instantUs;
+      missingWhenHeld =
+          forUs == 0 || hasPage(row) ? Set.of() : value.result().coverage().missing().sources();
+    }
     overTolerated.follow(row);
     // A wait that has run out of pauses has not been seen to fail.
     boolean isWaiting =
@@ -164,7 +173,9 @@ final class AlertDecider {
         && isReplayed(query)) {
       return AlertHistory.Verdict.DOUBTED;
     }
-    if (!lacksEvidence) {
+    if (!lacksEvidence && isWaiting && overlooksAFault(query, value, condition, row, silence)) {
+      return AlertHistory.Verdict.OVERLOOKED;
+    } else if (!lacksEvidence) {
       return AlertHistory.Verdict.of(AlertState.of(condition.overTolerated()));
     }
     return isWaiting
@@ -172,6 +183,34 @@ final class AlertDecider {
             && !failsAsLastReported(query, value, row, silence)
         ? AlertHistory.Verdict.UNSAMPLED
         : AlertHistory.Verdict.PAUSED;
+  }
+
+  /**
+   * Returns whether a tolerance finds the condition to fail only because servers have gone unheard
+   * since it held. A server that says it has no sample is not one of those.
+   */
+  private boolean overlooksAFault(
+      Query query,
+      Value value,
+      Condition condition,
+      @Nullable Page row,
+      @Nullable Silence silence) {
+    if (condition.overAll() != Truth.UNKNOWN
+        || condition.overTolerated() != Truth.FALSE
+        || silence == null
+        || hasPage(row)
+        || !isReplayed(query)) {
+      return false;
+    }
+    Set<String> excused = new HashSet<>(missingWhenHeld);
+    value.result().coverage().missing().living().stream()
+        .flatMap(MissingMembers.Part::ids)
+        .forEach(excused::add);
+    return silence.asLastReported(Excused.of(excused)).of(value.labels()) == Truth.TRUE;
+  }
+
+  private static boolean hasPage(@Nullable Page row) {
+    return row != null && row.isActive();
   }
 
   /**

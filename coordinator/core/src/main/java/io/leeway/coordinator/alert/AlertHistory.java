@@ -51,10 +51,20 @@ final class AlertHistory {
      * It failed over too few members. That breaks a wait, unless the others tell that it held, or
      * had no sample and made it hold again.
      */
-    DOUBTED;
+    DOUBTED,
+
+    /**
+     * It failed within the tolerance, but only because a server at fault was not heard. That breaks
+     * a wait, unless the server tells that it held.
+     */
+    OVERLOOKED;
 
     boolean isUnseen() {
-      return this == PAUSED || this == DOUBTED;
+      return this == PAUSED || isDoubted();
+    }
+
+    boolean isDoubted() {
+      return this == DOUBTED || this == OVERLOOKED;
     }
 
     static Verdict of(AlertState state) {
@@ -81,6 +91,8 @@ final class AlertHistory {
 
   /** As of the latest instant that was observed. */
   private WaitRun latest = settled;
+
+  private long observedUs = NEVER;
 
   /** The latest beat that was found to have broken the wait after it had been left out. */
   private long brokenBeat;
@@ -208,8 +220,11 @@ final class AlertHistory {
     if (beat < firstRecent) {
       return atInstant == AlertState.CLEAR ? atInstant : AlertState.UNKNOWN;
     } else if (current.isBeat(instantUs)) {
-      revise(beat, verdict);
+      // No client is told of a beat that has been overtaken, so it must not shorten a wait.
+      boolean isUntold = verdict == Verdict.UNSAMPLED && instantUs < observedUs;
+      revise(beat, isUntold && recent[slotOf(beat)] == Verdict.PAUSED ? Verdict.PAUSED : verdict);
     }
+    observedUs = Math.max(observedUs, instantUs);
     WaitRun run = settled.copy();
     for (long past = firstRecent; past <= beat; past++) {
       run.add(recent[slotOf(past)], beatsBack, mayPause(past));
@@ -319,7 +334,8 @@ final class AlertHistory {
         || earlier == null
         || earlier == Verdict.PAUSED
         || earlier == Verdict.UNSAMPLED
-        || (earlier == Verdict.DOUBTED && verdict == Verdict.UNDECIDED)) {
+        || (earlier == Verdict.DOUBTED && verdict == Verdict.OVERLOOKED)
+        || (earlier.isDoubted() && verdict == Verdict.UNDECIDED)) {
       recent[slotOf(beat)] = verdict;
     }
   }
@@ -334,6 +350,7 @@ final class AlertHistory {
       timetable = current;
       firstRecent = first;
       settled = new WaitRun(first - 1, 0, 0);
+      observedUs = NEVER;
       brokenBeat = 0;
       lostBeat = NEVER;
       gap = null;

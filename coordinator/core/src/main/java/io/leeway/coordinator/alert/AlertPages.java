@@ -15,6 +15,7 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.UnlistedAlerts;
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.link.evidence.SeriesTold;
 import io.leeway.model.formula.Labels;
@@ -103,7 +104,7 @@ final class AlertPages {
       Absentees absentees) {
     this.absentees = absentees;
     this.senders = senders;
-    this.lastHolders = LastHolders.areSoughtFor(query) ? new LastHolders(turns) : null;
+    this.lastHolders = LastHolders.of(query, turns);
     this.successors = new Successors(turns);
     this.unlistedSeries = UnlistedSeries.of(query, turns);
     this.unlistedWaits = new UnlistedWaits(agents);
@@ -189,6 +190,13 @@ final class AlertPages {
     }
     senders.follow(query.query(), answer, rows, catalog);
     successors.follow(answer, rows, catalog);
+    if (lastHolders != null && groups.isEmpty()) {
+      // An absent that has labels lists no group while its series is there.
+      for (UnlistedAlerts.Others rest : answer.unlisted().others()) {
+        Finding found = Finding.of(requireNonNull(rest.result().alertDecision()));
+        lastHolders.follow(found, answer.timestampUs(), catalog);
+      }
+    }
     if (!closingSinceUs.isEmpty()) {
       closingSinceUs.keySet().retainAll(rows.stream().map(Page::version).collect(toSet()));
     }
@@ -351,6 +359,10 @@ final class AlertPages {
         return tell(seen, seen.fires() ? AlertState.UNKNOWN : under(row, seen));
       }
       rememberFailure(row, seen);
+      SenderCount count = row.isActive() ? successors.countOf(row, catalog) : row.senders();
+      if (!count.equals(row.senders())) {
+        counted.add(row.having(count));
+      }
       OptionalLong endUs = endOf(row, seen);
       boolean mayEnd =
           endUs.isPresent() || (seen.finding().holds() == Truth.FALSE && !seen.fires());
@@ -360,10 +372,7 @@ final class AlertPages {
         onDoubt(row, seen.finding());
       } else if (row.isActive() && seen.finding().holds() == Truth.TRUE) {
         senders.onHolding(row);
-        SenderCount count = successors.onHolding(row, seen.finding(), catalog);
-        if (!count.equals(row.senders())) {
-          counted.add(row.having(count));
-        }
+        successors.onHolding(row, seen.finding(), catalog);
       }
       advance(row, endUs.isPresent() ? Sighting.clear(endUs.getAsLong()) : seen);
       if (lastHolders != null) {
@@ -396,8 +405,8 @@ final class AlertPages {
 
     private boolean awaitsMaintenance(Page row, Sighting seen) {
       return lastHolders != null
-          && seen.finding().holds() != Truth.FALSE
-          && LastHolders.areRestingFor(row, catalog);
+          && LastHolders.areRestingFor(row, catalog)
+          && (seen.finding().holds() != Truth.FALSE || lastHolders.isSeriesGone(seen.finding()));
     }
 
     /** Holders that took the series into maintenance get a row, though no wait has begun. */

@@ -5,6 +5,7 @@ import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.Witnesses;
 import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.SetOperation;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.profile.Holding;
 import io.leeway.model.profile.SoughtSeries;
@@ -15,6 +16,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.BeatValues;
 import io.leeway.protocol.datagram.ReplayRequest;
+import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Bytes;
@@ -54,6 +56,8 @@ final class LastHolders {
   }
 
   private final SeriesTurns agents;
+  private final Formula.Absent absent;
+  private final int term;
   private final List<Question> asked = new ArrayList<>(0);
   private final SortedSet<String> found = new TreeSet<>();
 
@@ -63,15 +67,56 @@ final class LastHolders {
   private long askedAtUs = Long.MIN_VALUE;
   private boolean hasAsked;
 
-  LastHolders(SeriesTurns agents) {
+  private LastHolders(SeriesTurns agents, Formula.Absent absent) {
     this.agents = agents;
+    this.absent = absent;
+    this.term = leavesOf(absent).get(0).term();
   }
 
-  /** Returns whether an alert is one {@code absent} over all its members, and nothing else. */
+  static @Nullable LastHolders of(Query query, SeriesTurns agents) {
+    Formula.Absent absent = absentOf(query);
+    return absent == null ? null : new LastHolders(agents, absent);
+  }
+
   static boolean areSoughtFor(Query query) {
-    return query.expression().formula() instanceof Formula.Absent
-        && !query.expression().isGrouped()
-        && query.expression().formula().parts().filter(Formula.Leaf.class::isInstance).count() == 1;
+    return absentOf(query) != null;
+  }
+
+  /**
+   * Returns the {@code absent} that an alert's only group comes from, or null. The right side of
+   * {@code and} or {@code unless} can only take that group away.
+   */
+  private static Formula.@Nullable Absent absentOf(Query query) {
+    Formula part = query.expression().formula();
+    while (part instanceof SetOperation set
+        && set.operator() != Operator.OR
+        && query.expression().lookups().isEmpty()) {
+      part = set.left();
+    }
+    while (part instanceof Formula.Relabel labelled) {
+      part = labelled.operand();
+    }
+    return part instanceof Formula.Absent absent
+            && !query.expression().isGrouped()
+            && leavesOf(absent).size() == 1
+        ? absent
+        : null;
+  }
+
+  private static List<Formula.Leaf> leavesOf(Formula formula) {
+    return formula
+        .parts()
+        .filter(Formula.Leaf.class::isInstance)
+        .map(Formula.Leaf.class::cast)
+        .toList();
+  }
+
+  /** Returns whether a condition that fails may do so only through its other parts. */
+  boolean isSeriesGone(Finding finding) {
+    Silence evidence = finding.evidence();
+    return evidence != null
+        && evidence.query().expression().formula() instanceof SetOperation
+        && evidence.overReported(absent).presence() != Truth.FALSE;
   }
 
   /** Returns whether a row is waiting for servers that are all in maintenance. */
@@ -92,7 +137,7 @@ final class LastHolders {
     Silence evidence = finding.evidence();
     if (!timetable.isBeat(instantUs) || evidence == null) {
       return List.of();
-    } else if (finding.holdsOverAll() == Truth.FALSE) {
+    } else if (finding.holdsOverAll() == Truth.FALSE && !isSeriesGone(finding)) {
       seenUs = instantUs;
       hasAsked = false;
       asked.clear();
@@ -122,9 +167,9 @@ final class LastHolders {
 
   /** A server in maintenance is no longer a member, but its agent may well still run. */
   private void findHolders(Replayer replayer, Catalog catalog) {
-    Witnesses witnesses = replayer.terms().get(0);
-    Term term = replayer.query().expression().terms().get(0);
-    SoughtSeries sought = SoughtSeries.of(term);
+    Witnesses witnesses = replayer.terms().get(term);
+    Term held = replayer.query().expression().terms().get(term);
+    SoughtSeries sought = SoughtSeries.of(held);
     for (Zone zone : catalog.rosters().latest().zones()) {
       ZoneProfiles profiles = catalog.profiles().of(zone);
       Holding holding = profiles.holdersOf(sought, zone);
@@ -132,7 +177,7 @@ final class LastHolders {
       positions.or(holding.former());
       zone.maintenance().keySet().forEach(id -> positions.set(zone.positionOf(id)));
       for (Member member : positions.stream().mapToObj(zone::member).toList()) {
-        if (member.isMemberOf(term) && !zone.isOfUnenrolled()) {
+        if (member.isMemberOf(held) && !zone.isOfUnenrolled()) {
           witnesses.topicsOf(member).stream()
               .limit(1)
               .forEach(topic -> asked.add(new Question(member, zone.number(), topic)));
@@ -168,7 +213,7 @@ final class LastHolders {
   /** Returns whether the question is settled. */
   private boolean takeReply(Replayer replayer, Question question) {
     Bytes reply = question.reply;
-    Witnesses witnesses = replayer.terms().get(0);
+    Witnesses witnesses = replayer.terms().get(term);
     if (reply == null) {
       return question.tries >= MOST_TRIES;
     }
@@ -176,7 +221,7 @@ final class LastHolders {
     if (values != null
         && witnesses.read(question.member, List.of(values)) != null
         && Silence.picked(
-                replayer.picks().get(replayer.query().expression().terms().get(0)), values)
+                replayer.picks().get(replayer.query().expression().terms().get(term)), values)
             .stream()
             .anyMatch(value -> value.surely() > 0)) {
       found.add(question.member.id());

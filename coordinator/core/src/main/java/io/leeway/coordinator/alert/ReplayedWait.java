@@ -4,10 +4,9 @@ import io.leeway.model.formula.Labels;
 import io.leeway.protocol.datagram.BeatValues;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,7 @@ final class ReplayedWait {
   private final Labels series;
   private final long beatUs;
   private final NavigableMap<Long, UnseenBeat> awaited = new TreeMap<>();
-  private final Set<Long> doubted = new TreeSet<>();
+  private final Map<Long, AlertHistory.Verdict> doubted = new TreeMap<>();
 
   /** Each beat after {@link #untoldBeat}, up to this one, was seen, has been told or is awaited. */
   private long notedBeat;
@@ -63,15 +62,15 @@ final class ReplayedWait {
     } else if (beat > notedBeat) {
       await(beat, wasWaiting);
     }
-    if (verdict == AlertHistory.Verdict.DOUBTED) {
-      doubted.add(beat);
+    if (verdict.isDoubted()) {
+      doubted.put(beat, verdict);
     }
     notedBeat = Math.max(notedBeat, beat);
     takeOutcomes();
     while (!awaited.isEmpty() && awaited.firstKey() < oldest) {
       lose(awaited.pollFirstEntry().getKey());
     }
-    doubted.retainAll(awaited.keySet());
+    doubted.keySet().retainAll(awaited.keySet());
   }
 
   /**
@@ -119,7 +118,7 @@ final class ReplayedWait {
 
   private void leaveOut(long beat) {
     untoldBeat = Math.max(untoldBeat, beat);
-    brokenBeat = doubted.contains(beat) ? Math.max(brokenBeat, beat) : brokenBeat;
+    brokenBeat = doubted.containsKey(beat) ? Math.max(brokenBeat, beat) : brokenBeat;
   }
 
   private void takeOutcomes() {
@@ -131,7 +130,7 @@ final class ReplayedWait {
           if (outcomeOf(unseen) == UnseenBeat.Outcome.BROKEN) {
             brokenBeat = Math.max(brokenBeat, beat);
           } else if (outcomeOf(unseen) == UnseenBeat.Outcome.UNSAMPLED) {
-            doubted.remove(beat);
+            doubted.remove(beat, AlertHistory.Verdict.DOUBTED);
             leaveOut(beat);
           } else if (outcomeOf(unseen) == UnseenBeat.Outcome.UNTOLD) {
             leaveOut(beat);

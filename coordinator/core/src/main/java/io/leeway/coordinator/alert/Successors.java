@@ -80,18 +80,25 @@ final class Successors {
     beatUs = latestUs;
   }
 
-  /** Takes an active row whose condition holds, and returns the count that it should have. */
-  SenderCount onHolding(Page row, Finding found, Catalog catalog) {
+  /** Takes an active row whose condition holds. */
+  void onHolding(Page row, Finding found, Catalog catalog) {
     Silence evidence = found.evidence();
     long dueUs = beatUs - ReportTimes.LONGEST_SEARCH_PAUSE_US;
     if (evidence == null || unpushedAtUs > dueUs) {
-      return row.senders();
+      return;
     }
     SenderCensus.Scope scope = scopeOf(row, catalog);
     Count last = counts.get(scope.group());
     if (polls.isEmpty() && (last == null ? counts.size() < MOST_HOLDS : last.atUs() <= dueUs)) {
       beginCount(scope, evidence, catalog);
     }
+  }
+
+  /**
+   * Returns the count that an active row should have. It may be finished after a sender's death.
+   */
+  SenderCount countOf(Page row, Catalog catalog) {
+    Count last = counts.isEmpty() ? null : counts.get(scopeOf(row, catalog).group());
     return last == null ? row.senders() : row.senders().orMore(last.senders());
   }
 
@@ -104,16 +111,26 @@ final class Successors {
     polled = scope.group();
     counts.put(polled, new Count(beatUs, SenderCount.NONE));
     List<List<Witnesses>> terms = evidence.witnessesWithLenders();
+    // A sender that is forgotten before its server is asked must still count.
+    SenderCensus.Scope withTheKept = scope.with(SenderCensus.Task.COUNT_AS_HOLDER, 0);
     polls =
         IntStream.range(0, terms.size())
             .mapToObj(
                 term ->
                     new SenderPoll(
-                            agents, term, terms.get(term).get(0), any -> scope, beatUs, beatUs)
+                            agents,
+                            term,
+                            terms.get(term).get(0),
+                            any -> withTheKept,
+                            beatUs,
+                            beatUs)
                         .askingEach(
                             record ->
                                 record != null && record.profiles().anyMatch(pushed::contains)))
             .toList();
+    for (int term = 0; term < polls.size(); term++) {
+      polls.get(term).advance(beatUs, evidence.missing().get(term), catalog);
+    }
   }
 
   /** Takes an active row that a sender of some server holds open, or may. */
@@ -139,7 +156,8 @@ final class Successors {
       for (Witnesses term : terms.get(index)) {
         Member holder = ForgottenSenders.memberOf(term, zone.number(), server);
         boolean isLender = !term.equals(terms.get(index).get(0));
-        SenderCount counted = isLender ? SenderCount.NONE : row.senders();
+        SenderCount counted =
+            isLender || !row.senders().includes(server) ? SenderCount.NONE : row.senders();
         if (holder != null) {
           searches.add(
               new SuccessorSearch(

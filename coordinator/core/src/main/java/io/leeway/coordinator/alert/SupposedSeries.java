@@ -17,11 +17,14 @@ import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.MathFunction;
 import io.leeway.model.formula.SetOperation;
 import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.ListedSeries;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
@@ -63,36 +66,51 @@ final class SupposedSeries {
   private record Run(long fromUs, long untilUs) {}
 
   private final Query query;
+  private final List<Integer> lists;
   private final int term;
   private final NavigableMap<Long, Beat> beats = new TreeMap<>();
   private final Map<Labels, Run> runs = new HashMap<>(0);
 
-  private SupposedSeries(Query query, int term) {
+  private SupposedSeries(Query query, List<Integer> lists) {
     this.query = query;
-    this.term = term;
+    this.lists = lists;
+    this.term = lists.get(0);
   }
 
   /** Returns null unless each group is one series of one term, whose verdict needs no other's. */
   static @Nullable SupposedSeries of(Query query) {
-    int term = termOf(query);
-    return term < 0 ? null : new SupposedSeries(query, term);
+    List<Integer> lists = listsOf(query);
+    return lists.isEmpty() ? null : new SupposedSeries(query, lists);
   }
 
-  /** Returns the number of that term, or -1. */
-  static int termOf(Query query) {
-    Formula part = query.expression().formula();
-    while (!(part instanceof Formula.Unpack unpack
-        && unpack.operand() instanceof Formula.Leaf leaf)) {
-      List<Formula> ofSeries = part.operands().stream().filter(SupposedSeries::hasSeries).toList();
-      if (ofSeries.size() != 1 || !keepsSeriesApart(part, ofSeries.get(0))) {
-        return -1;
-      }
-      part = ofSeries.get(0);
+  /** Returns each number under which the formula reads that term, or none. */
+  static List<Integer> listsOf(Query query) {
+    Expression expression = query.expression();
+    if (expression.isGrouped()
+        || !judgesEachApart(expression.formula())
+        || expression.replacedLabels().contains(Schema.INSTANCE)) {
+      return List.of();
     }
-    return query.expression().isGrouped()
-            || query.expression().replacedLabels().contains(Schema.INSTANCE)
-        ? -1
-        : leaf.term();
+    List<Integer> lists =
+        expression
+            .formula()
+            .parts()
+            .filter(Formula.Unpack.class::isInstance)
+            .map(list -> ((Formula.Leaf) list.operands().get(0)).term())
+            .toList();
+    return lists.stream().map(expression.terms()::get).distinct().count() == 1 ? lists : List.of();
+  }
+
+  private static boolean judgesEachApart(Formula part) {
+    if (part instanceof Formula.Unpack unpack) {
+      return unpack.operand() instanceof Formula.Leaf;
+    }
+    List<Formula> ofSeries = part.operands().stream().filter(SupposedSeries::hasSeries).toList();
+    boolean keepsApart =
+        ofSeries.size() == 1
+            ? keepsSeriesApart(part, ofSeries.get(0))
+            : ofSeries.size() == 2 && part instanceof SetOperation && keepsLabels(part);
+    return keepsApart && ofSeries.stream().allMatch(SupposedSeries::judgesEachApart);
   }
 
   Term term() {
@@ -118,7 +136,7 @@ final class SupposedSeries {
     List<Heard> heard = new ArrayList<>();
     Set<String> lacked = new HashSet<>();
     for (TermResult result : evidence.terms()) {
-      if (heard.size() == term) {
+      if (lists.contains(heard.size())) {
         heard.add(Heard.nothingOf(replayer.terms().get(term).members()));
       } else if (query.tolerance().allows(result.missing(), result.members())) {
         heard.add(Heard.of(result));
@@ -193,7 +211,7 @@ final class SupposedSeries {
     }
     List<Map<String, Witnesses.Given>> byTerm =
         new ArrayList<>(Collections.nCopies(beat.heard().size(), Map.of()));
-    byTerm.set(term, Map.of(server.id(), given));
+    lists.forEach(list -> byTerm.set(list, Map.of(server.id(), given)));
     Evaluation again =
         Silence.supposing(query, beat.replayer().resultsAt(atUs, beat.heard(), byTerm));
     Map<Labels, Range> results = new HashMap<>();
@@ -216,6 +234,20 @@ final class SupposedSeries {
 
   private static boolean hasSeries(Formula formula) {
     return formula.parts().anyMatch(Formula.Unpack.class::isInstance);
+  }
+
+  /** Returns whether each series keeps all its labels, so that it can match only itself. */
+  private static boolean keepsLabels(Formula formula) {
+    List<Formula> ofSeries = formula.operands().stream().filter(SupposedSeries::hasSeries).toList();
+    boolean keeps =
+        formula instanceof Join join
+            ? join.matching().cardinality() == Matching.Cardinality.GROUP_LEFT
+                && join.matching().copied().isEmpty()
+                && !hasSeries(join.right())
+            : formula instanceof SetOperation set
+                ? ofSeries.size() == 1 || set.matched().equals(LabelChoice.ALL)
+                : !(formula instanceof Formula.Relabel);
+    return keeps && ofSeries.stream().allMatch(SupposedSeries::keepsLabels);
   }
 
   private static boolean keepsSeriesApart(Formula formula, Formula series) {

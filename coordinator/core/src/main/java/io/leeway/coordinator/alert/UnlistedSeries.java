@@ -121,7 +121,7 @@ final class UnlistedSeries {
   }
 
   static boolean areReadOf(Query query) {
-    return termOf(query) != null || SupposedSeries.termOf(query) >= 0;
+    return termOf(query) != null || !SupposedSeries.listsOf(query).isEmpty();
   }
 
   @Nullable SupposedSeries supposed() {

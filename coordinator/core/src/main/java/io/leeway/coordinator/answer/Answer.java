@@ -151,6 +151,32 @@ public record Answer(
   }
 
   /**
+   * Returns the answer that clients are given if some members may have series in inputs that have
+   * never been read. Each interval that those could change is open, and what has been read becomes
+   * its {@code reported}. It may be acted on, and decides an alert, exactly if it did before.
+   */
+  public Answer withUnreadInputs(UnreadMembers unread) {
+    UnaryOperator<Group> ofGroup =
+        group -> new Group(group.labels(), unread.widen(group.labels(), group.result()));
+    return new Answer(
+        query,
+        revision,
+        timestampUs,
+        expiresUs,
+        unread.widen(Map.of(), result),
+        groups.stream().map(ofGroup).toList(),
+        new UnlistedAlerts(
+            unlisted.gone().stream().map(ofGroup).toList(),
+            unlisted.others().stream()
+                .map(
+                    some ->
+                        new UnlistedAlerts.Others(
+                            some.labels(), unread.widen(some.labels(), some.result())))
+                .toList()),
+        unheardZones);
+  }
+
+  /**
    * Returns the same answer with other alerts, of which the whole answer's follows from its
    * groups'.
    *

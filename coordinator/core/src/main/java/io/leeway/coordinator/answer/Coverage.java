@@ -101,6 +101,13 @@ public record Coverage(
         members, missing.notCounting(zone, positions), tolerated, excluded, partial, 0, gaps);
   }
 
+  /** Adds to the missing members. What is tolerated stays as it is. */
+  Coverage alsoMissing(MissingMembers more) {
+    MissingMembers all = MissingMembers.ofDisjoint(List.of(missing.counted(), more));
+    return new Coverage(
+        Math.max(counted(), all.count()), all, tolerated, excluded, partial, fillingUntilUs, gaps);
+  }
+
   Coverage notTolerated() {
     return new Coverage(members, missing, false, excluded, partial, fillingUntilUs, gaps);
   }

@@ -324,6 +324,27 @@ public record Result(
         lastHeard);
   }
 
+  /** See {@link Answer#withUnreadInputs}. Some of the members that it counts are then missing. */
+  Result withUnreadInputs(MissingMembers some) {
+    Range overRead =
+        reported == null && (coverage.isWhole() || actOn == Basis.ALL) ? range : reported;
+    return new Result(
+        status == Status.BOUNDED ? Status.WIDENED : status,
+        range == null ? null : Range.ALL,
+        allowedWidth,
+        coverage.alsoMissing(some),
+        reason == null ? Reason.VALUE_UNKNOWN : reason,
+        overRead,
+        false,
+        actOn == null ? null : Basis.REPORTED,
+        peak,
+        null,
+        ranking.stream().map(leader -> leader.unconfirmed(leader.reported() == null)).toList(),
+        alertDecision == null ? null : AlertDecision.of(alertDecision.state(), Basis.REPORTED),
+        late,
+        lastHeard);
+  }
+
   /** Returns the same result, which blames the clocks if it is too wide. */
   public Result blamingClocks() {
     return reason == Reason.TOO_WIDE ? withReason(Reason.CLOCK_UNCERTAIN) : this;

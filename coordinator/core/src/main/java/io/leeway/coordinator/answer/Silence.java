@@ -2,9 +2,11 @@ package io.leeway.coordinator.answer;
 
 import io.leeway.catalog.state.Excused;
 import io.leeway.link.evidence.LastValue;
+import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
+import io.leeway.model.formula.Vector;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.Distribution;
@@ -207,6 +209,14 @@ public final class Silence {
   public boolean hasShortListOf(int term) {
     KeyedSummary reported = terms.get(term).overReported();
     return !terms.get(term).isBlank() && !reported.hasRest() && reported.size() < TopK.MAX_K;
+  }
+
+  /** Evaluates a part of the formula that reads no window, over the members that reported. */
+  public Vector overReported(Formula part) {
+    List<Vector> operands =
+        Operand.ofAll(terms, query.expression()).stream().map(Operand::overReported).toList();
+    return part.evaluate(
+        new Formula.Inputs(operands, terms.get(0).instantUs(), Evaluation.meterToSuppose()));
   }
 
   public boolean isAnyTermBlank() {

@@ -189,9 +189,14 @@ public final class Acknowledgements {
         .reduce(0, Math::max);
   }
 
-  /** Has the catalog record the floor and the word of some witnesses, unless it is doing so. */
+  /**
+   * Has the catalog record the floor and the word of some witnesses, unless it is doing so. A flood
+   * of writes makes every peer late, and a record for each of them would add to the flood.
+   */
   public void record(List<Acknowledge.Required> required, long nowUs) {
-    if (!isRecording && health.mayAcknowledge()) {
+    boolean isTooSoon =
+        replica.isCatchingUp(nowUs) && nowUs < recordedAtUs + CatalogTimes.RECORD_GAP_US;
+    if (!isRecording && !isTooSoon && health.mayAcknowledge()) {
       isRecording = true;
       recordedAtUs = nowUs;
       replica.submitUrgently(new Acknowledge(floor(), required), outcome -> isRecording = false);

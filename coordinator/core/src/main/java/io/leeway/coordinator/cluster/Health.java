@@ -140,6 +140,19 @@ public final class Health {
     return clockSound && catalogCurrent;
   }
 
+  /** Returns whether it may not write, and being behind with the log does not explain that. */
+  public boolean lacksQuorum(long nowUs) {
+    return !mayWrite() && !isBehind(nowUs);
+  }
+
+  /** A coordinator whose turns are long takes in little of the log at each, but it does read. */
+  private boolean isBehind(long nowUs) {
+    long readAtUs = peerLog.readAtUs();
+    return replica.isCatchingUp(nowUs)
+        || (peers.isLate(nowUs)
+            && readAtUs > Math.max(healthyAtUs, nowUs - LivenessTimes.LONGEST_TURN_US));
+  }
+
   /** Returns whether it may also tell others that their writes are made. */
   public boolean mayAcknowledge() {
     return mayWrite() && replica.catalog().placement().isEstablished(self);
@@ -153,9 +166,7 @@ public final class Health {
   public boolean mayKeepZones(long nowUs) {
     return mayWrite()
         || (clockSound
-            && (replica.isCatchingUp(nowUs)
-                || peers.isOverloaded()
-                || (agreed && peers.isAnyShedding()))
+            && (isBehind(nowUs) || peers.isOverloaded() || (agreed && peers.isAnyShedding()))
             && nowUs - healthyAtUs < LivenessTimes.LONGEST_CATCH_UP_US);
   }
 

@@ -51,6 +51,13 @@ final class Peer {
   private long inTouchAtUs;
   private long steppedAtUs = Long.MIN_VALUE;
   private boolean everInTouch;
+
+  /** Until the link has carried a greeting, frames are dropped as if there were no link. */
+  private boolean isGreeted;
+
+  /** Whether nothing had shown that the peer heard the link before this one. */
+  private boolean wasUnanswered;
+
   private int heartbeatTurns = 1;
   private HistoryId history = HistoryId.UNKNOWN;
   private Comparison comparison = Comparison.NONE;
@@ -133,25 +140,37 @@ final class Peer {
   }
 
   void send(Frame frame) {
-    if (outgoing != null) {
+    if (outgoing != null && isGreeted) {
       outgoing.send(frame);
     }
   }
 
-  /** Returns whether there is a new link, on which it knows nothing yet. */
-  boolean maybeDial(Link.Dialer dialer, String self, long nowUs, long listenedUntilUs) {
+  void maybeDial(Link.Dialer dialer, String self, long nowUs, long listenedUntilUs) {
     long unansweredUs = listenedUntilUs - Math.max(inTouchAtUs, dialledAtUs);
     if (outgoing != null && unansweredUs > timeouts().dropAfterUs()) {
       outgoing.close();
       outgoing = null;
     }
-    if (outgoing != null || nowUs - dialledAtUs < RETRY_US) {
-      return false;
+    if (outgoing == null && nowUs - dialledAtUs >= RETRY_US) {
+      wasUnanswered = inTouchAtUs <= dialledAtUs;
+      isGreeted = false;
+      dialledAtUs = nowUs;
+      outgoing = dialer.dial(address);
+      outgoing.send(new PeerHello(self));
     }
-    dialledAtUs = nowUs;
-    outgoing = dialer.dial(address);
-    outgoing.send(new PeerHello(self));
-    return true;
+  }
+
+  /**
+   * Returns whether there is a new link, on which it knows nothing yet. A peer that left the last
+   * link unanswered must first accept this one, so one that is dead or stuck costs only the dials.
+   */
+  boolean awaitsGreeting() {
+    return outgoing != null && !isGreeted && (!wasUnanswered || outgoing.isAccepted());
+  }
+
+  void greet(List<Frame> greeting) {
+    isGreeted = true;
+    greeting.forEach(this::send);
   }
 
   void sendHeartbeat(

@@ -62,6 +62,7 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
   private long awaitedIndex;
 
   private long copyAtUs;
+  private long readAtUs = Long.MIN_VALUE;
 
   /** Takes a random number that no earlier run of this coordinator is likely to have had. */
   public PeerLog(String self, CatalogLog log, Peers peers, Clock clock, long run) {
@@ -80,6 +81,11 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
   /** Returns the last beat after which the coordinators have agreed. */
   public long agreedBeatUs() {
     return agreedBeatUs;
+  }
+
+  /** Returns when the log itself last delivered an entry. */
+  long readAtUs() {
+    return readAtUs;
   }
 
   /** Returns the frame that tells a peer between beats how far this copy has got. */
@@ -300,6 +306,7 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
 
   @Override
   public void onEntry(long index, byte[] entry) {
+    readAtUs = clock.monotonicUs();
     if (isAbandoned) {
       return;
     } else if (!copy.isAheadOfTheLog()) {

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * touch get its heartbeats in turns, but all get one at once when there is news in it.
  */
 public final class Peers {
+  /** Further greetings wait for the next poll, so that links are read and written between them. */
+  private static final int GREETING_FRAMES_PER_POLL = 1_000;
 
   private final String self;
   private final Link.Dialer dialer;
@@ -353,13 +355,19 @@ public final class Peers {
     }
     Set<String> recipients = heartbeatDue ? takeTurn(nowUs) : Set.of();
     long nextUs = heartbeatAtUs;
+    int greetedFrames = 0;
     for (String id : peers.keySet()) {
       Peer peer = peer(id);
-      boolean dialled = peer.maybeDial(dialer, self, nowUs, listenedUntil(nowUs));
-      if (dialled) {
-        greeting.apply(id).forEach(peer::send);
+      peer.maybeDial(dialer, self, nowUs, listenedUntil(nowUs));
+      boolean greets = peer.awaitsGreeting() && greetedFrames < GREETING_FRAMES_PER_POLL;
+      if (greets) {
+        List<Frame> frames = greeting.apply(id);
+        greetedFrames += frames.size();
+        peer.greet(frames);
+      } else if (peer.awaitsGreeting()) {
+        nextUs = Math.min(nextUs, nowUs + 1);
       }
-      if (dialled || hasNews || recipients.contains(id)) {
+      if (greets || hasNews || recipients.contains(id)) {
         peer.sendHeartbeat(now, listenedUntil(nowUs), healthy, silent, history, load);
       }
       nextUs = Math.min(nextUs, peer.silentAtUs(listenedUntil(nowUs)));

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,12 @@ public final class LatestAnswers {
   private final Map<String, Long> expiresAtUs = new HashMap<>();
 
   private List<Answer> batch = new ArrayList<>();
+  private List<Answer> batchAsShown = new ArrayList<>();
+  private UnaryOperator<Answer> caveats = UnaryOperator.identity();
+
+  /** By query, the latest answer as clients were given it, if that has caveats. */
+  private final Map<String, Answer> shown = new HashMap<>();
+
   private Consumer<List<Answer>> observer = answers -> {};
 
   /** The last timestamp of each query that was lately deleted, since its id may be put again. */
@@ -58,10 +65,22 @@ public final class LatestAnswers {
     this.answerListener = answerListener;
   }
 
+  /** Sets what is added to each answer for clients. Observers and decisions go without it. */
+  public void setCaveats(UnaryOperator<Answer> addition) {
+    caveats = addition;
+  }
+
+  /** Returns one of its latest answers as clients are given it. */
+  public Answer asShown(Answer answer) {
+    return answer.reason() == Reason.NO_CURRENT_ANSWER
+        ? answer
+        : shown.getOrDefault(answer.query(), answer);
+  }
+
   /**
-   * The answer to give a client now. It is unavailable if there is none, or it has expired, or it
-   * was for another expression. A query's first unavailable answer is recorded, so that no later
-   * answer has an earlier timestamp.
+   * The answer to give a client now, but for its caveats. It is unavailable if there is none, or it
+   * has expired, or it was for another expression. A query's first unavailable answer is recorded,
+   * so that no later answer has an earlier timestamp.
    */
   public Answer serve(StandingQuery query, TimeInterval now) {
     long nowUs = now.latestUs();
@@ -108,6 +127,7 @@ public final class LatestAnswers {
   public void delete(String query) {
     Answer last = latest.remove(query);
     expiresAtUs.remove(query);
+    shown.remove(query);
     if (last != null) {
       deletedAtUs.merge(query, last.timestampUs(), Math::max);
     }
@@ -171,11 +191,15 @@ public final class LatestAnswers {
     return answerListener.watchedQueries();
   }
 
+  @SuppressWarnings("ReferenceEquality") // An answer with no caveats is not copied.
   public void offer(Answer answer) {
     expireAllIfStepped();
     if (follows(answer, latest.get(answer.query()))) {
       latest.put(answer.query(), answer);
+      Answer whole = caveats.apply(answer);
+      shown.compute(answer.query(), (query, last) -> whole == answer ? null : whole);
       batch.add(answer);
+      batchAsShown.add(whole);
       latestTimestampUs = Math.max(latestTimestampUs, answer.timestampUs());
     }
   }
@@ -189,10 +213,12 @@ public final class LatestAnswers {
     long madeAtUs = clock.monotonicUs();
     batch.forEach(one -> expiresAtUs.put(one.query(), now.monotonicBefore(one.expiresUs())));
     batch.removeIf(one -> now.monotonicBefore(one.expiresUs()) <= madeAtUs);
+    batchAsShown.removeIf(one -> now.monotonicBefore(one.expiresUs()) <= madeAtUs);
     if (!batch.isEmpty()) {
       observer.accept(batch);
-      answerListener.onAnswers(batch);
+      answerListener.onAnswers(batchAsShown);
       batch = new ArrayList<>();
+      batchAsShown = new ArrayList<>();
     }
   }
 

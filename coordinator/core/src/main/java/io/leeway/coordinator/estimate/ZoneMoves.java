@@ -43,6 +43,7 @@ final class ZoneMoves {
 
   private final TokenBucket steps;
   private Zone zone;
+  private int slots;
 
   /** The maxes and mins of which a member has moved since they were worked out. */
   private final Set<PlannedSubject> stale = new LinkedHashSet<>();
@@ -63,14 +64,16 @@ final class ZoneMoves {
 
   /** Forgets the values of the slots that have changed, since those may have led their groups. */
   private void followRoster() {
-    if (zone == plan.zone()) {
+    // A session keeps the slots of a version that came and went since the last move.
+    if (zone == plan.zone() && slots == plan.session().slots()) {
       return;
     }
+    slots = plan.session().slots();
     BitSet changed = plan.zone().positionsUnlike(zone);
     zone = plan.zone();
     for (int metric = 0; metric < values.length; metric++) {
       double[] known = values[metric];
-      values[metric] = new double[plan.session().slots()];
+      values[metric] = new double[slots];
       Arrays.setAll(
           values[metric],
           slot -> slot < known.length && !changed.get(slot) ? known[slot] : Double.NaN);

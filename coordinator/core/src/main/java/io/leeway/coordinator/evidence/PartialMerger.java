@@ -1,7 +1,6 @@
 package io.leeway.coordinator.evidence;
 
 import static io.leeway.coordinator.evidence.SummariesByTerm.END;
-import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
@@ -17,9 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -43,9 +40,6 @@ public final class PartialMerger {
 
   /** The same, as an array. */
   private PeerPartial[] countedPartials = {};
-
-  /** By counted zone, the sources that reported after their leases had run out, if any did. */
-  private final Map<Integer, BitSet> lateByZone = new HashMap<>();
 
   private final BitSet lateZones = new BitSet();
 
@@ -147,13 +141,19 @@ public final class PartialMerger {
   }
 
   private void findLateSources() {
-    lateByZone.clear();
     lateZones.clear();
     for (PeerPartial peerPartial : countedPartials) {
       lateZones.or(peerPartial.lateZones);
-      peerPartial.lateZones.stream()
-          .forEach(zone -> lateByZone.put(zone, peerPartial.covered.get(zone).late()));
     }
+  }
+
+  private BitSet lateIn(int zone) {
+    for (PeerPartial peerPartial : countedPartials) {
+      if (peerPartial.lateZones.get(zone)) {
+        return peerPartial.covered.get(zone).late();
+      }
+    }
+    return new BitSet();
   }
 
   /** Returns whether a member of a term reported only after its lease had run out. */
@@ -165,7 +165,7 @@ public final class PartialMerger {
     IntList zones = members.zoneNumbers();
     for (int index = 0; index < zones.size(); index++) {
       int zone = zones.getInt(index);
-      if (lateZones.get(zone) && members.includesAny(zone, requireNonNull(lateByZone.get(zone)))) {
+      if (lateZones.get(zone) && members.includesAny(zone, lateIn(zone))) {
         return true;
       }
     }

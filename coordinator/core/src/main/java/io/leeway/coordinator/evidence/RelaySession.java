@@ -134,6 +134,16 @@ public final class RelaySession {
   }
 
   /**
+   * Returns whether a position has a source, and the relay is known to mean that one by it. A frame
+   * that crosses a new version of the zone still goes by the old one.
+   */
+  public boolean hasAgreedOccupant(int position) {
+    Member sent = zone.occupant(position);
+    Member applied = digestedZone.occupant(position);
+    return sent != null && applied != null && sent.id().equals(applied.id());
+  }
+
+  /**
    * Returns how many positions the relay has. That never falls, even if the session returns to an
    * earlier version of its zone because a change was postponed.
    */

@@ -3,6 +3,7 @@ package io.leeway.coordinator.frame;
 import io.leeway.coordinator.evidence.LastTallies;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.ReportChanges;
+import io.leeway.coordinator.membership.UnopenedList;
 import io.leeway.coordinator.profile.NewNames;
 import io.leeway.link.Frame;
 import io.leeway.protocol.wire.MessageCodec;
@@ -20,6 +21,7 @@ public final class CoordinatorFrames {
           .with(31, DarkZones.class, DarkZones::read)
           .with(32, UnservedZones.class, UnservedZones::read)
           .with(59, ListOfRuns.class, ListOfRuns::read)
+          .with(253, UnopenedList.class, UnopenedList::read)
           .with(60, Subscription.class, Subscription::read)
           .with(61, Feedback.class, Feedback::read)
           .with(220, HomeOffer.class, HomeOffer::read)

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.keeper;
 
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
@@ -101,7 +102,14 @@ public final class StepMaker {
         result.members(),
         result.missing(),
         /* tolerated= */ false,
-        /* isNaN= */ false);
+        /* isNaN= */ hasTooManyGroups(result));
+  }
+
+  private static boolean hasTooManyGroups(Result result) {
+    return result.status() == Status.UNAVAILABLE
+        && (result.reason() == Reason.TOO_MANY_GROUPS
+            || result.coverage().missing().living().stream()
+                .anyMatch(MissingMembers.Part::overflow));
   }
 
   private static boolean isEmpty(Result result) {

@@ -94,6 +94,9 @@ public final class Steps {
     }
   }
 
+  /** A token that is not an admin's may take so much of the room that the others leave. */
+  private static final double TOKENS_SHARE = 0.8;
+
   private final Host host;
   private final Mailbox own;
   private final long heapBytes;
@@ -173,11 +176,13 @@ public final class Steps {
   }
 
   /** Returns why there is no room for a query's windows beside the others, or null if there is. */
-  public @Nullable String problemWith(Query query, ToIntFunction<String> predictedGroups) {
+  public @Nullable String problemWith(
+      Query query, String owner, ToIntFunction<String> predictedGroups) {
     Set<StepSources.Span> all = new HashSet<>(StepSources.spansOf(query));
     if (all.isEmpty()) {
       return null;
     }
+    Set<String> read = all.stream().map(StepSources.Span::source).collect(Collectors.toSet());
     List<StepSources.Span> present = replica.catalog().stepSources().spans();
     all.addAll(present);
     if (all.size() == present.size()) {
@@ -186,16 +191,28 @@ public final class Steps {
     Map<StepKey, List<Window<?>>> byKey =
         all.stream().<Window<?>>map(Lookups::windowOf).collect(Collectors.groupingBy(Window::key));
     StepCost total = StepCost.NONE;
+    StepCost ofOwner = StepCost.NONE;
     for (Map.Entry<StepKey, List<Window<?>>> one : byKey.entrySet()) {
       int measured = report.groups.getOrDefault(one.getKey(), 0);
-      int groups = measured > 0 ? measured : predictedGroups.applyAsInt(one.getKey().name());
-      total = total.plus(StepCost.of(one.getValue(), groups));
+      String source = one.getKey().name();
+      StepCost cost =
+          StepCost.of(one.getValue(), measured > 0 ? measured : predictedGroups.applyAsInt(source));
+      StandingQuery hidden = replica.catalog().queryOrQuestion(source);
+      total = total.plus(cost);
+      if (read.contains(source) || (hidden != null && hidden.owner().equals(owner))) {
+        ofOwner = ofOwner.plus(cost);
+      }
     }
+    String whose = "windows";
     String excess = total.excessOver(limit());
+    if (excess == null && !owner.isEmpty()) {
+      whose = "this token's windows";
+      excess = ofOwner.excessOver(limit().plus(ofOwner).plus(total.times(-1)).times(TOKENS_SHARE));
+    }
     return excess == null
         ? null
-        : "no room: with this query, the steps of windows would take %s; give it a longer step or a shorter window, group by fewer labels, or delete other windows"
-            .formatted(excess);
+        : "no room: with this query, the steps of %s would take %s; give it a longer step or a shorter window, group by fewer labels, or delete other windows"
+            .formatted(whose, excess);
   }
 
   /** Takes every answer that this coordinator gives, including one that improves on another. */

@@ -38,6 +38,6 @@ public final class EnrolmentPacer {
       return true;
     }
     // A zone's cost shows only once it has been applied, so the next waits for that.
-    return !hasQueries || (onTheirWay <= FEW_SERVERS && spare.waitUsFor(0) == 0);
+    return !hasQueries || (onTheirWay <= FEW_SERVERS && spare.isLeft());
   }
 }

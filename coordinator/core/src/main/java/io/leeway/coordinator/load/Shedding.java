@@ -130,8 +130,8 @@ public final class Shedding {
   }
 
   /** Notes that the present beat's answers wait for nothing more. */
-  public void onBeatClosed() {
-    spare.onBeatClosed();
+  public void onBeatClosed(long catalogRoundTripUs) {
+    spare.onBeatClosed(catalogRoundTripUs);
     agents.tell(peers::broadcast);
   }
 
@@ -160,6 +160,7 @@ public final class Shedding {
     timetable = catalog.settings().timetable();
     registry.setSettings(catalog.settings());
     long presentBeatUs = timetable.beatAtOrBefore(now.time().earliestUs());
+    spare.onPoll(registry.queryChanges(), nowUs);
     boolean isNewBeat = presentBeatUs != beatUs;
     if (!isBeatMeasured && (isNewBeat || nowUs >= measureAtUs())) {
       measure(isLoaded, nowUs);

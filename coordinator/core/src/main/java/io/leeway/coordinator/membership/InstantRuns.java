@@ -4,6 +4,7 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import java.util.SortedMap;
 import java.util.function.Predicate;
 
@@ -23,6 +24,7 @@ public record InstantRuns(
     long beatUs = catalog.settings().timetable().beatAtOrBefore(instantUs);
     Predicate<String> isResting = id -> catalog.fleet().maintenance().holds(id, instantUs);
     SortedMap<Integer, UndescribedRuns> ofBeat = listsAt(beatUs, lists, catalog);
+    addUnopened(ofBeat, beatUs, lists, catalog);
     UndescribedMembers atBeat = UndescribedMembers.of(ofBeat, roster, isResting);
     if (instantUs == beatUs) {
       return new InstantRuns(atBeat, UndescribedMembers.NONE, true);
@@ -33,21 +35,43 @@ public record InstantRuns(
     return new InstantRuns(members, members.since(atBeat), false);
   }
 
-  /** An earlier list may stay in force, but not for a server that has left since. */
   private static SortedMap<Integer, UndescribedRuns> listsAt(
       long instantUs, ZoneLists lists, Catalog catalog) {
-    long lifetimeUs = catalog.settings().timetable().answerLifetimeUs();
     SortedMap<Integer, UndescribedRuns> inForce = lists.at(instantUs);
     inForce.replaceAll(
-        (zone, list) ->
-            list.besides(
-                run -> {
-                  long listedUs = Math.min(run.listedUs(), lists.givenUs(zone));
-                  return listedUs < instantUs
-                      && catalog.fleet().runs().leftAtUs(run.member().id(), instantUs)
-                          > listedUs + lifetimeUs;
-                }));
+        (zone, list) -> withoutLeavers(list, lists.givenUs(zone), instantUs, catalog));
     return inForce;
+  }
+
+  /**
+   * Adds the lists that relays gave while the catalog lacked their zones, under numbers that no
+   * zone has. Once a zone has a number, its list stays in force until it has given a whole one.
+   */
+  private static void addUnopened(
+      SortedMap<Integer, UndescribedRuns> inForce, long beatUs, ZoneLists lists, Catalog catalog) {
+    int spareNumber = Roster.MAX_ZONES;
+    for (var named : lists.unopened().at(beatUs).entrySet()) {
+      Zone zone = catalog.rosters().zoneNamed(named.getKey());
+      if (zone == null || !lists.hasGivenWhole(zone.number())) {
+        inForce.merge(
+            zone == null ? spareNumber++ : zone.number(),
+            withoutLeavers(named.getValue(), beatUs, beatUs, catalog),
+            UndescribedRuns::and);
+      }
+    }
+  }
+
+  /** An earlier list may stay in force, but not for a server that has left since. */
+  private static UndescribedRuns withoutLeavers(
+      UndescribedRuns list, long givenUs, long instantUs, Catalog catalog) {
+    long lifetimeUs = catalog.settings().timetable().answerLifetimeUs();
+    return list.besides(
+        run -> {
+          long listedUs = Math.min(run.listedUs(), givenUs);
+          return listedUs < instantUs
+              && catalog.fleet().runs().leftAtUs(run.member().id(), instantUs)
+                  > listedUs + lifetimeUs;
+        });
   }
 
   /**

@@ -1,13 +1,18 @@
 package io.leeway.coordinator.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.Catalog;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.query.Expression;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,9 +64,19 @@ public final class NeededZones {
       Pins ofZone = catalog.fleet().runs().pinsOf(zone.name());
       Compared last = compared.put(zone.number(), new Compared(zone, ofZone));
       if (last == null || last.zone() != zone || !last.pins().equals(ofZone)) {
+        boolean wasWithin =
+            last != null
+                && last.pins().equals(ofZone)
+                && !beyondTheirPins.get(zone.number())
+                && !last.zone().isOfUnenrolled();
+        Stream<Member> unchecked =
+            wasWithin
+                ? zone.positionsUnlike(requireNonNull(last).zone()).stream()
+                    .mapToObj(zone::occupant)
+                    .filter(Objects::nonNull)
+                : zone.members().stream();
         beyondTheirPins.set(
-            zone.number(),
-            ofZone.limitAnyLabel() && !zone.members().stream().allMatch(ofZone::allows));
+            zone.number(), ofZone.limitAnyLabel() && !unchecked.allMatch(ofZone::allows));
       }
     }
     compared.keySet().removeIf(zone -> zone >= latest.zones().size());

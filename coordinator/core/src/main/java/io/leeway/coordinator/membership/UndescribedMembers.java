@@ -142,7 +142,9 @@ public final class UndescribedMembers {
               Stream.concat(Stream.ofNullable(roster.zone(zone)), ofInventory.stream()).toList();
           // The window of an id that another zone has recorded is that of the other server.
           Predicate<String> restsHere = isResting.and(id -> !isEnrolledBeyond(roster, zone, id));
-          list.named().forEach(run -> find(run, zone, homes, restsHere).ifPresent(listed::add));
+          Set<String> refused = idsRefusedIn(list);
+          list.named()
+              .forEach(run -> find(run, zone, homes, refused, restsHere).ifPresent(listed::add));
           if (list.unnamed() > 0) {
             unnamed.add(new Unnamed(zone, list.labelsOfUnnamed()));
           }
@@ -154,10 +156,25 @@ public final class UndescribedMembers {
   }
 
   /**
+   * Returns the ids that the catalog has refused to a list's zone, whichever run claims them. Only
+   * a run with a key can make a claim, and such a run has stated its metrics.
+   */
+  private static Set<String> idsRefusedIn(UndescribedRuns list) {
+    return list.named().stream()
+        .filter(run -> run.state() == RunState.ID_TAKEN && !run.member().metrics().open())
+        .map(run -> run.member().id())
+        .collect(Collectors.toSet());
+  }
+
+  /**
    * Returns nothing if the run's server is in maintenance, or its record describes it after all.
    */
   private static Optional<Listed> find(
-      UndescribedRun run, int zone, List<Zone> homes, Predicate<String> isResting) {
+      UndescribedRun run,
+      int zone,
+      List<Zone> homes,
+      Set<String> refused,
+      Predicate<String> isResting) {
     String id = run.member().id();
     Zone home = null;
     int position = -1;
@@ -165,7 +182,10 @@ public final class UndescribedMembers {
       position = homes.get(index).positionOf(id);
       home = position < 0 ? null : homes.get(index);
     }
-    boolean isTaken = run.state() == RunState.ID_TAKEN && !hasKeyOfRecord(run.member(), home);
+    boolean isTaken =
+        run.state() == RunState.ID_TAKEN
+            ? !hasKeyOfRecord(run.member(), home)
+            : home != null && home.isOfUnenrolled() && refused.contains(id);
     Server server = new Server(id, zone, isTaken && home != null);
     if (home != null
         && !isTaken
@@ -256,8 +276,9 @@ public final class UndescribedMembers {
 
   /** Returns whether the run at a position shares its id with another server's. */
   public boolean isDuplicate(int position) {
-    RunState state = listed.get(position).run().state();
-    return state == RunState.TWIN || state == RunState.ID_TAKEN;
+    Listed one = listed.get(position);
+    RunState state = one.run().state();
+    return state == RunState.TWIN || state == RunState.ID_TAKEN || one.server().isRival();
   }
 
   /** Returns the runs of the server at a position. */

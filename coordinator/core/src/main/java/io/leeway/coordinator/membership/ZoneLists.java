@@ -45,7 +45,14 @@ public final class ZoneLists {
   private final Map<Long, SortedMap<Integer, UndescribedRuns>> views =
       new LinkedHashMap<>(VIEWS_KEPT, 1, true);
 
+  private final UnopenedZones unopened = new UnopenedZones();
+
   private long changes;
+
+  /** Returns the lists of the zones that have no number yet. */
+  public UnopenedZones unopened() {
+    return unopened;
+  }
 
   /** Takes a zone's list for an instant. */
   public void learn(int zone, long instantUs, UndescribedRuns list, Timetable timetable) {
@@ -134,6 +141,11 @@ public final class ZoneLists {
     return givenUs.getOrDefault(zone, Long.MAX_VALUE);
   }
 
+  /** Returns whether a zone has given a list that leaves nobody out. */
+  boolean hasGivenWhole(int zone) {
+    return wholeUs.containsKey(zone);
+  }
+
   /** Forgets the lists of a zone that will give no more. */
   public void forget(int zone) {
     changes += byZone.remove(zone) == null ? 0 : 1;
@@ -152,7 +164,7 @@ public final class ZoneLists {
 
   /** Returns a count that grows whenever a list changes. */
   public long changes() {
-    return changes;
+    return changes + unopened.changes();
   }
 
   /** Returns the lists that are in force at an instant, by their zones' numbers. */
@@ -176,17 +188,6 @@ public final class ZoneLists {
     } else {
       view.put(zone, list);
     }
-  }
-
-  /** Returns the same lists, with so few names that they fit a link while a whole fleet enrols. */
-  public SortedMap<Integer, UndescribedRuns> toHandOn(long instantUs) {
-    SortedMap<Integer, UndescribedRuns> lists = at(instantUs);
-    int named = 0;
-    for (Map.Entry<Integer, UndescribedRuns> entry : lists.entrySet()) {
-      entry.setValue(entry.getValue().beside(named));
-      named += entry.getValue().named().size();
-    }
-    return lists;
   }
 
   private static UndescribedRuns inForceAt(long instantUs, NavigableMap<Long, Listed> lists) {

@@ -3,6 +3,7 @@ package io.leeway.coordinator.profile;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.profile.NewNames.Gain;
+import io.leeway.coordinator.profile.NewNames.Unread;
 import io.leeway.link.HeardProfiles;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.ProfileRecord.Rest;
@@ -10,6 +11,7 @@ import io.leeway.model.profile.ProfileTable;
 import io.leeway.model.profile.ZoneProfiles;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.profile.Job;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.TokenBucket;
@@ -303,6 +305,30 @@ final class KeptZone {
           }
         });
     return gains;
+  }
+
+  /** Returns whether the catalog is wrong about which of some server's inputs are unread. */
+  boolean hasNewsOfUnreadInputs() {
+    return unwritten.entrySet().stream()
+        .anyMatch(it -> !unreadJobsOf(it.getValue()).equals(unreadJobsOf(stored.of(it.getKey()))));
+  }
+
+  /** Returns the servers with an unread input that the catalog does not list. */
+  List<Unread> unwrittenUnreadInputs() {
+    List<Unread> found = new ArrayList<>(0);
+    Map<List<Job>, Profile> alike = new HashMap<>(0);
+    unwritten.forEach(
+        (server, record) -> {
+          List<Job> jobs = unreadJobsOf(record);
+          if (!unreadJobsOf(stored.of(server)).containsAll(jobs)) {
+            found.add(new Unread(server, alike.computeIfAbsent(jobs, Profile::of)));
+          }
+        });
+    return found;
+  }
+
+  private static List<Job> unreadJobsOf(@Nullable ProfileRecord record) {
+    return record == null ? List.of() : record.listed().unreadJobs();
   }
 
   boolean mayWrite(long nowUs) {

@@ -71,28 +71,40 @@ public final class ProfileKeeper implements ProfileView {
     Catalog catalog = replica.catalog();
     if (catalog.placement().owns(self, zone.number())) {
       long beatUs = catalog.settings().timetable().beatAtOrBefore(now.time().latestUs());
-      keep(zone, now.monotonicUs())
-          .onHeard(news, zone, beatUs, (double) catalog.profiles().bytes() / MOST_BYTES);
-      if (tellNewNames(zone, beatUs)) {
+      KeptZone kept = keep(zone, now.monotonicUs());
+      kept.onHeard(news, zone, beatUs, (double) catalog.profiles().bytes() / MOST_BYTES);
+      if (tellNewNames(zone, beatUs, /* evenIfNone= */ false) || kept.hasNewsOfUnreadInputs()) {
         write(List.of(zone), any -> true);
       }
     }
   }
 
-  /** Repeats the news of recorded names once a beat, for as long as the catalog lacks them. */
+  /**
+   * Repeats the news of recorded names and unread inputs once a beat, for as long as the catalog
+   * lacks them. An input is not told of sooner, since the news would outlast a first read.
+   */
   public void repeatNewNames(long beatUs) {
-    if (!replica.catalog().recordedNames().isEmpty()) {
-      ownedZones().forEach(zone -> tellNewNames(zone, beatUs));
+    for (Zone zone : ownedZones()) {
+      tellNewNames(zone, beatUs, /* evenIfNone= */ !unreadInputsOf(zone).isEmpty());
     }
   }
 
-  private boolean tellNewNames(Zone zone, long beatUs) {
+  private boolean tellNewNames(Zone zone, long beatUs, boolean evenIfNone) {
     List<Gain> gains = gainsOfRecordedNames(zone);
-    if (!gains.isEmpty()) {
+    if (evenIfNone || !gains.isEmpty()) {
       long forUs = BEATS_OF_NEWS * replica.catalog().settings().timetable().beatUs();
-      everyone.accept(new NewNames(zone.number(), beatUs + forUs, gains));
+      everyone.accept(new NewNames(zone.number(), beatUs + forUs, gains, unreadInputsOf(zone)));
     }
     return !gains.isEmpty();
+  }
+
+  private List<NewNames.Unread> unreadInputsOf(Zone zone) {
+    KeptZone kept = byZone.get(zone.number());
+    if (kept == null) {
+      return List.of();
+    }
+    kept.follow(replica.catalog().profiles().of(zone));
+    return kept.unwrittenUnreadInputs();
   }
 
   /**
@@ -126,12 +138,20 @@ public final class ProfileKeeper implements ProfileView {
           server -> !zone.maintenance().containsKey(server) && wasHeard.test(zone, server),
           resting);
     }
-    write(ownedZones(), zone -> isDue(zone, keep(zone, nowUs), nowUs) || gainsARecordedName(zone));
+    write(ownedZones(), zone -> isDue(zone, keep(zone, nowUs), nowUs) || isUrgent(zone));
   }
 
-  /** The readers of a recorded name have no answer until the catalog knows of its series. */
-  private boolean gainsARecordedName(Zone zone) {
-    return !gainsOfRecordedNames(zone).isEmpty();
+  /**
+   * The readers of a recorded name have no answer until the catalog knows of its series, and
+   * answers name an unread input for just as long as the catalog lists it.
+   */
+  private boolean isUrgent(Zone zone) {
+    KeptZone kept = byZone.get(zone.number());
+    if (kept == null) {
+      return false;
+    }
+    kept.follow(replica.catalog().profiles().of(zone));
+    return kept.hasNewsOfUnreadInputs() || !gainsOfRecordedNames(zone).isEmpty();
   }
 
   private List<Gain> gainsOfRecordedNames(Zone zone) {
@@ -166,7 +186,7 @@ public final class ProfileKeeper implements ProfileView {
         outcome -> {
           isWriting = false;
           if (outcome.kind() == Outcome.Kind.DONE) {
-            write(ownedZones(), this::gainsARecordedName);
+            write(ownedZones(), this::isUrgent);
           }
         });
   }

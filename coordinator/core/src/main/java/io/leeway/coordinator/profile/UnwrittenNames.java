@@ -5,11 +5,13 @@ import io.leeway.model.query.RecordedName;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * The recorded names that zones' owners have heard servers give, and that the catalog may lack. It
- * stops their readers until the catalog has them, however long that takes.
+ * stops their readers until the catalog has them, however long that takes. It keeps the same news
+ * of unread inputs.
  */
 public final class UnwrittenNames {
   /** By the zone's number. A zone's news is small, so it stays until later news replaces it. */
@@ -17,8 +19,15 @@ public final class UnwrittenNames {
 
   private long untilUs = Long.MIN_VALUE;
 
+  private long unreadUntilUs = Long.MIN_VALUE;
+  private long editionOfUnread;
+
   public void take(NewNames news) {
     byZone.put(news.zone(), news);
+    if (!news.unread().isEmpty()) {
+      unreadUntilUs = Math.max(unreadUntilUs, news.untilUs());
+      editionOfUnread++;
+    }
     untilUs = byZone.values().stream().mapToLong(NewNames::untilUs).max().orElseThrow();
   }
 
@@ -27,6 +36,16 @@ public final class UnwrittenNames {
     return instantUs < untilUs
         && !query.usesFallback()
         && query.recorded().stream().anyMatch(name -> isGiven(name, roster, instantUs));
+  }
+
+  /** Returns a number that changes with the news of unread inputs, and is 0 if there is none. */
+  long editionOfUnreadAt(long instantUs) {
+    return instantUs < unreadUntilUs ? editionOfUnread : 0;
+  }
+
+  List<NewNames.Unread> unreadIn(Zone zone, long instantUs) {
+    NewNames news = byZone.get(zone.number());
+    return news != null && instantUs < news.untilUs() ? news.unread() : List.of();
   }
 
   private boolean isGiven(RecordedName name, Roster roster, long instantUs) {

@@ -128,7 +128,7 @@ public final class Questions {
     Timetable timetable = replica.catalog().settings().timetable();
     long beatUs = timetable.beatAtOrBefore(nowUs);
     if (placed != null && answer != null && answer.timestampUs() >= beatUs) {
-      question.offer(placed, answer, nowUs, timetable);
+      question.offer(placed, answers.asShown(answer), nowUs, timetable);
     }
   }
 

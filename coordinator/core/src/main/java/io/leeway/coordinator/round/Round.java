@@ -21,10 +21,11 @@ import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.ListOfRuns;
 import io.leeway.coordinator.frame.UnservedZones;
 import io.leeway.coordinator.frame.WitnessedZones;
-import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.link.EncodedFrame;
+import io.leeway.link.Frame;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.model.membership.UndescribedRuns;
@@ -45,8 +46,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,8 @@ import org.jspecify.annotations.Nullable;
  * merges them for {@link QueryEvaluator}. An instant between beats has no deadline.
  */
 final class Round {
+  private record Received(String sender, Partial partial) {}
+
   private static final int MOST_TESTIMONIES = 1_000;
 
   private final long instantUs;
@@ -63,6 +66,7 @@ final class Round {
   private final AnswerDeadline deadline;
   private final PartialMerger merger;
   private final QueryEvaluator evaluator;
+  private final HandedOnLists handedOn;
   private final ZoneTimeouts zoneTimeouts = new ZoneTimeouts();
   private final Set<RelaySession> polled = new HashSet<>();
 
@@ -81,6 +85,9 @@ final class Round {
   /** The words of witnesses that this copy of the catalog has yet to bear out. */
   private final List<WitnessedZones> testimonies = new ArrayList<>();
 
+  /** What peers have sent for an instant between beats, in case a new lease makes it a beat. */
+  private final List<Received> receivedBetweenBeats = new ArrayList<>();
+
   /** When the catalog was asked to confirm the instant. */
   private long begunUs;
 
@@ -96,6 +103,7 @@ final class Round {
     this.registry = registry;
     this.queries = new RoundQueries(instantUs, timetable().isBeat(instantUs), registry);
     this.deadline = new AnswerDeadline(instantUs);
+    this.handedOn = new HandedOnLists(instantUs);
     this.times = context.answerTimes();
     this.merger = new PartialMerger(summariser, context.lastReports());
     LocalEvidence evidence =
@@ -217,7 +225,19 @@ final class Round {
     }
   }
 
-  void onPartial(String sender, Partial partial) {
+  void onPeersPartial(String sender, Partial partial) {
+    if (!isBeat()) {
+      receivedBetweenBeats.add(new Received(sender, partial));
+    }
+    onPartial(sender, partial);
+  }
+
+  /** Takes what peers sent for this beat before a new lease made it one. They send it only once. */
+  void takePartialsOf(Round misjudged) {
+    misjudged.receivedBetweenBeats.forEach(one -> onPartial(one.sender(), one.partial()));
+  }
+
+  private void onPartial(String sender, Partial partial) {
     merger.add(sender, partial);
     recount(sender);
     if (merger.counts(sender)) {
@@ -260,15 +280,9 @@ final class Round {
     }
   }
 
-  /** Returns the lists that are in force, for peers that may not have heard them. */
-  Stream<ListOfRuns> listsInForce() {
-    ZoneLists lists = context.zoneLists();
-    return lists.toHandOn(instantUs).entrySet().stream()
-        .map(
-            list -> {
-              long asOfUs = Math.min(instantUs, lists.givenUs(list.getKey()));
-              return new ListOfRuns(instantUs, asOfUs, list.getKey(), list.getValue());
-            });
+  /** Returns some zones' lists that are in force, for peers that may not have heard them. */
+  List<Frame> listsInForce(IntPredicate zones) {
+    return handedOn.frames(context.zoneLists(), zones);
   }
 
   private void shareList(int zone, UndescribedRuns runs) {
@@ -433,7 +447,7 @@ final class Round {
               && !context.relaySessions().containsKey(zone.number()));
     }
     if (!unserved.isEmpty()) {
-      listsInForce().filter(list -> unserved.get(list.zone())).forEach(context::sendToPeers);
+      listsInForce(unserved::get).stream().map(EncodedFrame::plain).forEach(context::sendToPeers);
       context.sendToPeers(new UnservedZones(instantUs, unserved));
       onUnserved(unserved);
     }

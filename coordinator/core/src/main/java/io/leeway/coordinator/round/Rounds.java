@@ -24,6 +24,7 @@ import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.profile.UnwrittenNames;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.link.Frame;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -112,7 +113,7 @@ public final class Rounds {
   public void onPartial(String sender, Partial partial, TimeFix now) {
     Round round = open(partial.instantUs(), now);
     if (round != null) {
-      round.onPartial(sender, partial);
+      round.onPeersPartial(sender, partial);
     } else if (mayHaveCome(partial.instantUs(), now)) {
       // The beat may yet be answered, once this coordinator is sure of the time again.
       boolean isCertain =
@@ -240,8 +241,12 @@ public final class Rounds {
   }
 
   /** Returns the zones' lists at the open beats, for a peer that may not hear those zones. */
-  public Stream<ListOfRuns> listsInForce() {
-    return rounds.values().stream().filter(Round::isBeat).flatMap(Round::listsInForce);
+  public Stream<Frame> listsInForce() {
+    return Stream.concat(
+        rounds.values().stream()
+            .filter(Round::isBeat)
+            .flatMap(round -> round.listsInForce(zone -> true).stream()),
+        context.zoneLists().unopened().all());
   }
 
   public @Nullable Roster rosterAt(long instantUs) {
@@ -329,8 +334,12 @@ public final class Rounds {
     long beatUs = timetable().beatAtOrBefore(earliestUs);
     noteLeaseChange(now);
     if (beatUs != listsCheckedAtUs) {
+      context.zoneLists().unopened().onBeat(listsCheckedAtUs, beatUs, timetable().beatUs());
       listsCheckedAtUs = beatUs;
-      context.zoneLists().forgetAfter(now.time().latestUs() + 2 * timetable().answerLifetimeUs());
+      long marginUs = 2 * timetable().answerLifetimeUs();
+      long limitUs = now.time().latestUs() + marginUs;
+      context.zoneLists().forgetAfter(limitUs);
+      context.zoneLists().unopened().keepBetween(earliestUs - marginUs, limitUs);
     }
     // The one before too, if it was slept through or held back: its answers may still be current.
     open(beatUs - timetable().beatUs(), now);
@@ -433,7 +442,7 @@ public final class Rounds {
 
         summariser = timetable().isBeat(instantUs) ? summariser.forNextBeat() : summariser;
         round = new Round(instantUs, roster, context, registry, summariser, latestAnswers);
-        rounds.put(instantUs, round);
+        Round replaced = rounds.put(instantUs, round);
         Round earlier = rounds.get(instantUs - timetable().beatUs());
         if (round.isBeat() && earlier != null) {
           round.follow(earlier);
@@ -443,6 +452,9 @@ public final class Rounds {
           registry.keepOnly(rounds.values().stream().map(Round::roster).toList());
         } else if (beat != null) {
           round.shareMembersOf(beat);
+        }
+        if (replaced != null) {
+          round.takePartialsOf(replaced);
         }
       }
     }

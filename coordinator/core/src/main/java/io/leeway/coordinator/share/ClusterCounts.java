@@ -71,6 +71,7 @@ public final class ClusterCounts {
         queries
             .filter(query -> !query.isQuestion() && !query.isOfSteps())
             .map(query -> latestAnswers.current(query, nowUs))
-            .flatMap(Stream::ofNullable));
+            .flatMap(Stream::ofNullable)
+            .map(latestAnswers::asShown));
   }
 }

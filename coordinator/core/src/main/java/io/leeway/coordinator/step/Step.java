@@ -28,7 +28,8 @@ public record Step(List<Group> groups, Value unlisted) {
    * @param reported holds that value, if it has one
    * @param tolerated whether the step's own query tolerated the missing members. A reader may be
    *     stricter
-   * @param isNaN whether it is known to be no number, as 0/0 is
+   * @param isNaN whether it is known to be no number, as 0/0 is. If nothing is known of it, this
+   *     says that the step {@linkplain #isCut is cut}
    * @param lastHeard its value with the missing as they last reported, if it then has one that
    *     differs
    */
@@ -96,6 +97,11 @@ public record Step(List<Group> groups, Value unlisted) {
           best.isNaN,
           best.lastHeard);
     }
+  }
+
+  /** Returns whether it lists no group because there were too many. */
+  public boolean isCut() {
+    return groups.isEmpty() && unlisted.reportedExists == Truth.UNKNOWN && unlisted.isNaN;
   }
 
   /** Returns what is known from two copies of one step, which different answers may have given. */

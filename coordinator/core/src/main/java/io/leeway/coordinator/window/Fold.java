@@ -15,10 +15,11 @@ import java.util.Map;
  * A run of steps, summed up for each group.
  *
  * @param others stands for each group that no step of the run lists
+ * @param hasCutStep whether some step had more groups than its answer could list
  * @param overflows whether the steps have too many groups among them, so that none is kept
  */
-record Fold(Map<Labels, Group> groups, Group others, boolean overflows) {
-  private static final Fold OVERFLOWING = new Fold(Map.of(), Group.EMPTY, true);
+record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean overflows) {
+  private static final Fold OVERFLOWING = new Fold(Map.of(), Group.EMPTY, true, true);
 
   /**
    * One group over the run.
@@ -92,14 +93,14 @@ record Fold(Map<Labels, Group> groups, Group others, boolean overflows) {
         groups.replaceAll((labels, past) -> past.then(run.groups.getOrDefault(labels, run.others)));
         others = others.then(run.others);
       }
-      return new Fold(groups, others, false);
+      return new Fold(groups, others, runs.stream().anyMatch(Fold::hasCutStep), false);
     }
 
     private Fold ofOne(Step step) {
       Map<Labels, Group> groups = new HashMap<>();
       step.groups()
           .forEach(it -> groups.put(Labels.of(it.labels()), Group.of(it.value(), tolerance)));
-      return new Fold(groups, Group.of(step.unlisted(), tolerance), false);
+      return new Fold(groups, Group.of(step.unlisted(), tolerance), step.isCut(), false);
     }
   }
 }

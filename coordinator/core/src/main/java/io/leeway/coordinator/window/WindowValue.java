@@ -135,7 +135,8 @@ final class WindowValue {
     int missing = unknown - (folded.early() - excused) + most(Group::unusable);
     int incomplete = most(Group::incomplete);
     Doubt doubt = missing + incomplete > 0 ? Doubt.INCOMPLETE : Doubt.NONE;
-    if (folded.value().overflows()) {
+    Fold fold = folded.value();
+    if (fold.overflows() || (fold.hasCutStep() && !isTolerated(fold.others()))) {
       doubt = Doubt.TOO_MANY_GROUPS;
     } else if (folded.early() > excused) {
       doubt = Doubt.FILLING;

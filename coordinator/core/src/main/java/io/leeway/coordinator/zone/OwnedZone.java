@@ -25,6 +25,7 @@ import io.leeway.link.Unanswering;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
 import io.leeway.model.membership.Pins;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
@@ -36,12 +37,16 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +75,20 @@ public final class OwnedZone {
   /** After so many beats a standby's heartbeat no longer tells of an agent that it once heard. */
   private static final int BEATS_TO_FORGET = 8;
 
+  /** The ids of one version of the zone that another has lost or changed. */
+  private record Leavers(Zone from, Zone to, Set<String> ids) {
+    static Leavers between(Zone from, Zone to) {
+      return new Leavers(
+          from,
+          to,
+          from.positionsUnlike(to).stream()
+              .mapToObj(from::occupant)
+              .filter(Objects::nonNull)
+              .map(Member::id)
+              .collect(Collectors.toSet()));
+    }
+  }
+
   private final int number;
   private final TokenBucket spikeBudget;
   private final TokenBucket digestBudget;
@@ -85,7 +104,9 @@ public final class OwnedZone {
   private final Set<RelayConnection> assigned = new HashSet<>();
 
   /** The relays that have been sent all the zone's records, and every change since. */
-  private final Set<RelayConnection> withRecords = new HashSet<>();
+
+  /** The relays that have been sent all the records, each with the ids that are still withheld. */
+  private final Map<RelayConnection, Set<String>> withRecords = new LinkedHashMap<>();
 
   private final Map<String, Listing> directory = new LinkedHashMap<>();
 
@@ -98,6 +119,7 @@ public final class OwnedZone {
   private TimeProofs proofs = new TimeProofs();
   private Timetable timetable = Timetable.DEFAULT;
 
+  private @Nullable Leavers leavers;
   private @Nullable EarlyRead earlyRead;
   private long assignedAtUs;
   private long soughtAtBeatUs;
@@ -225,10 +247,12 @@ public final class OwnedZone {
 
   /** Returns whether its relays may know of a source that the zone's latest version lacks. */
   boolean mayKnow(String source, Zone latest) {
+    Zone told = relaySession == null ? latest : relaySession.zone();
+    if (told != latest && (leavers == null || leavers.from() != told || leavers.to() != latest)) {
+      leavers = Leavers.between(told, latest);
+    }
     return directory.containsKey(source)
-        || (relaySession != null
-            && relaySession.zone() != latest
-            && relaySession.zone().positionOf(source) >= 0);
+        || (told != latest && requireNonNull(leavers).ids().contains(source));
   }
 
   void sendToAll(RunRecords news) {
@@ -252,9 +276,26 @@ public final class OwnedZone {
    * retirement, and it would then list the server that the roster has lost as a new one.
    */
   private void giveRecords(RelayConnection relay, Supplier<RunRecords> all) {
-    if (withRecords.add(relay)) {
-      relay.link().send(all.get());
+    if (!withRecords.containsKey(relay)) {
+      RunRecords records = all.get();
+      withRecords.put(relay, new LinkedHashSet<>(records.withheld()));
+      relay.link().send(records);
     }
+  }
+
+  /**
+   * Sends each relay the records that were withheld from it, once it may have them. A standby makes
+   * no claim that would get them.
+   */
+  void releaseRecords(Function<Set<String>, List<RunId>> released) {
+    withRecords.forEach(
+        (relay, withheld) -> {
+          List<RunId> records = withheld.isEmpty() ? List.of() : released.apply(withheld);
+          if (!records.isEmpty()) {
+            records.forEach(record -> withheld.remove(record.source()));
+            relay.link().send(new RunRecords(false, records, List.of(), List.of()));
+          }
+        });
   }
 
   void onRecordsReplaced() {

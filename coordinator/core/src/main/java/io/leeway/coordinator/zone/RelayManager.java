@@ -19,6 +19,7 @@ import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.SurveyReply.RelayReport;
 import io.leeway.coordinator.frame.ZoneAmendment;
+import io.leeway.coordinator.membership.UnopenedList;
 import io.leeway.coordinator.profile.FleetJobs;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.BudgetShares;
@@ -40,6 +41,7 @@ import io.leeway.link.RequirementTold;
 import io.leeway.link.Route;
 import io.leeway.link.RunClaims;
 import io.leeway.link.RunRecords;
+import io.leeway.link.RunsTold;
 import io.leeway.link.SoughtSources;
 import io.leeway.link.Stamp;
 import io.leeway.link.Twins;
@@ -69,6 +71,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
@@ -102,6 +105,9 @@ public final class RelayManager {
 
     void onBudgetShare(BudgetShare use);
 
+    /** A relay of a zone that the catalog lacks has told whom it hears. Peers have been told. */
+    void onUnopenedList(UnopenedList list);
+
     void onSeriesTold(int zone, SeriesTold reply);
 
     void onStreakTold(StreakTold reply);
@@ -111,6 +117,9 @@ public final class RelayManager {
     /** Whether any coordinator had a digest of the zone at the last deadline. */
     boolean wasHeard(Zone zone);
   }
+
+  /** An owner of more zones looks at all of them only at a review, and not at each relay's news. */
+  private static final int FEW_ZONES = 50;
 
   private final String self;
   private final long spreadUs;
@@ -135,6 +144,7 @@ public final class RelayManager {
   private final ZoneMover mover;
   private final StandIns standIns;
   private final WitnessAsker witnesses;
+  private final UnopenedRelays unopened;
   private final SortedMap<String, OwnedZone> ownedZones = new TreeMap<>();
   private final SortedMap<Integer, RelaySession> relaySessions = new TreeMap<>();
 
@@ -175,6 +185,7 @@ public final class RelayManager {
     this.listener = listener;
     this.mover = new ZoneMover(self, replica, peers, decisions, connections, listener::wasHeard);
     this.witnesses = new WitnessAsker(replica, connections);
+    this.unopened = new UnopenedRelays(replica, connections);
     this.standIns = new StandIns(self, replica, health, decisions, connections, listener::wasHeard);
   }
 
@@ -276,6 +287,12 @@ public final class RelayManager {
       connection.onKeys(keys.expiries());
     } else if (frame instanceof RequirementTold reply) {
       witnesses.onReply(connection, reply);
+    } else if (frame instanceof RunsTold reply) {
+      UnopenedList list = unopened.onReply(connection, reply, now);
+      if (list != null && health.trustsClock()) {
+        peers.broadcast(list);
+        listener.onUnopenedList(list);
+      }
     } else if (frame instanceof InputFailures failures) {
       connection.onFailingInputs(failures.sources());
     } else {
@@ -424,6 +441,7 @@ public final class RelayManager {
     if (!health.trustsClock()) {
       return;
     }
+    ZoneAmender.Seats seats = new ZoneAmender.Seats();
     for (OwnedZone ownedZone : ownedZones.values()) {
       Zone zone = latest(ownedZone);
       Pins pins = ownedZone.pins();
@@ -434,8 +452,10 @@ public final class RelayManager {
                   replica.catalog(),
                   ownedZone.relaySession() != null && health.mayWrite(),
                   claim ->
-                      (pins == null || pins.allows(claim.member()))
-                          && rosterUpdater.wouldRecord(zone, claim, now),
+                      seats.takeIf(
+                          () ->
+                              (pins == null || pins.allows(claim.member()))
+                                  && rosterUpdater.wouldRecord(zone, claim, now)),
                   now);
       if (news != null) {
         news.applyTo(replica.catalog().rosters().amendments(), self);
@@ -481,7 +501,14 @@ public final class RelayManager {
       (unsettled ? connections.zones() : List.copyOf(unsettledZones))
           .forEach(zone -> place(zone, addresses, now));
       if (hasTrueRoster(roster, beatUs)) {
-        assign(roster, nowUs);
+        boolean isOfAll =
+            isReviewDue || unsettled || roster != assignedRoster || ownedZones.size() <= FEW_ZONES;
+        assign(
+            isOfAll
+                ? ownedZones.values()
+                : unsettledZones.stream().map(ownedZones::get).filter(Objects::nonNull).toList(),
+            roster,
+            nowUs);
       }
       unsettled = false;
       unsettledZones.clear();
@@ -553,12 +580,15 @@ public final class RelayManager {
 
   private void onClaims(
       OwnedZone ownedZone, RelayConnection from, List<RunClaim> claims, TimeFix now) {
+    // With no query, an amendment would be work for every coordinator and would help no answer.
     ownedZone
         .amender()
         .onClaims(
             claims,
             replica.catalog(),
-            health.mayAnswerFor(Reach.SILENT_ZONES) && !health.mayWrite());
+            !replica.catalog().queries().isEmpty()
+                && health.mayAnswerFor(Reach.SILENT_ZONES)
+                && health.lacksQuorum(now.monotonicUs()));
     if (mayPropose(ownedZone) && recordPins(ownedZone)) {
       from.link().send(rosterUpdater.answer(latest(ownedZone), claims, now));
       rosterUpdater.propose(latest(ownedZone), claims, now);
@@ -584,6 +614,7 @@ public final class RelayManager {
   }
 
   private void shareRecords(OwnedZone ownedZone, boolean isBeatOver) {
+    ownedZone.releaseRecords(ids -> rosterUpdater.describeReleased(latest(ownedZone), ids));
     ownedZone.shareRecords(() -> rosterUpdater.describeAll(latest(ownedZone)), isBeatOver);
   }
 
@@ -667,7 +698,7 @@ public final class RelayManager {
         Moves checked = moves.checked(relaySession.slots(), relaySession.metrics().size());
         List<Moves.OfSource> spikes =
             checked.sources().stream()
-                .filter(move -> relaySession.zone().occupant(move.position()) != null)
+                .filter(move -> relaySession.hasAgreedOccupant(move.position()))
                 .filter(move -> move.spikeAt() != null && ownedZone.mayPassOnSpike(nowUs))
                 .toList();
         listener.onMoves(relaySession, checked, spikes);
@@ -679,6 +710,9 @@ public final class RelayManager {
   private void review(long nowUs) {
     unsettled |= hasToldOfDoubt || health.mayBeEvicted(nowUs);
     hasToldOfDoubt = false;
+    if (isInCatalog()) {
+      unopened.maybeAsk(nowUs);
+    }
     for (RelayConnection relay : connections.all()) {
       requirements.greet(relay);
       if (isDead(relay, nowUs)) {
@@ -765,10 +799,10 @@ public final class RelayManager {
     return hasAssigned;
   }
 
-  private void assign(Roster roster, long nowUs) {
+  private void assign(Collection<OwnedZone> zones, Roster roster, long nowUs) {
     Catalog catalog = replica.catalog();
     assignedRoster = roster;
-    for (OwnedZone ownedZone : ownedZones.values()) {
+    for (OwnedZone ownedZone : zones) {
       Zone zone = roster.versionOf(catalog.rosters().latest().zones().get(ownedZone.number()));
       shareRecords(ownedZone, false);
       boolean isNews =

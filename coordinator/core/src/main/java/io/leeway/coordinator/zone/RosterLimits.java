@@ -30,6 +30,8 @@ final class RosterLimits {
   /* These are the version of each zone that was last measured, and what it takes. */
   private @Nullable Zone[] measured = {};
   private long[] bytesByZone = {};
+  private @Nullable Roster summed;
+  private long summedBytes;
 
   RosterLimits(Supplier<Catalog> catalog) {
     this.catalog = catalog;
@@ -66,6 +68,14 @@ final class RosterLimits {
 
   /** The largest zone is left out, so that no one zone can make the roster crowded. */
   private long bytesOf(Roster roster) {
+    if (roster != summed) {
+      summed = roster;
+      summedBytes = sum(roster);
+    }
+    return summedBytes;
+  }
+
+  private long sum(Roster roster) {
     int count = roster.zones().size();
     if (measured.length != count) {
       measured = Arrays.copyOf(measured, count);

@@ -18,12 +18,12 @@ import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.RunId;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -288,8 +289,20 @@ public final class RosterUpdater {
             .filter(run -> run.number() != RunId.UNKNOWN)
             .toList();
     List<String> restored = records.stream().map(RunId::source).filter(runs()::isRestored).toList();
-    List<String> withheld = settled.stream().filter(this::isHeld).toList();
+    Stream<String> leaving =
+        settledVersionOf(zone).members().stream()
+            .map(Member::id)
+            .filter(id -> zone.positionOf(id) < 0 && !wasRetired(id));
+    List<String> withheld = Stream.concat(settled.stream().filter(this::isHeld), leaving).toList();
     return new RunRecords(true, records, List.of(), List.of(), restored, withheld);
+  }
+
+  /** Returns the records, or the lack of one, of those ids that need no longer be withheld. */
+  List<RunId> describeReleased(Zone zone, Collection<String> withheld) {
+    return withheld.stream()
+        .filter(id -> isSettled(id, zone) && !isRemovalUnsettled(id, zone) && !isHeld(id))
+        .map(id -> recordOf(id, zone))
+        .toList();
   }
 
   /** An agent is not told that it is ready or retired while its record is a pending write. */
@@ -307,8 +320,7 @@ public final class RosterUpdater {
     if (seat != null && !seat.replacesRecordIn(zone)) {
       return false;
     }
-    Zone settled =
-        requireNonNull(replica.catalog().rosters().settledAt(Long.MAX_VALUE)).versionOf(zone);
+    Zone settled = settledVersionOf(zone);
     int position = zone.positionOf(source);
     int inSettled = settled.positionOf(source);
     return position < 0
@@ -320,8 +332,11 @@ public final class RosterUpdater {
    * goodbye, so that the zone can be amended, and must give the agent no receipt.
    */
   private boolean isRemovalUnsettled(String source, Zone zone) {
-    Roster settled = requireNonNull(replica.catalog().rosters().settledAt(Long.MAX_VALUE));
-    return zone.positionOf(source) < 0 && settled.versionOf(zone).positionOf(source) >= 0;
+    return zone.positionOf(source) < 0 && settledVersionOf(zone).positionOf(source) >= 0;
+  }
+
+  private Zone settledVersionOf(Zone zone) {
+    return requireNonNull(replica.catalog().rosters().settledAt(Long.MAX_VALUE)).versionOf(zone);
   }
 
   /** A zone is told nothing of another zone's records. */

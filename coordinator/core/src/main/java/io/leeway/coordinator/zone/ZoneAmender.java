@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,22 @@ final class ZoneAmender {
 
   /** The whole amendment is sent this often, in case a peer has taken another owner's last. */
   private static final int BEATS_BETWEEN_WHOLES = 32;
+
+  /**
+   * Limits how many runs one owner seats at a beat, since every coordinator must take each in. The
+   * others stay missing, and their relays claim them again.
+   */
+  static final class Seats {
+    private static final int AT_EACH_BEAT = 1_000;
+
+    private int left = AT_EACH_BEAT;
+
+    boolean takeIf(BooleanSupplier isDeserved) {
+      boolean isTaken = left > 0 && isDeserved.getAsBoolean();
+      left -= isTaken ? 1 : 0;
+      return isTaken;
+    }
+  }
 
   private final int number;
 
@@ -250,10 +267,10 @@ final class ZoneAmender {
       int size = latest.size() - present.left().size() + present.joined().size();
       return size + added.joined().size() < Zone.MAX_SOURCES
           && taken.nextClearBit(0) < Zone.MAX_SLOTS / 2
-          && wouldBeRecorded.test(claim)
           && !isResting(member.id())
           && catalog.rosters().amendments().zoneJoinedBy(member.id()) < 0
-          && settled.zones().stream().allMatch(zone -> zone.positionOf(member.id()) < 0);
+          && wouldBeRecorded.test(claim)
+          && !catalog.rosters().isIn(settled, member.id());
     }
 
     private boolean isResting(String id) {

@@ -304,6 +304,17 @@ class AlertHistoryTest {
     };
   }
 
+  /** Bug 4142. */
+  @Test
+  void aBeatStaysUnseenIfItsAgentTellsOfNoSampleOnlyOnceALaterInstantHasBeenAnswered() {
+    AlertHistory history = new AlertHistory();
+    observe(history, 100, Verdict.HELD, Verdict.HELD, Verdict.PAUSED);
+    history.observe(2 * BEAT_US, Verdict.PAUSED, 102 * BEAT_US + 1, Timetable.DEFAULT);
+
+    assertThat(observe(history, 102, Verdict.UNSAMPLED, Verdict.HELD))
+        .isEqualTo(AlertState.UNKNOWN);
+  }
+
   /** Takes the verdicts of beats in a row, for an alert whose window is three beats. */
   private static AlertState observe(AlertHistory history, int firstBeat, Verdict... verdicts) {
     AlertState state = AlertState.UNKNOWN;

@@ -3,8 +3,10 @@ package io.leeway.coordinator.load;
 import static io.leeway.coordinator.frame.LoadReport.NO_SHEDDING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** There are 1,000 queries of equal weight, and 600 of them are critical. */
 class ShedLevelTest {
@@ -80,6 +82,43 @@ class ShedLevelTest {
     level.onBeat(new BeatLoad(0.5, 0.64, 1), 400, () -> order);
 
     assertThat(level.get()).isEqualTo(500);
+  }
+
+  /** Bug 4181. Over long links the answers are late at a load that leaves some headroom. */
+  @Test
+  void aLastingOverloadIsSeldomLateAndIsSoonForgotten() {
+    Random noise = new Random(1);
+    int late = 0;
+    for (int beat = 0; beat < 200; beat++) {
+      double share = Math.min(1_000, level.get()) / 900.0 * (1 + 0.05 * noise.nextGaussian());
+      boolean isLate = share > 0.88;
+      late += isLate && beat >= 10 ? 1 : 0;
+      after(1, new BeatLoad(0.6, share, isLate ? 0.5 : 1));
+    }
+    assertThat(late).isLessThan(8);
+    assertThat(level.get()).isGreaterThanOrEqualTo(600);
+
+    assertThat(after(4, new BeatLoad(0.3, 0.5, 1))).isEqualTo(NO_SHEDDING);
+  }
+
+  @Test
+  void oneLateBeatAmongGoodOnesShedsNoCriticalQuery() {
+    after(3, SATURATED);
+    for (int relapse = 0; relapse < 10; relapse++) {
+      after(1, JUST_FITS);
+      assertThat(after(1, SATURATED)).isGreaterThanOrEqualTo(600);
+    }
+  }
+
+  /** The last loads are those of a replay, in which plans filled the beats after a surge. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 3961: queries stay shed for several beats after a burst has ended",
+      withExceptions = AssertionError.class)
+  void allAreServedTwoBeatsAfterABurst() {
+    after(3, SATURATED);
+
+    assertThat(after(2, new BeatLoad(0.84, 0.43, 0.99))).isEqualTo(NO_SHEDDING);
   }
 
   private long after(int beats, BeatLoad load) {

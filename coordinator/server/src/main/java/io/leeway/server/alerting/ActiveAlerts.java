@@ -1,21 +1,32 @@
 package io.leeway.server.alerting;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Expression;
 import io.leeway.model.query.ServerRanking;
 import io.leeway.model.roster.Grouping;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -43,6 +54,8 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
    * @param serversTotal how many servers are at fault, unless they are still being counted
    * @param groupsTotal for how many series the condition holds, if the query lists only some
    * @param serversQuestion the question that lists the servers at fault, if some may not be named
+   * @param alsoAtFault the servers in the search that are at fault, and that it does not name
+   * @param perhapsAtFault those of which the fleet could not tell
    */
   public record Item(
       String query,
@@ -56,7 +69,9 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
       List<String> servers,
       @Nullable Integer serversTotal,
       @Nullable Integer groupsTotal,
-      @Nullable String serversQuestion) {}
+      @Nullable String serversQuestion,
+      @JsonInclude(Include.NON_EMPTY) List<String> alsoAtFault,
+      @JsonInclude(Include.NON_EMPTY) List<String> perhapsAtFault) {}
 
   private record OfQuery(PageFacts facts, Map<Labels, Page> pages) {
     static OfQuery of(AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
@@ -70,7 +85,15 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
     }
   }
 
-  private record Found(AlertSnapshot.Entry entry, Answer.Group group, AlertOnsets.Onset onset) {
+  private record Found(
+      AlertSnapshot.Entry entry,
+      Answer.Group group,
+      AlertOnsets.Onset onset,
+      Map<String, Truth> unnamed) {
+    List<String> unnamedWith(Truth verdict) {
+      return unnamed.keySet().stream().filter(id -> unnamed.get(id) == verdict).toList();
+    }
+
     AlertState state() {
       return requireNonNull(group.result().alert());
     }
@@ -80,7 +103,7 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
       return Objects.requireNonNullElse(sinceUs, Long.MAX_VALUE);
     }
 
-    boolean mentions(List<String> words, OfQuery known) {
+    List<String> wordsLacked(List<String> words, OfQuery known) {
       StandingQuery query = entry.query();
       Page page = known.pageOf(group);
       String text =
@@ -89,27 +112,47 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
               + labelsOf(query, page)
               + PageFacts.serversOf(page)
               + group.result().missingSources();
-      return words.stream().allMatch(text.toLowerCase(Locale.ROOT)::contains);
+      return words.stream().filter(not(text.toLowerCase(Locale.ROOT)::contains)).toList();
+    }
+
+    /** A cut list of series leaves out whole groups, so any of its groups may lead to a server. */
+    boolean mayBlame(Member server, OfQuery known) {
+      StandingQuery query = entry.query();
+      Expression expression = query.query().expression();
+      return state() == AlertState.FIRING
+          && expression.terms().stream().anyMatch(server::isMemberOf)
+          && (ServerRanking.isOfEachSeries(query.query())
+              ? ServerRankings.listsTooFew(entry)
+              : group
+                      .labels()
+                      .entrySet()
+                      .containsAll(Grouping.groupOf(server, expression).entrySet())
+                  && serversQuestionOf(query, known.pageOf(group), known.facts()) != null);
     }
   }
 
   /**
    * Counts those that have each word of the search in their id, their labels or the servers that
-   * they name.
+   * they name, or may have it at fault.
    *
    * @param limit the most that are listed of each state
    */
   public static ActiveAlerts of(
       AlertSnapshot snapshot, AlertOnsets onsets, String search, long limit) {
-    return of(snapshot, onsets, id -> true, search, limit);
+    return of(snapshot, onsets, id -> true, search, question -> Truth.UNKNOWN, limit);
   }
 
-  /** Does the same among the alerts whose ids pass a test. */
+  /**
+   * Does the same among the alerts whose ids pass a test.
+   *
+   * @param isAtFault answers a {@linkplain ServerRanking#questionOfOne question about one server}
+   */
   public static ActiveAlerts of(
       AlertSnapshot snapshot,
       AlertOnsets onsets,
       Predicate<String> isWanted,
       String search,
+      Function<String, Truth> isAtFault,
       long limit) {
     List<Found> all = new ArrayList<>();
     for (AlertSnapshot.Entry entry : snapshot.alerts().values()) {
@@ -117,7 +160,7 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
         continue;
       }
       for (Answer.Group group : AlertOnsets.groupsNotClear(entry.answer())) {
-        all.add(new Found(entry, group, onsets.of(entry.query().id(), group.labels())));
+        all.add(new Found(entry, group, onsets.of(entry.query().id(), group.labels()), Map.of()));
       }
     }
     List<String> words = List.of(search.toLowerCase(Locale.ROOT).split(" "));
@@ -127,7 +170,7 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
             byQuery.computeIfAbsent(
                 found.entry().query().id(), id -> OfQuery.of(found.entry(), snapshot));
     if (!search.isBlank()) {
-      all.removeIf(found -> !found.mentions(words, known.apply(found)));
+      all = matching(all, words, known, serversAmong(words, snapshot.roster()), isAtFault);
     }
     all.sort(ORDER);
     List<Found> firing = withState(all, AlertState.FIRING);
@@ -137,6 +180,65 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
             .map(found -> itemOf(found, known.apply(found), snapshot))
             .toList();
     return new ActiveAlerts(snapshot.alerts().size(), firing.size(), unknown.size(), listed);
+  }
+
+  /** Returns the servers whose ids are words of a search, in any case, by those words. */
+  private static Map<String, Member> serversAmong(List<String> words, Roster roster) {
+    Map<String, Member> found = new HashMap<>();
+    for (Zone zone : roster.zones()) {
+      for (Member member : zone.members()) {
+        words.stream()
+            .filter(member.id()::equalsIgnoreCase)
+            .forEach(word -> found.put(word, member));
+      }
+    }
+    return found;
+  }
+
+  /**
+   * An alert on each series is found by an unnamed server only once, and only if no group has it.
+   */
+  private static List<Found> matching(
+      List<Found> all,
+      List<String> words,
+      Function<Found, OfQuery> known,
+      Map<String, Member> servers,
+      Function<String, Truth> isAtFault) {
+    List<Found> matches = new ArrayList<>();
+    Map<Found, List<String>> others = new IdentityHashMap<>();
+    for (Found found : all) {
+      List<String> lacked = found.wordsLacked(words, known.apply(found));
+      if (lacked.isEmpty()) {
+        matches.add(found);
+      } else if (servers.keySet().containsAll(lacked)) {
+        others.put(found, lacked);
+      }
+    }
+    Set<String> matched = new HashSet<>();
+    matches.forEach(found -> matched.add(found.entry().query().id()));
+    for (Found found : all) {
+      StandingQuery query = found.entry().query();
+      if (!others.containsKey(found)
+          || (matched.contains(query.id()) && ServerRanking.isOfEachSeries(query.query()))) {
+        continue;
+      }
+      Map<String, Truth> unnamed = new TreeMap<>();
+      for (String word : others.get(found)) {
+        Member server = requireNonNull(servers.get(word));
+        unnamed.put(
+            server.id(),
+            found.mayBlame(server, known.apply(found))
+                ? ServerRanking.questionOfOne(query.query(), server.id())
+                    .map(isAtFault)
+                    .orElse(Truth.FALSE)
+                : Truth.FALSE);
+      }
+      if (!unnamed.containsValue(Truth.FALSE)) {
+        matches.add(new Found(found.entry(), found.group(), found.onset(), unnamed));
+        matched.add(query.id());
+      }
+    }
+    return matches;
   }
 
   private static List<Found> withState(List<Found> all, AlertState state) {
@@ -174,7 +276,9 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
         hasFired ? PageFacts.serversOf(page) : List.of(),
         hasFired ? known.facts().serversInAll(page) : Integer.valueOf(0),
         known.facts().groupsInAll(),
-        fires ? serversQuestionOf(query, page, known.facts()) : null);
+        fires ? serversQuestionOf(query, page, known.facts()) : null,
+        found.unnamedWith(Truth.TRUE),
+        found.unnamedWith(Truth.UNKNOWN));
   }
 
   private static @Nullable String serversQuestionOf(
@@ -182,12 +286,9 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
     Integer inAll = facts.serversInAll(page);
     boolean namesAll =
         inAll != null && inAll == PageFacts.serversOf(page).size() && facts.groupsInAll() == null;
-    boolean areTooMany =
-        Stream.of(inAll, facts.groupsInAll())
-            .anyMatch(count -> count != null && count > Grouping.MAX_GROUPS);
     return namesAll || facts.blamesTheMissing(page)
         ? null
-        : ServerRanking.questionOf(query.query(), page.group(), areTooMany).orElse(null);
+        : ServerRanking.questionOf(query.query(), page.group()).orElse(null);
   }
 
   /** A rule's labels are filled in, and its server's are among them. */

@@ -83,9 +83,9 @@ public record AlertSnapshot(
           pagingElsewhere.add(query.id());
         }
       } else if (query.query().alert() != null) {
-        alerts.put(query.id(), new Entry(query, api.latest(query), pagesOf(query.id(), api)));
+        alerts.put(query.id(), entryOf(query, api));
       } else {
-        rankings.put(query.id(), new Entry(query, api.latest(query), List.of()));
+        rankings.put(query.id(), new Entry(query, api.latestOfWhatIsRead(query), List.of()));
       }
     }
     return new AlertSnapshot(
@@ -104,6 +104,14 @@ public record AlertSnapshot(
         catalog.pages().clusterLabels(),
         restingHoldersOf(alerts, catalog),
         api.answersForItsRegion() ? firingAmong(alerts.values(), catalog.pages()) : null);
+  }
+
+  /** An input that has never been read changes no page, but is told of while an alert is clear. */
+  private static Entry entryOf(StandingQuery alert, CoordinatorApi api) {
+    List<Page> pages = pagesOf(alert.id(), api);
+    Answer read = api.latestOfWhatIsRead(alert);
+    boolean isCalm = pages.isEmpty() && read.result().alert() == AlertState.CLEAR;
+    return new Entry(alert, isCalm ? api.latest(alert) : read, pages);
   }
 
   /** A row may have ended beyond the cut, so its page counts only while its group fires here. */

@@ -8,6 +8,9 @@ import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.model.formula.Labels;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.server.alerting.AlertmanagerClient.Fate;
 import io.leeway.server.alerting.PageFacts.Facts;
@@ -95,6 +98,9 @@ final class Mirror {
 
   private Instant startedAt = Instant.MAX;
 
+  /** When this coordinator last did not answer for its region alone. */
+  private Instant uncutAt = Instant.MIN;
+
   Mirror(String receiver, AlertingOptions options, Supplier<String> consoleUrl) {
     this.receiver = receiver;
     this.otherReceivers =
@@ -123,6 +129,7 @@ final class Mirror {
   List<AlertmanagerAlert> due(AlertSnapshot snapshot, boolean isConfirmed) {
     Instant now = snapshot.now();
     startedAt = startedAt.isAfter(now) ? now : startedAt;
+    uncutAt = snapshot.firingInRegion() == null ? now : uncutAt;
     mayEndUntil.values().removeIf(now::isAfter);
     Map<Map<String, String>, AlertmanagerAlert> wanted = LabelOrder.newMap();
     ownAlerts.after(snapshot).forEach(alert -> wanted.put(alert.labels(), alert));
@@ -133,6 +140,7 @@ final class Mirror {
             : requireNonNullElse(snapshot.firingInRegion(), List.of());
     paging.stream()
         .filter(alert -> !alert.pages().isEmpty())
+        .map(alert -> isConfirmed ? alert : withoutPagesBeyondTheCut(alert, snapshot))
         .flatMap(alert -> pagesOf(alert, snapshot, closing))
         .forEach(page -> wanted.put(page.labels(), page));
     List<AlertmanagerAlert> due = new ArrayList<>(wanted.values());
@@ -171,6 +179,28 @@ final class Mirror {
                     .map(Posted::at)
                     .orElse(Instant.MIN)));
     return Batches.inTurns(due, AlertmanagerAlert::query);
+  }
+
+  /**
+   * A page from before the cut may have been recorded and ended beyond it, though it has no row
+   * here. So it is sent only once, unless some server of its group is heard here.
+   */
+  private AlertSnapshot.Entry withoutPagesBeyondTheCut(
+      AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
+    StandingQuery query = alert.query();
+    Map<Labels, Result> results = alert.results();
+    List<Page> pages = new ArrayList<>(alert.pages());
+    pages.removeIf(
+        page -> {
+          Posted last = posted.get(messages.labels(query.id(), query.metadata(), page));
+          Result result = results.get(page.labels());
+          return last != null
+              && last.isStarted
+              && !snapshot.pastInstantOf(page.sinceUs()).isAfter(uncutAt)
+              && (result == null
+                  || (result.alert() != AlertState.FIRING && result.missing() >= result.members()));
+        });
+    return new AlertSnapshot.Entry(query, alert.answer(), pages);
   }
 
   /**
@@ -236,7 +266,10 @@ final class Mirror {
     for (PageEnds.End end : snapshot.ends()) {
       if (queries.contains(end.query())) {
         for (AlertmanagerAlert copy : copiesOf(List.of(end), snapshot)) {
-          if (unwanted.remove(copy.labels()) != null) {
+          // One that began after the end is a later page, as from a region that is cut off.
+          AlertmanagerAlert page = unwanted.get(copy.labels());
+          if (page != null && !page.startsAt().isAfter(copy.endsAt())) {
+            unwanted.remove(copy.labels());
             undone.add(end.page().version());
           }
         }

@@ -3,6 +3,7 @@ package io.leeway.server.alerting;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.query.Query;
@@ -18,7 +19,7 @@ import java.util.Map;
 /**
  * Follows the living servers over which a tolerance may clear an alert, but of which somebody must
  * be told. One kind has long given the alert no value. The other has an exporter that has never
- * answered, while the alert has no series without it.
+ * answered, while the alert has no series without it, or is clear by its server's other inputs.
  */
 final class OverlookedServers {
   /** A deploy and its rollback may each empty a window. */
@@ -47,7 +48,11 @@ final class OverlookedServers {
     for (Entry alert : snapshot.alerts().values()) {
       Query query = alert.query().query();
       Result result = alert.answer().result();
-      if (result.alert() == AlertState.FIRING || query.tolerance().isNone()) {
+      boolean isClearOnReported =
+          result.alert() == AlertState.CLEAR
+              && requireNonNull(result.alertDecision()).basis() == Basis.REPORTED;
+      if (result.alert() == AlertState.FIRING
+          || (query.tolerance().isNone() && !isClearOnReported)) {
         byAlert.remove(alert.query().id());
         continue;
       }

@@ -4,7 +4,6 @@ import io.leeway.catalog.state.PageChange;
 import io.leeway.protocol.seal.WholeFiles;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.MalformedMessageException;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.io.IOException;
@@ -23,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * the time and the rows in Base64, and then the CRC-32C of those bytes.
  */
 final class PagesFile {
+  /** The version in which its layout last changed. */
+  private static final int FORMAT = 13;
+
   private static final Logger LOG = LoggerFactory.getLogger(PagesFile.class);
 
   /** The same pages are saved again this often, since the file expires as they would. */
@@ -47,7 +49,7 @@ final class PagesFile {
       byte[] bytes = Base64.getDecoder().decode(text.lines().findFirst().orElse(""));
       WireReader.require(text.equals(textOf(bytes)), "a wrong checksum");
       WireReader in = WireReader.ofTrusted(bytes);
-      WireReader.require(in.unsigned() == Versions.STORED, "another version");
+      WireReader.require(in.unsigned() == FORMAT, "another version");
       savedAtUs = in.signed();
       saved = PageChange.Write.read(in).rows();
       reader.accept(saved, savedAtUs + CatalogTimes.PAGE_VALIDITY_US);
@@ -65,7 +67,7 @@ final class PagesFile {
       if (rows.isEmpty()) {
         Files.deleteIfExists(file);
       } else {
-        WireWriter out = new WireWriter().unsigned(Versions.STORED).signed(nowUs);
+        WireWriter out = new WireWriter().unsigned(FORMAT).signed(nowUs);
         new PageChange.Write(rows).write(out);
         WholeFiles.createParents(file);
         WholeFiles.writeDurably(file, textOf(out.toBytes()));

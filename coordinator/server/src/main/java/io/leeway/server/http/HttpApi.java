@@ -5,6 +5,7 @@ import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.model.roster.Roster;
 import io.leeway.network.Addresses;
+import io.leeway.network.MachineRunner;
 import io.leeway.network.Newcomers;
 import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.time.Clock;
@@ -196,11 +197,12 @@ public final class HttpApi implements AutoCloseable {
    */
   public void serve(
       CoordinatorApi coordinatorApi,
-      Executor coordinatorThread,
+      MachineRunner coordinatorThread,
       Supplier<CompletableFuture<List<MemberHealth>>> catalogCheck,
       TrafficMeter traffic) {
     CoordinatorGateway gateway =
-        new CoordinatorGateway(coordinatorApi, coordinatorThread, vertx, loop, clock);
+        new CoordinatorGateway(
+            coordinatorApi, coordinatorThread, coordinatorThread::executeFirst, vertx, loop, clock);
     rosterAt = instantUs -> Asker.rosterAt(coordinatorApi, instantUs);
     RedundancyChecks redundancy = new RedundancyChecks(gateway, catalogCheck, vertx);
     Routes table =
@@ -222,10 +224,11 @@ public final class HttpApi implements AutoCloseable {
     new ClusterEndpoints(gateway, redundancy, clock).addTo(table);
     new MaintenanceEndpoints(gateway).addTo(table);
     new InventoryEndpoints(gateway, table).addRoutes();
-    new ConsoleEndpoints(gateway, traffic, onsets).addTo(table);
+    Asker asker = new Asker(gateway, table);
+    new ConsoleEndpoints(gateway, traffic, onsets, asker).addTo(table);
     ConsoleFiles.addTo(table);
     new ScrapeEndpoints(gateway, redundancy, meters, streams, clock).addTo(table);
-    new QuestionEndpoints(new Asker(gateway, table), warnings, clock).addTo(table);
+    new QuestionEndpoints(table, asker, warnings, clock).addRoutes();
     new PrometheusEndpoints(gateway, table, timeline, questionHistory, clock).addRoutes(onsets);
     Reply description = description();
     table.add(HttpMethod.GET, "/v1/openapi.yaml", request -> Future.succeededFuture(description));

@@ -30,6 +30,7 @@ public record Recall(
       Comparator.comparing(Point::status)
           .thenComparing(Comparator.comparingLong(Point::revision).reversed())
           .thenComparing(point -> point.alert() == AlertState.UNKNOWN)
+          .thenComparing(point -> point.actOn() == null)
           .thenComparing(point -> point.members() == 0)
           .thenComparingInt(Point::missing);
 

@@ -6,9 +6,9 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.work.WorkMeter;
+import io.leeway.server.series.PromSelector.Value;
 import io.leeway.server.series.Recall.Shown;
 import io.leeway.server.series.Row.Track;
-import io.leeway.server.series.Selection.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +40,7 @@ public final class RecordedSelection {
   private final Map<String, Rule> byId;
   private final WorkMeter meter;
 
-  public RecordedSelection(Selection selector, Map<String, Rule> byId) {
+  public RecordedSelection(PromSelector selector, Map<String, Rule> byId) {
     this.byId = byId;
     this.name = String.valueOf(selector.name());
     this.tests = selector.filter().tests();
@@ -85,7 +85,7 @@ public final class RecordedSelection {
           || evaluation.unusable != null
           || shown.row().unlisted().stream().anyMatch(known -> filter().mayPass(known, meter))
           || (shown.whole().actOn() == null && evaluation.bySeries.isEmpty())) {
-        throw new Selection.NoUsableInterval(
+        throw new PromSelector.NoUsableInterval(
             evaluation.unusable == null ? rule : evaluation.unusable);
       }
     }

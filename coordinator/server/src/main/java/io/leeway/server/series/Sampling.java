@@ -73,12 +73,12 @@ final class Sampling {
   }
 
   /** Adds a value to a series, and refuses too many in all. */
-  void add(List<Selection.Value> series, long instantUs, double value) {
+  void add(List<PromSelector.Value> series, long instantUs, double value) {
     if (++values > MAX_VALUES) {
       throw new IllegalArgumentException(
           "that is over " + MAX_VALUES + " values; select fewer queries, or give a longer step");
     } else if (series.isEmpty() || series.get(series.size() - 1).instantUs() < instantUs) {
-      series.add(new Selection.Value(instantUs, value));
+      series.add(new PromSelector.Value(instantUs, value));
     }
   }
 

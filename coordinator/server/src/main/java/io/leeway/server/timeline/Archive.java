@@ -27,7 +27,6 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
@@ -109,7 +108,7 @@ final class Archive {
         archive.shelves.put(
             kind,
             Shelf.open(
-                folder.resolve(kind.name().toLowerCase(Locale.ROOT)),
+                folder.resolve(kind.folder()),
                 kind.periodUs,
                 kind.keptUs,
                 maxLogBytes(maxBytes, disk.getTotalSpace()),

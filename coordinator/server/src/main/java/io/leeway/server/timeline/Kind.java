@@ -2,6 +2,7 @@ package io.leeway.server.timeline;
 
 import io.leeway.server.series.Resolution;
 import java.time.Duration;
+import java.util.Locale;
 
 /** What a shelf of the timeline holds, and for how long one of its files is written. */
 enum Kind {
@@ -16,6 +17,10 @@ enum Kind {
   Kind(Resolution keptAs, Duration period) {
     this.keptUs = keptAs.keptUs();
     this.periodUs = period.toSeconds() * 1_000_000;
+  }
+
+  String folder() {
+    return name().toLowerCase(Locale.ROOT);
   }
 
   static Kind of(Resolution resolution) {

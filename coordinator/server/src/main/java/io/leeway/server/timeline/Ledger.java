@@ -4,7 +4,9 @@ import io.leeway.catalog.state.HistoryId;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import io.leeway.server.store.Entry;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,7 +28,9 @@ final class Ledger {
   private final Map<Long, Long> clusterByFounding = new ConcurrentSkipListMap<>();
   private final Map<String, Long> diskByPeer = new TreeMap<>();
 
-  /** A folder that has been lost comes back with another number. */
+  private final Set<String> damaged = new HashSet<>();
+
+  /** A folder that has been lost, or has lost hours or transitions, takes another number. */
   private long disk = new SecureRandom().nextLong();
 
   private long copiedUntilUs;
@@ -52,6 +56,16 @@ final class Ledger {
 
   synchronized void setCopiedUntil(long atUs) {
     copiedUntilUs = atUs;
+  }
+
+  /** Has the peers copy everything again, once for each file of hours or transitions. */
+  synchronized void onDamage(String file) {
+    Path shelf = Path.of(file).getParent();
+    if (shelf != null
+        && (shelf.endsWith(Kind.HOURS.folder()) || shelf.endsWith(Kind.TRANSITIONS.folder()))
+        && damaged.add(file)) {
+      disk++;
+    }
   }
 
   /** Returns what it tells its peers. */

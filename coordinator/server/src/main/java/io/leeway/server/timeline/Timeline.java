@@ -71,7 +71,8 @@ public final class Timeline implements AutoCloseable {
   private final Peers peers;
   private final Supplier<HistoryId> history;
   private final Clock clock;
-  private final Troubles troubles = new Troubles();
+  private final Ledger ledger = new Ledger();
+  private final Troubles troubles = new Troubles(ledger::onDamage);
   private final ScheduledThreadPoolExecutor recording = pool(1, "record");
   private final ScheduledThreadPoolExecutor workers = pool(2, "read");
   private final AtomicInteger served = new AtomicInteger();
@@ -80,7 +81,6 @@ public final class Timeline implements AutoCloseable {
   private final Copier transitions;
   private final Recorder recorder;
   private final Disk disk;
-  private final Ledger ledger = new Ledger();
   private final CopyMender mender;
 
   /** Only the recording thread uses it. */
@@ -345,7 +345,21 @@ public final class Timeline implements AutoCloseable {
 
   private CompletableFuture<Parcel> findOwn(TransitionSearch search) {
     return orElse(
-        disk.read(archive -> search.findIn(archive, this::isOfCluster, troubles)), Parcel.FAILED);
+        disk.read(
+            archive -> {
+              HistoryId present = history.get().isKnown() ? history.get() : lastOneIn(archive);
+              return search.findIn(archive, entry -> ledger.isOfCluster(entry, present), troubles);
+            }),
+        Parcel.FAILED);
+  }
+
+  /** Until the catalog has been read, the folder is taken to be of its latest transition's. */
+  private HistoryId lastOneIn(Archive archive) throws IOException {
+    return new TransitionSearch(List.of(), Long.MIN_VALUE, Long.MAX_VALUE, 1)
+        .findIn(archive, any -> true, troubles).entries().stream()
+            .map(entry -> HistoryId.read(WireReader.ofTrusted(entry.body())))
+            .findFirst()
+            .orElse(HistoryId.UNKNOWN);
   }
 
   /** Goes on in a worker, with a stand-in for any failure that is not the request's own fault. */

@@ -4,6 +4,7 @@ import io.leeway.protocol.time.Clock;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +38,17 @@ final class Troubles {
 
   private final Map<Kind, Noted> noted = new EnumMap<>(Kind.class);
 
+  private final Consumer<String> onDamage;
+
+  /** The consumer is told of a damaged file each time that it is met. */
+  Troubles(Consumer<String> onDamage) {
+    this.onDamage = onDamage;
+  }
+
   void note(Kind kind, String detail) {
+    if (kind == Kind.DAMAGED) {
+      onDamage.accept(detail);
+    }
     long nowUs = Clock.SYSTEM.monotonicUs();
     Noted latest = new Noted(kind.text.formatted(detail), nowUs + kind.shownUs);
     Noted before;

@@ -98,6 +98,10 @@ paths:
                   question: {type: string, description: "In its canonical spelling, with its bound and tolerance."}
                   answer: {$ref: "#/components/schemas/Answer"}
                   warnings: {type: array, items: {type: string}}
+                  parts:
+                    type: array
+                    items: {type: string}
+                    description: If an alert's `servers_question` finds more servers than an answer lists, the questions that together list them all.
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/queries/{id}/check:
@@ -289,7 +293,7 @@ paths:
       parameters:
         - name: search
           in: query
-          description: Words that must each be in an alert's id, its group, its labels or the servers that it names.
+          description: Words that must each be in an alert's id, its group, its labels or the servers that it names, or be the id of another of its servers at fault. The fleet is then asked, which takes a few seconds at first.
           schema: {type: string, maxLength: 200}
         - name: query
           in: query
@@ -1386,6 +1390,14 @@ components:
         servers_question:
           type: string
           description: A question for `/v1/ask` that lists the servers at fault, if some may not be named.
+        also_at_fault:
+          type: array
+          items: {type: string}
+          description: The servers in the search that are at fault, and that it does not name.
+        perhaps_at_fault:
+          type: array
+          items: {type: string}
+          description: The servers in the search that it does not name, and of which the fleet could not tell.
 
     Explanation:
       type: object

@@ -5,6 +5,7 @@ import static io.leeway.server.alerting.Snapshots.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.ClusterLabels;
+import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MirrorTest {
   private final Mirror mirror =
@@ -77,6 +79,50 @@ class MirrorTest {
     firingInRegion = List.of();
     second += 20;
     assertThat(mirror.due(snapshot(), false)).isEmpty();
+  }
+
+  /** Bug 4241. The others may have recorded it and ended it. */
+  @ParameterizedTest
+  @EnumSource(names = {"TAKEN", "UNSENT"})
+  void aRegionSendsAnEarlierPageOfServersBeyondTheCutOnlyOnce(Fate beforeTheCut) {
+    pages = List.of(page(Map.of("instance", "far")));
+    assertThat(post(beforeTheCut)).hasSize(1);
+
+    assertThat(postsInACut()).isEqualTo(beforeTheCut == Fate.TAKEN ? 0 : 1);
+  }
+
+  @Test
+  void itRenewsAPageThatOpenedInTheCutThoughItsServerIsNoLongerHeard() {
+    pages = List.of();
+    post(Fate.TAKEN);
+    pages =
+        List.of(
+            Page.none(new TreeMap<>(Map.of("instance", "near")))
+                .opened(120_000_000, Excused.NOBODY, 1));
+
+    assertThat(postsInACut()).isEqualTo(3);
+  }
+
+  @Test
+  void itRenewsAnEarlierPageOfAGroupThatItHearsInPart() {
+    post(Fate.TAKEN);
+    result = Snapshots.result(AlertDecision.UNKNOWN, List.of(), "far");
+
+    assertThat(postsInACut()).isEqualTo(3);
+  }
+
+  /** Returns how often the pages are posted in three intervals of a cut. They have no rows. */
+  private int postsInACut() {
+    problem = "it is cut off";
+    firingInRegion = List.of(Snapshots.entry(query, result, pages));
+    int posts = 0;
+    for (int interval = 0; interval < 3; interval++) {
+      second += 15;
+      List<AlertmanagerAlert> due = mirror.due(snapshot(), false);
+      mirror.onPosted(due, Fate.TAKEN, snapshot().now());
+      posts += (int) due.stream().filter(alert -> alert.query().equals("Hot")).count();
+    }
+    return posts;
   }
 
   @Test
@@ -187,6 +233,51 @@ class MirrorTest {
     assertThat(mirror.endsToRepeat(snapshot())).isEqualTo(ends);
     mirror.onEndsTaken(ends, snapshot().now());
     assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
+  }
+
+  /** Bug 4140. */
+  @Test
+  void anEndIsNotSentAgainForALaterPageThatACutOffRegionKeepsRenewing() {
+    end("am");
+    for (int read = 0; read < 10; read++) {
+      second += 15;
+      mirror.onRead(pageOfACutOffRegion(), snapshot());
+
+      assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
+      assertThat(mirror.abandoned(snapshot().now())).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 4141: without a read, a later page looks like one that was revived")
+  void norIsItIfAlertmanagerCannotBeRead() {
+    end("am");
+    result = Snapshots.result(AlertDecision.UNKNOWN, List.of());
+    for (int read = 0; read < 3; read++) {
+      second += 15;
+      mirror.onRead(null, snapshot());
+
+      assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 4420: it sends the end of each page that it posted, whatever it has read")
+  void norByACoordinatorThatWasAwayWhenTheOthersDeliveredIt() {
+    post(Fate.TAKEN);
+    end("am");
+    second += 20;
+    mirror.onRead(pageOfACutOffRegion(), snapshot());
+
+    assertThat(post(Fate.TAKEN)).isEmpty();
+  }
+
+  private List<AlertmanagerAlert> pageOfACutOffRegion() {
+    Page later = ends.get(0).page().opened(120_000_000, Excused.NOBODY, 1);
+    AlertmanagerAlert page =
+        new AlertMessages(Map.of(), () -> "http://console")
+            .page("Hot", query.metadata(), later, PageFacts.Facts.NONE, snapshot());
+    return List.of(page.under(mirror.endsOf(ends, snapshot()).get(0).labels()));
   }
 
   /** The page was closing as all coordinators stopped, and another is about to end it. */

@@ -6,15 +6,19 @@ import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.server.timeline.Timelines;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PagesFileTest {
   private static final long DAY_US = CatalogTimes.PAGE_VALIDITY_US;
@@ -60,6 +64,20 @@ class PagesFileTest {
     Files.writeString(file, "AAAA" + Files.readString(file).substring(4));
 
     assertThat(restored()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "state-fb4b3ceaa.zip")
+  void theFileOfEachReleaseIsRead(String name) throws IOException {
+    Timelines.unzip(name, dir);
+    List<PageChange.Row> rows = new ArrayList<>();
+
+    new PagesFile(dir.resolve("state")).restore((saved, expiresUs) -> rows.addAll(saved));
+
+    assertThat(rows)
+        .singleElement()
+        .extracting(PageChange.Row::query, row -> row.page().group(), row -> row.page().phase())
+        .containsExactly("hot", Map.of("site", "ams"), Page.Phase.OPEN);
   }
 
   private Map<Long, List<PageChange.Row>> restored() {

@@ -183,7 +183,7 @@ class AlertsAndRankingsTest {
 
     assertThat(history.evaluateAt(FIRST, highEnds, 11 * SECOND)).hasSize(2);
     assertThatThrownBy(() -> history.evaluateAt(FIRST, highEnds, 13 * SECOND))
-        .isInstanceOf(Selection.NoUsableInterval.class);
+        .isInstanceOf(PromSelector.NoUsableInterval.class);
   }
 
   @Test
@@ -207,7 +207,7 @@ class AlertsAndRankingsTest {
             new Answer("q", 1, 12 * SECOND, 15 * SECOND, heard.result(), List.of(heard))));
 
     assertThatThrownBy(() -> highEnds("name='mail'", 11))
-        .isInstanceOf(Selection.NoUsableInterval.class);
+        .isInstanceOf(PromSelector.NoUsableInterval.class);
     assertThat(highEnds("site='a'", 11)).hasSize(1);
     assertThat(highEnds("name='mail'", 12)).hasSize(1);
   }
@@ -253,7 +253,7 @@ class AlertsAndRankingsTest {
     assertThat(longestWaitNs).isLessThan((System.nanoTime() - beganAtNs) * 3 / 4);
   }
 
-  private List<Selection.Result> highEnds(String test, long atS) {
+  private List<PromSelector.Result> highEnds(String test, long atS) {
     String selector = "leeway_query_usable_hi{query='q', %s}".formatted(test);
     return history.evaluateAt(FIRST, selector, atS * SECOND);
   }

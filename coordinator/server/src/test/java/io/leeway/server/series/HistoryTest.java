@@ -140,11 +140,11 @@ class HistoryTest {
 
   @Test
   void seriesWhoseLabelsWouldFillTheHeapAreRefused() {
-    Selection.Match large = new Selection.Match(Series.LO, Map.of("k", "x".repeat(1 << 20)));
+    PromSelector.Match large = new PromSelector.Match(Series.LO, Map.of("k", "x".repeat(1 << 20)));
     int copies = (int) (Runtime.getRuntime().maxMemory() >> 24);
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> Selection.requireRoomFor(Collections.nCopies(copies, large).stream()));
+        .isThrownBy(() -> PromSelector.requireRoomFor(Collections.nCopies(copies, large).stream()));
   }
 
   @Test
@@ -163,7 +163,7 @@ class HistoryTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "rate(a[1m])", "a{x='1'} - a{x='2'}", "a{x=1}", "a offset 1m"})
   void refusesWhatIsNotASelector(String text) {
-    assertThatThrownBy(() -> Selection.parse(text, WorkMeter.unlimited()))
+    assertThatThrownBy(() -> PromSelector.parse(text, WorkMeter.unlimited()))
         .isInstanceOf(IllegalArgumentException.class);
   }
 
@@ -281,8 +281,8 @@ class HistoryTest {
     for (int query = 0; query < 100; query++) {
       history.give(FIRST, List.of(answer("query-" + query, 1, Status.BOUNDED)));
     }
-    Selection plain = Selection.parse("{query=~'query-1.*'}", new WorkMeter(10_000));
-    Selection costly = Selection.parse("{query=~'(.*){60}x'}", new WorkMeter(10_000));
+    PromSelector plain = PromSelector.parse("{query=~'query-1.*'}", new WorkMeter(10_000));
+    PromSelector costly = PromSelector.parse("{query=~'(.*){60}x'}", new WorkMeter(10_000));
 
     Recall all = history.read(FIRST, Read.at(Set.of(), TrackFilter.ALL, Steps.only(SECOND)));
 
@@ -300,10 +300,10 @@ class HistoryTest {
     assertThat(at(selector, 2)).hasSize(1);
     for (long beforeExpiredOrWidened : List.of(0, 4, 5)) {
       assertThatThrownBy(() -> at(selector, beforeExpiredOrWidened))
-          .isInstanceOf(Selection.NoUsableInterval.class);
+          .isInstanceOf(PromSelector.NoUsableInterval.class);
     }
     assertThatThrownBy(() -> at(selector.replace("'q'", "'typo'"), 2))
-        .isInstanceOf(Selection.NoUsableInterval.class);
+        .isInstanceOf(PromSelector.NoUsableInterval.class);
     assertThat(at("leeway_query_status{query='q'}", 5)).hasSize(1);
     assertThat(at("leeway_query_hi{query=~'q'}", 5)).hasSize(1);
   }
@@ -328,9 +328,10 @@ class HistoryTest {
     Row abridged = Row.of(answer("q", 1, Status.BOUNDED), HistoryId.UNKNOWN, true);
     Recall small = new Recall(new TreeMap<>(Map.of("q", List.of(abridged))), List.of(), id -> true);
 
-    Selection all = Selection.parse("leeway_query_usable_hi{query='q'}", WorkMeter.unlimited());
+    PromSelector all =
+        PromSelector.parse("leeway_query_usable_hi{query='q'}", WorkMeter.unlimited());
     assertThatThrownBy(() -> all.evaluateAt(small, 2 * SECOND))
-        .isInstanceOf(Selection.NoUsableInterval.class);
+        .isInstanceOf(PromSelector.NoUsableInterval.class);
   }
 
   @Test
@@ -342,10 +343,10 @@ class HistoryTest {
 
     assertThat(at("leeway_query_usable_hi{query='q',disk='a'}", 2)).hasSize(1);
     assertThatThrownBy(() -> at("leeway_query_usable_hi{query='q',disk=~'a|b'}", 2))
-        .isInstanceOf(Selection.NoUsableInterval.class);
+        .isInstanceOf(PromSelector.NoUsableInterval.class);
   }
 
-  private List<Selection.Result> at(String selector, long second) {
+  private List<PromSelector.Result> at(String selector, long second) {
     return history.evaluateAt(FIRST, selector, second * SECOND);
   }
 

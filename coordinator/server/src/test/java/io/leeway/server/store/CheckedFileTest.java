@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated("It measures the whole heap")
 class CheckedFileTest {
   private static final int FILES = 32;
   private static final int RECORD_BYTES = 2 << 20;

@@ -39,6 +39,23 @@ final class Answers {
     return result(Status.WIDENED, new Range(value - 500, value + 500));
   }
 
+  /** Returns a widened result that may be acted on. */
+  static Result tolerated(double value) {
+    return new Result(
+        Status.WIDENED,
+        Range.ALL,
+        2,
+        new Coverage(9, MissingMembers.NONE, true, 0),
+        Reason.SOURCE_SILENT,
+        new Range(value - 1, value + 1),
+        true,
+        Basis.REPORTED,
+        null,
+        null,
+        List.of(),
+        null);
+  }
+
   static Result firing(Result result, boolean fires) {
     return result.withAlert(
         new AlertDecision(fires ? AlertState.FIRING : AlertState.CLEAR, Basis.ALL));

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What is given up when the timeline's threads or its disk do not keep up. */
 class RecorderTest {
-  private final Troubles troubles = new Troubles();
+  private final Troubles troubles = new Troubles(file -> {});
 
   @Test
   void aHistoryThatIsBehindGivesUpTheGroupsOfTheWidestAnswersAndSaysSo() {

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class StepFilesTest {
   private static final long HOUR_US = StepTimes.DAY_US / 24;
 
-  private final Troubles troubles = new Troubles();
+  private final Troubles troubles = new Troubles(file -> {});
   private final ManualClock clock = new ManualClock(20_000 * StepTimes.DAY_US);
   private Path folder;
   private StepFiles files;

@@ -7,15 +7,20 @@ import static io.leeway.server.timeline.Answers.START;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.leeway.catalog.state.HistoryId;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.server.series.Point;
 import io.leeway.server.series.Resolution;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +64,40 @@ class StoredTimelineTest {
               tuple(START, AlertState.CLEAR, 0),
               tuple(START + HOUR, AlertState.FIRING, 1),
               tuple(START + 2 * HOUR, AlertState.CLEAR, 0));
+      assertThat(timeline.troubles()).isEmpty();
+    }
+  }
+
+  /** A real coordinator left each of these, and testing/upgrade/store_state.py stored it. */
+  @ParameterizedTest
+  @ValueSource(strings = "state-fb4b3ceaa.zip")
+  void aCoordinatorsFolderGivesWhatItServed(String name, @TempDir Path folder) throws IOException {
+    Timelines.unzip(name, folder);
+    JsonNode served = new ObjectMapper().readTree(folder.resolve("served.json").toFile());
+    List<Tuple> expected = new ArrayList<>();
+    long lastUs = 0;
+    for (JsonNode answer : served.path("history").path("answers")) {
+      lastUs = answer.path("timestamp_us").asLong();
+      expected.add(
+          tuple(
+              lastUs,
+              answer.path("revision").asLong(),
+              answer.path("lo").asDouble(),
+              answer.path("hi").asDouble()));
+    }
+    try (Timelines all = new Timelines(folder.resolve("state"))) {
+      all.history = new HistoryId(served.path("backup").path("cluster").asLong(), 0);
+      Timeline timeline = all.start("timeline");
+      all.give("timeline", List.of(Answers.answer("other", lastUs + MINUTE, Answers.bounded(0))));
+      all.settle();
+
+      assertThat(all.points("timeline", "total", Map.of(), Resolution.BEAT))
+          .extracting(Point::timestampUs, Point::revision, Point::lo, Point::hi)
+          .hasSizeGreaterThan(40)
+          .containsSequence(expected);
+      assertThat(timeline.transitions(Set.of("hot"), 0, Long.MAX_VALUE, 9).join().all())
+          .extracting(one -> one.state().alert())
+          .containsSubsequence(AlertState.CLEAR, AlertState.FIRING);
       assertThat(timeline.troubles()).isEmpty();
     }
   }

@@ -25,11 +25,11 @@ import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.server.series.Point;
+import io.leeway.server.series.PromSelector;
 import io.leeway.server.series.Recall;
 import io.leeway.server.series.RecordedSelection;
 import io.leeway.server.series.RecordedSelection.Rule;
 import io.leeway.server.series.Resolution;
-import io.leeway.server.series.Selection;
 import io.leeway.server.series.Steps;
 import io.leeway.server.series.TrackFilter;
 import java.io.IOException;
@@ -93,6 +93,19 @@ class TimelineTest {
 
     assertThat(points("c3", Resolution.BEAT)).map(Point::status).containsExactly(Status.BOUNDED);
     assertThat(all.evaluateAt("c3", "leeway_query_hi{query='q'}", START + SECOND)).hasSize(1);
+  }
+
+  @Test
+  void ofTwoWidenedAnswersForAnInstantTheUsableOneIsGiven() {
+    Result usable = Answers.tolerated(5);
+    all.start("c2");
+    all.give("c1", List.of(answer("q", START, usable.unconfirmed())));
+    all.give("c2", List.of(answer("q", START, usable)));
+    all.give("c1", List.of(answer("q", START + BEAT, usable)));
+    all.give("c2", List.of(answer("q", START + BEAT, usable.unconfirmed())));
+    all.settle();
+
+    assertThat(points("c1", Resolution.BEAT)).map(Point::actOn).hasSize(2).doesNotContainNull();
   }
 
   @Test
@@ -202,7 +215,6 @@ class TimelineTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3646: a folder does not say which cluster it was last given to")
   void aCoordinatorWithoutItsCatalogListsNoTransitionOfAFormerCluster() {
     all.give("c1", List.of(answer("q", START, bounded(1))));
     restartOnNewCatalog("c1");
@@ -216,7 +228,6 @@ class TimelineTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3646: a damaged file is not copied again")
   void whatADamagedFileHeldIsCopiedAgainBeforeTheOtherDiskIsLost() throws IOException {
     all.start("c2");
     twoHoursOfChanges("c1");
@@ -347,7 +358,18 @@ class TimelineTest {
     assertThat(valuesOf(labelled, steps)).containsExactly(2.0, 2.0);
     assertThat(valuesOf(plain, steps)).containsExactly(1.0, 2.0, 2.0);
     assertThatThrownBy(() -> labelled.evaluateAt(recall(labelled, Steps.only(START)), START))
-        .isInstanceOf(Selection.NoUsableInterval.class);
+        .isInstanceOf(PromSelector.NoUsableInterval.class);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3646: a row does not say which labels its rule gave it")
+  void aRuleThatKeepsItsLabelsThroughAnEditKeepsItsValues() {
+    beats("c1", 0, MINUTE, at -> answer("r", at, bounded(at < START + 9 * SECOND ? 1 : 2)));
+    RecordedSelection edited =
+        recorded(Map.of("r", new Rule(Map.of("app", "a"), START + 9 * SECOND)));
+
+    assertThat(valuesOf(edited, new Steps(START, START + 20 * SECOND, 10 * SECOND)))
+        .containsExactly(1.0, 2.0, 2.0);
   }
 
   @Test
@@ -402,7 +424,7 @@ class TimelineTest {
 
     Steps steps = new Steps(endUs - 35 * DAY, endUs - beatUs, 10 * MINUTE);
     for (String id : ids) {
-      List<Selection.Value> los = valuesOf(id, "leeway_query_lo{query='q',site='ams'}", steps);
+      List<PromSelector.Value> los = valuesOf(id, "leeway_query_lo{query='q',site='ams'}", steps);
       assertThat(los).allMatch(lo -> lo.value() <= truth.apply(lo.instantUs()));
       assertThat(valuesOf(id, "leeway_query_hi{query='q',site='ams'}", steps))
           .allMatch(hi -> hi.value() >= truth.apply(hi.instantUs()) && hi.value() < 2_500);
@@ -485,7 +507,7 @@ class TimelineTest {
     assertThat(all.evaluateAt("c2", "leeway_query_hi{query='q'}", START + MINUTE)).hasSize(1);
     assertThat(diskless.troubles()).singleElement().asString().startsWith("keeps no history");
     assertThatThrownBy(() -> all.evaluateAt("c2", "leeway_query_hi{query='q'}", START))
-        .isInstanceOf(Selection.NoUsableInterval.class);
+        .isInstanceOf(PromSelector.NoUsableInterval.class);
   }
 
   @Test
@@ -579,7 +601,7 @@ class TimelineTest {
   }
 
   private static RecordedSelection recorded(Map<String, Rule> rules) {
-    return new RecordedSelection(Selection.parse("r", WorkMeter.unlimited()), rules);
+    return new RecordedSelection(PromSelector.parse("r", WorkMeter.unlimited()), rules);
   }
 
   private Recall recall(RecordedSelection selection, Steps steps) {
@@ -589,7 +611,7 @@ class TimelineTest {
   private List<Double> valuesOf(RecordedSelection selection, Steps steps) {
     return selection.evaluate(recall(selection, steps), steps).bySeries().values().stream()
         .flatMap(List::stream)
-        .map(Selection.Value::value)
+        .map(PromSelector.Value::value)
         .toList();
   }
 
@@ -597,11 +619,11 @@ class TimelineTest {
     return all.points(id, "q", Map.of(), finest);
   }
 
-  private Selection.Results status(String id, long fromUs, long untilUs) {
+  private PromSelector.Results status(String id, long fromUs, long untilUs) {
     return all.evaluate(id, "leeway_query_status{query='q'}", new Steps(fromUs, untilUs, SECOND));
   }
 
-  private List<Selection.Value> valuesOf(String id, String selector, Steps steps) {
+  private List<PromSelector.Value> valuesOf(String id, String selector, Steps steps) {
     return all.evaluate(id, selector, steps).series().get(0).values();
   }
 

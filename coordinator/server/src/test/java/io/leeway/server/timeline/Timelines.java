@@ -7,9 +7,9 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.Clock;
 import io.leeway.server.series.Point;
+import io.leeway.server.series.PromSelector;
 import io.leeway.server.series.Recall;
 import io.leeway.server.series.Resolution;
-import io.leeway.server.series.Selection;
 import io.leeway.server.series.Series;
 import io.leeway.server.series.Steps;
 import io.leeway.server.series.TrackFilter;
@@ -148,14 +148,14 @@ public final class Timelines implements AutoCloseable {
         .points(query, labels.isEmpty());
   }
 
-  public Selection.Results evaluate(String id, String selector, Steps steps) {
-    Selection selection = Selection.parse(selector, WorkMeter.unlimited());
+  public PromSelector.Results evaluate(String id, String selector, Steps steps) {
+    PromSelector selection = PromSelector.parse(selector, WorkMeter.unlimited());
     return selection.evaluate(
         read(id, Read.at(selection.queries(), selection.filter(), steps)), steps);
   }
 
-  public List<Selection.Result> evaluateAt(String id, String selector, long atUs) {
-    Selection selection = Selection.parse(selector, WorkMeter.unlimited());
+  public List<PromSelector.Result> evaluateAt(String id, String selector, long atUs) {
+    PromSelector selection = PromSelector.parse(selector, WorkMeter.unlimited());
     Read read = Read.at(selection.queries(), selection.filter(), Steps.only(atUs));
     return selection.evaluateAt(read(id, read), atUs).series();
   }

@@ -2,7 +2,7 @@ package io.leeway.bench.fleet;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.SeriesStore;
-import io.leeway.agent.series.Sheet;
+import io.leeway.agent.series.graph.Sheet;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Specialiser;
 import io.leeway.model.query.Term;

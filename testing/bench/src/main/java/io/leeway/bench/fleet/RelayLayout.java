@@ -19,7 +19,12 @@ import java.util.stream.IntStream;
  */
 public final class RelayLayout {
   /** One relay, and the index of the process that it is in. */
-  public record Seat(Zone zone, String id, int host, InetSocketAddress address) {}
+  public record Seat(Zone zone, String id, int host, InetSocketAddress address) {
+    /** Returns whether it is the one in whose process's share the zone falls. */
+    public boolean isFirstOfZone() {
+      return id.endsWith("a");
+    }
+  }
 
   private final List<Zone> zones;
   private final List<InetSocketAddress> hosts;

@@ -3,8 +3,8 @@ package io.leeway.daemon.otlp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.MetricNames;
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.agent.series.value.MetricNames;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.fuzz.Target;
 import io.leeway.protocol.expression.SeriesSelector;

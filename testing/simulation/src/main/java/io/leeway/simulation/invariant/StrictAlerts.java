@@ -16,7 +16,8 @@ import java.util.function.LongPredicate;
 
 /**
  * Judges one coordinator's alerts that tolerate nobody. Each is decided over all the members,
- * unless it fires after a wait that left out beats for which the coordinator had no bounded answer.
+ * unless it fires after a wait that left out beats for which the coordinator had no bounded answer
+ * and some agent has no record.
  */
 final class StrictAlerts {
   private static final long LONGEST_TRIAL_US = 600_000_000;
@@ -49,7 +50,12 @@ final class StrictAlerts {
   }
 
   boolean isBorneOut(
-      String key, Alert alert, long timestampUs, AlertDecision decision, LongPredicate bearsOut) {
+      String key,
+      Alert alert,
+      long timestampUs,
+      AlertDecision decision,
+      LongPredicate bearsOut,
+      LongPredicate canBeRecalled) {
     if (decision.basis() == Basis.ALL) {
       return TrueAlerts.isBorneOut(truth, alert, timestampUs, decision.state(), bearsOut);
     }
@@ -62,7 +68,7 @@ final class StrictAlerts {
             timestampUs - LONGEST_TRIAL_US,
             timestampUs,
             bearsOut,
-            seen::contains,
+            atUs -> seen.contains(atUs) || canBeRecalled.test(atUs),
             unsampledUs.getOrDefault(key, Set.of())::contains);
   }
 }

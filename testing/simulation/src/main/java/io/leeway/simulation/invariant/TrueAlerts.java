@@ -179,12 +179,17 @@ final class TrueAlerts implements Invariant {
 
   private boolean canBeRecalled(Claim claim, long beatUs) {
     return claim.momentsAt(truth, beatUs).stream().allMatch(moment -> moment.unknown() == 0)
-        && truth
-            .fleet()
-            .canAllRecall(
-                run -> claim.query().expression().terms().stream().anyMatch(run::isSelectedBy),
-                beatUs,
-                claim.answer().timestampUs());
+        && canAllRecall(truth, claim, beatUs);
+  }
+
+  /** Returns whether the agent of each server that a query of gauges selects remembers a beat. */
+  static boolean canAllRecall(Truth truth, Claim claim, long beatUs) {
+    return truth
+        .fleet()
+        .canAllRecall(
+            run -> claim.query().expression().terms().stream().anyMatch(run::isSelectedBy),
+            beatUs,
+            claim.answer().timestampUs());
   }
 
   /** A condition fails of a group that does not exist, as it does of an absent series. */

@@ -85,7 +85,10 @@ final class TrueFormulas implements Invariant {
             requireNonNull(claim.answer().result().alertDecision()),
             instantUs ->
                 spans(formula, claim, claim.rostersAt(truth, instantUs), instantUs, any -> true)
-                    .anyMatch(span -> agrees.test(span.lo()) && agrees.test(span.hi()))),
+                    .anyMatch(span -> agrees.test(span.lo()) && agrees.test(span.hi())),
+            beatUs ->
+                !formula.lackedAValue(truth, claim.rostersAt(truth, beatUs), beatUs)
+                    && TrueAlerts.canAllRecall(truth, claim, beatUs)),
         "it is wrongly " + state,
         claim);
   }

@@ -126,7 +126,20 @@ final class TrueSeriesAlerts {
           alert,
           answer.timestampUs(),
           requireNonNull(result.alertDecision()),
-          instantUs -> at(instantUs).stream().anyMatch(all -> all.contains(labels) == firing));
+          instantUs -> at(instantUs).stream().anyMatch(all -> all.contains(labels) == firing),
+          this::canBeRecalled);
+    }
+
+    /** Any server's series may have the labels that are selected, so every server is asked. */
+    private boolean canBeRecalled(long beatUs) {
+      return truth.fleet().canAllRecall(run -> true, beatUs, answer.timestampUs())
+          && truth.claimedMembers().at(beatUs).stream()
+              .flatMap(roster -> roster.zones().stream())
+              .flatMap(zone -> zone.members().stream())
+              .noneMatch(
+                  server ->
+                      truth.hadLatelyLackedAPage(server.id(), beatUs)
+                          || truth.hadLatelyStarted(server.id(), beatUs));
     }
 
     private List<Set<Map<String, String>>> at(long instantUs) {

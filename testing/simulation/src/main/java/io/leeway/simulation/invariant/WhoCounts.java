@@ -79,7 +79,18 @@ final class WhoCounts {
       boolean vouches = listsAll && !Liveness.isOfLeases(term);
       List<Member> counted =
           members.stream().filter(member -> vouches && !missing.contains(member.id())).toList();
-      fleet.requiredAt(instantUs, beatUs, zonesOf(counted, roster), unheardZonesOf(answer)).stream()
+      Set<String> evident = zonesOf(counted, roster);
+      List<List<Biography>> unexcused =
+          fleet.requiredAt(instantUs, beatUs, evident, unheardZonesOf(answer));
+      List<List<Biography>> ofBoundedGroups =
+          unheardZonesOf(answer).isEmpty()
+              ? List.of()
+              : fleet.requiredAt(instantUs, beatUs, evident, Set.of()).stream()
+                  .filter(
+                      runs ->
+                          runs.stream().allMatch(run -> hasBoundedGroup(run, answer, expression)))
+                  .toList();
+      Stream.concat(unexcused.stream(), ofBoundedGroups.stream())
           .filter(
               runs ->
                   runs.stream()
@@ -123,13 +134,20 @@ final class WhoCounts {
   /** A server whose labels are changing makes no new group while it is missing from its old one. */
   private static boolean lacksGroupOf(Biography run, Answer answer, Expression expression) {
     return expression.isGrouped()
+        && answer.groups().stream().noneMatch(group -> isIn(run, group, expression));
+  }
+
+  /** A widened answer may have bounded groups, and no unheard zone excuses those. */
+  private static boolean hasBoundedGroup(Biography run, Answer answer, Expression expression) {
+    return expression.isGrouped()
         && answer.groups().stream()
-            .noneMatch(
-                group ->
-                    expression.by().stream()
-                        .allMatch(
-                            label ->
-                                run.label(label).equals(group.labels().getOrDefault(label, ""))));
+            .anyMatch(
+                group -> group.result().status() == Status.BOUNDED && isIn(run, group, expression));
+  }
+
+  private static boolean isIn(Biography run, Answer.Group group, Expression expression) {
+    return expression.by().stream()
+        .allMatch(label -> run.label(label).equals(group.labels().getOrDefault(label, "")));
   }
 
   private static boolean agree(Biography run, Member member, List<String> labels) {

@@ -59,7 +59,7 @@ final class Regions {
 
   /** Returns whether no cut lies between a coordinator and the client with some number. */
   boolean reaches(int client, Host coordinator) {
-    String region = network.clients().get(client % network.clients().size());
+    String region = network.regionOfClient(client);
     return cuts.stream().noneMatch(cutOff -> crosses(region, regionOf(coordinator), cutOff));
   }
 

@@ -5,6 +5,7 @@ import static io.leeway.simulation.truth.Biography.NEVER;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
+import io.leeway.link.Route;
 import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.membership.RunState;
@@ -73,6 +74,9 @@ public final class FleetModel implements Wiretap {
 
   /** By instant, the relays whose digests of it have reached a coordinator. */
   private final NavigableMap<Long, Set<RelayLife>> digested = new TreeMap<>();
+
+  /** When each relay was first told that its zone has no owner. */
+  private final Map<RelayLife, Long> ownerlessUs = new HashMap<>();
 
   private long longestBeatUs = Timetable.DEFAULT.beatUs();
   private long shortestLeaseUs = Timetable.DEFAULT.leaseUs();
@@ -156,6 +160,10 @@ public final class FleetModel implements Wiretap {
       digested
           .computeIfAbsent(digest.instantUs(), first -> new HashSet<>())
           .add(RelayLife.of(relay));
+    } else if (to instanceof RelayHost relay && message instanceof Route route) {
+      if (route.owner().isEmpty()) {
+        ownerlessUs.putIfAbsent(RelayLife.of(relay), nowUs);
+      }
     } else if (message instanceof RunRecords records) {
       records.refusals().stream()
           .filter(refusal -> refusal.state() == RunState.ID_TAKEN)
@@ -315,9 +323,19 @@ public final class FleetModel implements Wiretap {
                     (wasServing(greeting.getKey(), greeting.getValue())
                             && !silentZones.contains(greeting.getKey().host().zone())
                             && disturbances.wereHostsHealthy(greeting.getValue(), timeline.nowUs()))
+                        || (!silentZones.contains(greeting.getKey().host().zone())
+                            && wasHeardInANewZone(greeting.getKey(), greeting.getValue(), beatUs))
                         || (run.run.endedUs() == NEVER
                             && evidentZones.contains(greeting.getKey().host().zone())
                             && spokeAlone(greeting.getKey(), instantUs)));
+  }
+
+  /** The relay of a new zone is reachable too, and has two beats in which to tell of a run. */
+  private boolean wasHeardInANewZone(RelayLife relay, long greetedUs, long beatUs) {
+    Long toldUs = ownerlessUs.get(relay);
+    return toldUs != null
+        && Math.max(toldUs, greetedUs) + 2 * longestBeatUs < beatUs
+        && disturbances.wereHostsHealthy(Math.min(toldUs, greetedUs), timeline.nowUs());
   }
 
   private boolean wasServing(RelayLife relay, long atUs) {

@@ -66,6 +66,26 @@ public final class TrueValue {
 
   /** Returns the servers whose series a query of gauges must ask for. None of them has any. */
   public static Stream<Member> mayHaveSeries(Query query, Roster roster, FleetModel fleet) {
+    return counted(roster, fleet).filter(member -> mayHaveSeries(member, query, fleet));
+  }
+
+  /**
+   * Returns those that a bounded answer must have heard for their series. A record that is true of
+   * none of a server's runs does not excuse it, if one of those has inputs.
+   */
+  public static Stream<Member> mustBeHeardForSeries(Query query, Roster roster, FleetModel fleet) {
+    return counted(roster, fleet)
+        .filter(
+            member ->
+                mayHaveSeries(member, query, fleet)
+                    || (fleet.runsNamedBy(member).isEmpty()
+                        && fleet.runsOf(ClaimedMembers.idOf(member.id())).stream()
+                            .anyMatch(Biography::hasInputs)
+                        && query.expression().terms().stream()
+                            .anyMatch(term -> failsNoTest(member, term))));
+  }
+
+  private static Stream<Member> counted(Roster roster, FleetModel fleet) {
     return roster.zones().stream()
         .flatMap(
             zone ->
@@ -73,8 +93,7 @@ public final class TrueValue {
                     .filter(member -> !zone.maintenance().containsKey(member.id()))
                     // A hostile relay can enrol a server that does not exist.
                     .filter(
-                        member -> zone.isOfUnenrolled() || !fleet.runsOf(member.id()).isEmpty()))
-        .filter(member -> mayHaveSeries(member, query, fleet));
+                        member -> zone.isOfUnenrolled() || !fleet.runsOf(member.id()).isEmpty()));
   }
 
   /**
@@ -96,11 +115,13 @@ public final class TrueValue {
             .filter(
                 term ->
                     lacksLabel || runs.isEmpty() || !fleet.countsWithGauge(member, term.metric()))
-            .anyMatch(
-                term ->
-                    term.selector().matchers().stream()
-                        .filter(test -> !member.label(test.label()).isEmpty())
-                        .allMatch(test -> test.accepts(labelOf(member, test.label()))));
+            .anyMatch(term -> failsNoTest(member, term));
+  }
+
+  private static boolean failsNoTest(Member member, Term term) {
+    return term.selector().matchers().stream()
+        .filter(test -> !member.label(test.label()).isEmpty())
+        .allMatch(test -> test.accepts(labelOf(member, test.label())));
   }
 
   /** The sources that a term's labels select, whether they have its metric or not. */

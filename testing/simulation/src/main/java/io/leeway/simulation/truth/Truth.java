@@ -32,7 +32,8 @@ public record Truth(
     ClaimedMembers claimedMembers,
     FleetModel fleet,
     ReceptionLog hearing,
-    Attendance attendance) {
+    Attendance attendance,
+    HeardZones heardZones) {
   /** An agent is given so long to get its orders, and to fill the windows of a trial's queries. */
   private static final long RECOVERY_US = 10_000_000;
 
@@ -45,6 +46,8 @@ public record Truth(
     Attendance attendance = new Attendance();
     world.network().tap(attendance);
     world.network().tap(new WholeReports(List.of(hearing, fleet, attendance)));
+    HeardZones heardZones = new HeardZones(world.timeline());
+    world.network().tap(heardZones);
     CatalogHistory history = new CatalogHistory(world);
     history.follow(fleet::onCommitted);
     return new Truth(
@@ -56,7 +59,8 @@ public record Truth(
         new ClaimedMembers(history),
         fleet,
         hearing,
-        attendance);
+        attendance,
+        heardZones);
   }
 
   public long nowUs() {

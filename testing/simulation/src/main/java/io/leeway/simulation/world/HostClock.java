@@ -12,7 +12,8 @@ public final class HostClock implements Clock {
   private long monotonicDriftPpm;
   private long wallOffsetUs;
   private long wallDriftPpm;
-  private boolean wasHalted;
+  private long wokeAtUs = Long.MIN_VALUE;
+  private long thawedAtUs = Long.MIN_VALUE;
   private long disturbedAtUs;
 
   HostClock(Timeline timeline, long monotonicAtBirthUs) {
@@ -44,9 +45,11 @@ public final class HostClock implements Clock {
 
   /** The host sleeps. Returns what wakes it, with its monotonic clock where it was left. */
   public Runnable halt() {
-    wasHalted = true;
     long haltedAtUs = monotonicUs();
-    return () -> restartMonotonicAt(haltedAtUs);
+    return () -> {
+      restartMonotonicAt(haltedAtUs);
+      wokeAtUs = timeline.nowUs();
+    };
   }
 
   /** Returns the true time at which either clock last jumped. */
@@ -54,9 +57,14 @@ public final class HostClock implements Clock {
     return disturbedAtUs;
   }
 
-  /** Returns whether the host has ever slept or been frozen. */
-  public boolean wasHalted() {
-    return wasHalted;
+  /** Returns whether the host has woken, from a sleep or a freeze, in the last so long. */
+  public boolean hasWokenWithin(long spanUs) {
+    return wokeAtUs >= timeline.nowUs() - spanUs;
+  }
+
+  /** Returns whether the host has been resumed after a freeze in the last so long. */
+  public boolean hasThawedWithin(long spanUs) {
+    return thawedAtUs >= timeline.nowUs() - spanUs;
   }
 
   /**
@@ -68,6 +76,7 @@ public final class HostClock implements Clock {
     return () -> {
       wake.run();
       stepWall(frozenAtUs - wallUs());
+      thawedAtUs = timeline.nowUs();
     };
   }
 

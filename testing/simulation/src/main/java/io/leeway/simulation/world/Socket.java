@@ -106,6 +106,11 @@ final class Socket implements Link, LinkSockets {
   }
 
   @Override
+  public boolean isAccepted() {
+    return endpoint.isAccepted();
+  }
+
+  @Override
   public void resume(long spentUs, Runnable handling) {
     receive(handling);
   }

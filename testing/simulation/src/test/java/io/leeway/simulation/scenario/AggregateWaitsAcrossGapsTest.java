@@ -109,6 +109,53 @@ class AggregateWaitsAcrossGapsTest {
     assertThat(fleet.activePages("q")).hasSize(1);
   }
 
+  /** Bug 4060. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"max by (pool) (steady) > 80", "sum(steady) > 100", "count(steady > 80) > 0"})
+  void itFiresThoughTheServerAtFaultIsUnheardAtEveryFifthBeat(String condition) {
+    fleet.put("q", condition + " for 27s tolerate 1 missing");
+    fleet.runBeats(WINDOW_BEATS + 3);
+    for (int turn = 0; turn < 4; turn++) {
+      IntStream.range(0, 4).forEach(hot -> beat(true));
+      loseTheReportOfTheServerAtFault(true);
+    }
+    beat(true);
+
+    assertThat(fleet.activePages("q")).hasSize(1);
+  }
+
+  @Test
+  void aDipOfTheServerAtFaultBreaksTheWaitThoughItWasUnheard() {
+    fleet.put("q", "max(steady) > 80 for 27s tolerate 1 missing");
+    fleet.runBeats(3);
+    IntStream.range(0, 12).forEach(hot -> beat(true));
+    loseTheReportOfTheServerAtFault(false);
+
+    holdUntilItMustFire();
+  }
+
+  @Test
+  void aServerThatDiedAtFaultLeavesAnothersDipsClear() {
+    SourceHost dead = fleet.addServer("dead", "ams");
+    fleet.show(dead, "steady", "part", Map.of("cpu", 95.0));
+    fleet.put("q", "max(steady) > 80 for 27s tolerate 1 missing");
+    fleet.runBeats(3);
+    dead.kill();
+    fleet.runBeats(2 * WINDOW_BEATS);
+    IntStream.range(0, 4).forEach(hot -> beat(true));
+    beat(false);
+
+    assertThat(states()).containsOnly(AlertState.CLEAR);
+  }
+
+  private void loseTheReportOfTheServerAtFault(boolean holds) {
+    Runnable mend =
+        fleet.world.network().impair((from, to) -> from == servers.get(0), Conditions.CUT);
+    beat(holds);
+    mend.run();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void aGroupedQueryLosesNoBeatToARestartOfTheCoordinators(int downBeats) {

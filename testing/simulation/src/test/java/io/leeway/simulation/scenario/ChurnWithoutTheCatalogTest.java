@@ -23,6 +23,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +64,17 @@ class ChurnWithoutTheCatalogTest {
     scene.run(10 * BEAT_US);
     assertThat(scene.world.coordinators())
         .allMatch(host -> host.coordinatorApi().catalog().rosters().amendments().isEmpty());
+  }
+
+  /** Bug 1510. */
+  @Test
+  void aFloodOfNewServersIsSeatedOverSeveralBeatsAndIsMissingUntilThen() {
+    beginOutage();
+    IntStream.range(0, 1_200).forEach(number -> scene.startRun("s" + number, "a", 1));
+
+    assertThat(answersTo("all", scene.run(4 * BEAT_US)))
+        .anyMatch(answer -> answer.members() == 1_208 && answer.missing() == 200);
+    assertBoundedOver(1_208);
   }
 
   @Test

@@ -39,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sites a and b are a region, which is cut off from the catalog and from c and d. */
 class CutRegionTest {
@@ -292,8 +291,8 @@ class CutRegionTest {
             tuple("y", 2, List.of(strays, "two relays that are up in zone c")));
   }
 
+  /** Bug 3984. */
   @Test
-  @ExpectedToFail("Bug 3984: a zone that the catalog has never had is left out while that is away")
   void noAnswerIsBoundedWithoutTheServersOfAZoneThatStartsWithoutTheCatalog() {
     scene.world.log().impair((host, way) -> true, Conditions.CUT);
     scene.run(2 * BEAT_US);

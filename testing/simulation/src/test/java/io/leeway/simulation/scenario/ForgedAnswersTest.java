@@ -9,9 +9,10 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.model.query.Tolerance;
+import io.leeway.simulation.truth.GaugeFormula;
+import io.leeway.simulation.truth.GaugeFormula.Operation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The invariants must reject an answer that excuses itself by a fault that never happened. */
 class ForgedAnswersTest {
@@ -21,6 +22,30 @@ class ForgedAnswersTest {
   void aWaitMayNotLeaveOutAFailureThatItsAgentsCanRecall() {
     scene.startRun("a3", "a", 1, 900);
     scene.put("hot", "max(load) > 500 for 20s");
+
+    assertRejectsAFiringAcrossADip();
+  }
+
+  @Test
+  void norMayTheWaitOfAFormula() {
+    scene.startRun("a3", "a", 1, 900);
+    scene.put(
+        "hot", new GaugeFormula("max(load)", Operation.DIFFERENCE, "min(load)"), " > 500 for 20s");
+
+    assertRejectsAFiringAcrossADip();
+  }
+
+  @Test
+  void anAnswerMayNotBlameAZoneThatWasHeard() {
+    Answer forged =
+        nextAnswerTo("all")
+            .withUnheardZones(List.of("a"))
+            .withLateZone(Tolerance.NONE, labels -> true);
+
+    assertThatThrownBy(() -> scene.check(forged)).hasMessageContaining("a, which was heard");
+  }
+
+  private void assertRejectsAFiringAcrossADip() {
     scene.run(15 * BEAT_US);
     scene.set("a3", 100);
     scene.run(BEAT_US);
@@ -30,19 +55,6 @@ class ForgedAnswersTest {
     Answer forged = nextAnswerTo("hot").withAlerts(group -> firing, rest -> firing);
 
     assertThatThrownBy(() -> scene.check(forged)).hasMessageContaining("wrongly FIRING");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 1686: the invariants take an answer's word that a zone was unheard",
-      withExceptions = AssertionError.class)
-  void anAnswerMayNotBlameAZoneThatWasHeard() {
-    Answer forged =
-        nextAnswerTo("all")
-            .withUnheardZones(List.of("a"))
-            .withLateZone(Tolerance.NONE, labels -> true);
-
-    assertThatThrownBy(() -> scene.check(forged)).hasMessageContaining("may be acted on");
   }
 
   private Answer nextAnswerTo(String query) {

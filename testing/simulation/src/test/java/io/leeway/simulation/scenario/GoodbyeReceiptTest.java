@@ -10,17 +10,22 @@ import io.leeway.link.OverheardRuns;
 import io.leeway.link.Reassignment;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RunClaims;
+import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
+import io.leeway.model.membership.RunId;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SimulatedLog.Way;
 import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once an agent has the receipt for its goodbye, its server soon leaves every confirmed answer. */
 class GoodbyeReceiptTest {
@@ -53,12 +58,67 @@ class GoodbyeReceiptTest {
     assertThat(confirmedAnswers()).isNotEmpty().allMatch(one -> one.members() == 7);
   }
 
+  /** Bug 4001. */
   @Test
-  @ExpectedToFail("Bug 4001: a relay that connects is sent all the records but that one")
   void norHasItIfItsRelayConnectsAgainMeanwhile() {
+    assertNoEarlyReceiptAfter(scene.world.network()::resetLinks);
+  }
+
+  @Test
+  void norHasItIfItsRelayRestartsMeanwhile() {
+    assertNoEarlyReceiptAfter(
+        relay -> {
+          relay.kill();
+          relay.start();
+        });
+  }
+
+  /** A standby claims nothing, and its owner may not have seen the goodbye's commit. */
+  @Test
+  void aStandbyIsToldOfARemovalThatWasWithheldFromIt() {
+    List<RunId> told = new ArrayList<>();
     Runnable restore = leaveAndLoseTheCatalog();
     scene.run(4_000_000);
-    scene.world.relaysOf("a").forEach(scene.world.network()::resetLinks);
+    RelayHost standby = standbyOfA();
+    scene.world.network().resetLinks(standby);
+    scene.run(4 * BEAT_US);
+    scene.scrap("a1");
+    scene
+        .world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onReceived(Host from, Host to, MessageCodec.Message message) {
+                if (to == standby
+                    && message instanceof RunRecords news
+                    && news.endings().isEmpty()) {
+                  told.addAll(news.records());
+                }
+              }
+            });
+    scene.run(2 * BEAT_US);
+    assertThat(told).isEmpty();
+
+    restore.run();
+    scene.run(6 * BEAT_US);
+    assertThat(told).containsOnlyOnce(RunId.anyOf("a1"));
+    scene.world.relaysOf("a").stream().filter(relay -> relay != standby).forEach(Host::kill);
+    scene.run(2 * BEAT_US);
+    assertThat(confirmedAnswers()).isNotEmpty().allMatch(one -> one.members() == 7);
+  }
+
+  private RelayHost standbyOfA() {
+    return scene.world.relaysOf("a").stream()
+        .filter(host -> !host.relay().state().active())
+        .findAny()
+        .orElseThrow();
+  }
+
+  private void assertNoEarlyReceiptAfter(Consumer<RelayHost> fault) {
+    Runnable restore = leaveAndLoseTheCatalog();
+    scene.run(4_000_000);
+    scene.world.relaysOf("a").forEach(fault);
     scene.run(8 * BEAT_US);
     assertThat(leaving.source().isRetired()).isFalse();
 
@@ -125,11 +185,7 @@ class GoodbyeReceiptTest {
   @Test
   void aStandbysOldWordDoesNotBringBackAServerThatHasLeft() {
     List<OverheardRuns> said = new ArrayList<>();
-    RelayHost standby =
-        scene.world.relaysOf("a").stream()
-            .filter(host -> !host.relay().state().active())
-            .findAny()
-            .orElseThrow();
+    RelayHost standby = standbyOfA();
     AtomicBoolean isDue = new AtomicBoolean();
     scene
         .world

@@ -1,6 +1,7 @@
 package io.leeway.simulation.scenario;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.CatalogReplica;
@@ -12,6 +13,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.World;
 import java.util.List;
@@ -61,6 +63,43 @@ final class LoadedCluster {
     for (int client = 0; client < clients; client++) {
       putNext(prefix, owner, hosts.get(client % hosts.size()));
     }
+  }
+
+  /**
+   * The same for sums of series, which wait for the catalog twice, at one coordinator. These
+   * clients wait for whole seconds, as Retry-After has them do.
+   */
+  void keepPuttingSeries(String prefix, String owner, int clients, CoordinatorHost host) {
+    for (int client = 0; client < clients; client++) {
+      cluster.world.timeline().after(client * PUT_GAP_US, () -> putSeries(prefix, owner, host));
+    }
+  }
+
+  private void putSeries(String prefix, String owner, CoordinatorHost host) {
+    String id = prefix + made;
+    Query query = Query.parse("sum(jobs{site!=\"x%d\"}) within 5%%".formatted(made++));
+    Consumer<Outcome> goOn =
+        outcome -> {
+          long waitUs = -Math.floorDiv(-outcome.retryAfterUs(), SECOND_US) * SECOND_US;
+          cluster.world.timeline().after(waitUs + PUT_GAP_US, () -> putSeries(prefix, owner, host));
+        };
+    host.request(api -> api.submit(id, new Command.PutQuery(id, query, owner), goOn));
+  }
+
+  /** Gives every link of a coordinator this round trip, and the catalog's writes twice as much. */
+  void lengthenLinks(long roundTripUs) {
+    cluster
+        .world
+        .network()
+        .impair(
+            (from, to) -> from instanceof CoordinatorHost || to instanceof CoordinatorHost,
+            Conditions.delayed(roundTripUs / 2, 0));
+    cluster.world.log().impair((host, way) -> true, Conditions.delayed(roundTripUs, 0));
+  }
+
+  /** Returns the cluster's headroom at the last beat, as the status shows it. */
+  int headroomPercent() {
+    return cluster.world.coordinators().get(0).coordinatorApi().overview().load().headroomPercent();
   }
 
   private void putNext(String prefix, String owner, CoordinatorHost host) {

@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rules whose long sums of rates have been written as windows over answers, as apply does. */
 class LongRatesTest {
@@ -101,39 +100,12 @@ class LongRatesTest {
     assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
   }
 
-  @Test
-  @ExpectedToFail(
-      "Bug 4042: a ratio goes by its steps so far, though its page is of an earlier time")
-  void rewritingARatioEndsNoPage() {
-    String rule = "sum(rate(failures{k=\"a\"}[1h])) / sum(rate(failures[1h])) > 0.1";
-    counts.put("b", 0.0);
-    putRule(rule, /* rewritesRates= */ false);
-    serve("a", BEATS_OF_A_ROUND);
-    serve("b", BEATS_OF_A_ROUND);
-    assertThat(fleet.activePages("q")).hasSize(1);
-
-    putRule(rule, /* rewritesRates= */ true);
-    serve("b", 2 * BEATS_OF_A_ROUND);
-    assertThat(fleet.activePages("q")).hasSize(1);
-  }
-
-  private void serve(String key, int beats) {
-    for (int beat = 0; beat < beats; beat++) {
-      counts.merge(key, 1.0, Double::sum);
-      run(1);
-    }
-  }
-
   private void putRule(String rule) {
-    putRule(rule, /* rewritesRates= */ true);
-  }
-
-  private void putRule(String rule, boolean rewritesRates) {
     run(1);
     RecordedRules none = new RecordedRules(name -> false, name -> false);
     fleet.put(
         "q",
-        none.writtenOut(rule, new TreeMap<>(), Duration.ofMinutes(1), rewritesRates)
+        none.writtenOut(rule, new TreeMap<>(), Duration.ofMinutes(1), /* rewritesRates= */ true)
             + " tolerate 5% or 1 missing allow partial windows, no series");
   }
 

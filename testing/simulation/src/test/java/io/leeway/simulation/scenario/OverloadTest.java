@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Coordinators that have more work than processor time. */
 class OverloadTest {
@@ -134,6 +135,24 @@ class OverloadTest {
     }
     assertThat(beats).allMatch(beat -> beat.usable("alert") == ALERTS);
     assertThat(loaded.evictions()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 4301: zones do not leave a slow coordinator for peers with time to spare")
+  void oneSlowCoordinatorCostsNoQueryThatItsPeersCouldServe() {
+    starveOneOfThreeThatAreHalfIdle();
+
+    loaded.run(2 * BEATS_TO_SETTLE);
+    assertThat(loaded.run(3)).allMatch(beat -> beat.usable("sum") == SUMS / 2);
+  }
+
+  @Test
+  void drainingASlowCoordinatorEndsTheShedding() {
+    CoordinatorHost slow = starveOneOfThreeThatAreHalfIdle();
+    tryOnce(new Command.Drain(slow.config().id(), true));
+
+    loaded.run(2 * BEATS_TO_SETTLE);
+    assertThat(loaded.run(3)).allMatch(beat -> beat.usable("sum") == SUMS / 2);
   }
 
   @Test
@@ -277,6 +296,33 @@ class OverloadTest {
     assertThat(beats.get(9).usable("flood")).as("%s", beats).isGreaterThan(300);
   }
 
+  /** Bug 4180. A token's floor of four puts a beat would come to 32. */
+  @Test
+  void overLongLinksAThirdOfHeadroomAdmitsPuts() {
+    assertThat(putsOverLongLinks(3_500, 105, 8)).isGreaterThan(3 * 32);
+  }
+
+  /** Bug 4180. Here each put takes a hundredth of a beat. */
+  @Test
+  void overLongLinksDearPutsMakeNoAnswerLate() {
+    assertThat(putsOverLongLinks(1_100, 320, 12)).isGreaterThan(4 * 12);
+  }
+
+  /** Bug 4181. */
+  @Test
+  void overLongLinksTheLevelSettlesWhereAnswersAreInTime() {
+    loaded.lengthenLinks(280_000);
+    loaded.run(8);
+    loaded.putSums("sum", "team", 900);
+    loaded.putAlerts("alert", "team", 100);
+    loaded.run(8);
+    loaded.setStepUs(800);
+    loaded.run(BEATS_TO_SETTLE);
+
+    assertThat(loaded.run(10))
+        .allMatch(beat -> beat.usable("alert") == 100 && beat.usable("sum") > 400);
+  }
+
   @Test
   void aWaveOfNewServersMakesNoOtherAnswerLate() {
     List<String> sites = IntStream.range(0, 24).mapToObj(number -> "new" + number).toList();
@@ -328,12 +374,41 @@ class OverloadTest {
         .allMatch(told -> told.atUs() < told.answer().expiresUs());
   }
 
+  /** Returns how many puts 32 clients make in so many beats, of which none may be late. */
+  private int putsOverLongLinks(int sums, long stepUs, int beats) {
+    loaded.lengthenLinks(160_000);
+    loaded.run(6);
+    loaded.putSums("sum", "team", sums);
+    loaded.run(8);
+    loaded.setStepUs(stepUs);
+    cluster.world.coordinators().forEach(host -> host.processor().chargeForEntries());
+    loaded.run(3);
+    assertThat(loaded.headroomPercent()).isBetween(30, 45);
+
+    loaded.keepPuttingSeries("flood", "other", 32, cluster.world.coordinators().get(1));
+    // The token's first burst is admitted whatever it costs.
+    loaded.run(2);
+    int before = cluster.catalog().queries().size();
+    assertThat(loaded.run(beats)).allMatch(beat -> beat.usable("sum") == sums);
+    return cluster.catalog().queries().size() - before;
+  }
+
   private void putQueriesThatFit() {
     loaded.putSums("sum", "team", SUMS);
     loaded.putAlerts("alert", "team", ALERTS);
     loaded.run(6);
     loaded.setStepUs(STEP_US);
     assertThat(loaded.run(2)).allMatch(beat -> beat.usable("sum") == SUMS);
+  }
+
+  private CoordinatorHost starveOneOfThreeThatAreHalfIdle() {
+    loaded.putSums("sum", "team", SUMS / 2);
+    loaded.run(6);
+    loaded.setStepUs(STEP_US);
+    CoordinatorHost slow = cluster.world.coordinators().get(0);
+    slow.processor().setStepUs(4 * STEP_US);
+    loaded.run(BEATS_TO_SETTLE);
+    return slow;
   }
 
   /** Returns ten beats, from when the cluster has had time to settle. */

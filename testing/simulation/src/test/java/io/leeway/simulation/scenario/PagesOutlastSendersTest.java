@@ -343,13 +343,22 @@ class PagesOutlastSendersTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3662: a page has no count of senders in its first beats")
   void soItIsIfTheSenderDiesAsItsPageOpens() {
+    replaceAfterBeatsAtFault(2);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3662: nobody is asked for a count of senders until a page's second beat")
+  void soItIsIfItDiesAtThePagesFirstBeat() {
+    replaceAfterBeatsAtFault(1);
+  }
+
+  private void replaceAfterBeatsAtFault(int beats) {
     pushedByOther.add(Labels.of("queue", "a", "pod", "bystander"));
     fleet.put("q", "sum by (queue) (depth) > 100");
     run(9);
     pushed.put("a", 500.0);
-    run(2);
+    run(beats);
     assertThat(pages()).hasSize(1);
     other.kill();
     other.start();

@@ -19,6 +19,7 @@ import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.ProfilePart;
 import io.leeway.protocol.datagram.ProfileRequest;
+import io.leeway.protocol.profile.Profile;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Network;
 import io.leeway.simulation.world.RelayHost;
@@ -33,6 +34,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** How the names of servers' metrics reach the catalog, and how long they stay there. */
@@ -113,6 +115,26 @@ class ProfilesTest {
     assertThat(catalog().profiles().of(zone()).retired()).containsOnlyKeys("db");
     fleet.runBeats(BEATS_IN_15_MINUTES);
     assertThat(catalog().profiles().of(zone()).byServer()).containsOnlyKeys("web");
+  }
+
+  @Test
+  void aLabelThatGainsAValueOutOfTurnMayHaveAnyUntilItHasSettled() {
+    fleet.show(db, "lag", "queue", Map.of("first", 1.0));
+    fleet.runBeats(110);
+    fleet.show(db, "lag", "queue", Map.of("second", 1.0));
+    fleet.runBeats(4);
+    assertThat(queuesOfDb()).containsExactly("second");
+
+    fleet.show(db, "lag", "queue", Map.of("third", 1.0));
+    fleet.runBeats(4);
+    assertThat(queuesOfDb()).isNull();
+    fleet.runBeats(100);
+    assertThat(queuesOfDb()).containsExactly("third");
+  }
+
+  private @Nullable Set<String> queuesOfDb() {
+    Profile listed = requireNonNull(catalog().profiles().of(zone()).of("db")).listed();
+    return listed.jobs().get(0).valuesOf("lag", "queue");
   }
 
   @Test

@@ -13,11 +13,13 @@ import io.leeway.coordinator.evidence.Partial;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.RetirementLimits;
 import io.leeway.simulation.invariant.Violation;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.SourceHost;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -222,5 +224,18 @@ public final class RareCases {
 
   private static Answer last(List<Answer> answers) {
     return answers.get(answers.size() - 1);
+  }
+
+  /** A zone's first relay and server start while the catalog is away. */
+  public static final class UnopenedZone implements Runnable {
+    @Override
+    public void run() {
+      ScenarioCluster scene = new ScenarioCluster();
+      scene.checkWhoCounts();
+      scene.world.log().impair((host, way) -> true, Conditions.CUT);
+      scene.world.addRelay("e", OptionalLong.empty()).start();
+      scene.startRun("e1", "e", 1);
+      scene.run(6 * BEAT_US);
+    }
   }
 }

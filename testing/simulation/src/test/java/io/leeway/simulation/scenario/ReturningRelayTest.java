@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay that takes over, restarts or resumes changes nothing about who counts. */
 class ReturningRelayTest {
@@ -44,8 +43,8 @@ class ReturningRelayTest {
     assertBIsBoundedWith(2);
   }
 
+  /** Bug 3972. */
   @Test
-  @ExpectedToFail("Bug 3972: a relay remembers for ever which run it took to be replaced")
   void aRelayThatLastServedATwinLongAgoDoubtsNobodyOnItsReturn() {
     RelayHost first = relayOfB(true);
     RelayHost second = relayOfB(false);

@@ -21,6 +21,7 @@ import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.InvariantChecker;
 import io.leeway.simulation.trial.DeafListener;
 import io.leeway.simulation.truth.CatalogHistory;
+import io.leeway.simulation.truth.GaugeFormula;
 import io.leeway.simulation.truth.Pages;
 import io.leeway.simulation.truth.Truth;
 import io.leeway.simulation.truth.Values;
@@ -64,7 +65,7 @@ final class ScenarioCluster {
   private final Map<String, SourceHost> sources = new HashMap<>();
   private final Map<String, Values.Series> series = new HashMap<>();
   private final Map<String, Scrape> scrapes = new HashMap<>();
-  private final Map<Host, AnswerListener> listeners = new HashMap<>();
+  private final Map<Host, InvariantChecker> listeners = new HashMap<>();
   private final Map<String, Host> watchers = new HashMap<>();
   private final List<Told> told = new ArrayList<>();
   private final List<Notice> notices = new ArrayList<>();
@@ -194,6 +195,11 @@ final class ScenarioCluster {
     new InvariantChecker(truth, world.coordinators().get(0)).onAnswers(List.of(answer));
   }
 
+  /** Holds answers to the model of the fleet too, which takes every host to be healthy. */
+  void checkWhoCounts() {
+    listeners.values().forEach(InvariantChecker::withFleetModel);
+  }
+
   /** Has a client watch a query at one coordinator. */
   void watch(String query, CoordinatorHost host) {
     watchers.put(query, host);
@@ -202,6 +208,12 @@ final class ScenarioCluster {
 
   void put(String id, String query) {
     submit(new Command.PutQuery(id, Query.parse(query)));
+  }
+
+  /** Puts a formula with the rest of its query, and has its answers checked. */
+  void put(String id, GaugeFormula formula, String rest) {
+    truth.formulas().put(Query.parse(formula.text() + rest).expression().toString(), formula);
+    put(id, formula.text() + rest);
   }
 
   private void addSite(String site) {

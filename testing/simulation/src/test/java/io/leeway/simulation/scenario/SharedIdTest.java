@@ -13,7 +13,10 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.roster.Member;
+import io.leeway.protocol.datagram.ProfilePart;
+import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Bytes;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
@@ -30,6 +33,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However many agents have one id, and wherever they are, none of them is silently left out. */
 class SharedIdTest {
+  private static final Bytes PART = Bytes.of(new byte[ProfilePart.PART_BYTES]);
+
   private final ScenarioCluster scene = new ScenarioCluster();
 
   /** Each is farther from the relay than the last, so they speak in turn. */
@@ -66,6 +71,27 @@ class SharedIdTest {
 
     scene.run(3 * BEAT_US);
     assertIsBounded("all", scene.run(2 * BEAT_US));
+  }
+
+  /**
+   * Bug 4102. With security, the part of a profile that follows a twin's report can displace it.
+   */
+  @Test
+  void aTwinOfWhichOnlyTheProfileArrivesIsStillATwin() {
+    SourceHost twin = scene.addTwin("b1");
+    scene
+        .world
+        .network()
+        .corrupt(
+            twin,
+            sent ->
+                List.of(
+                    sent instanceof Report report
+                        ? new ProfilePart("b1", report.incarnation(), 1, 1, 0, 2, PART)
+                        : sent));
+    scene.run(BEAT_US);
+
+    assertIsDuplicate("b1", scene.run(10 * BEAT_US));
   }
 
   @Test
@@ -226,8 +252,8 @@ class SharedIdTest {
         .allMatch(answer -> answer.missingSources().equals(List.of("a1")));
   }
 
+  /** Bug 3973. */
   @Test
-  @ExpectedToFail("Bug 3973: only the run that has been refused is taken for a rival")
   void aClaimantOfAnExpectedIdCountsOnceWhileOneOfItsRunsAwaitsItsRefusal() {
     for (String site : List.of("a", "b")) {
       scene.submit(

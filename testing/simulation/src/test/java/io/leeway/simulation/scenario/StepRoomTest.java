@@ -10,7 +10,6 @@ import io.leeway.model.query.Query;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A put is admitted only if there is room for its windows' steps and hidden queries. */
 class StepRoomTest {
@@ -34,12 +33,13 @@ class StepRoomTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 4043: tokens have no shares of the room for steps")
   void oneTokenLeavesRoomForTheWindowsOfAnother() {
     for (int number = 0; number < 20; number++) {
       put("w" + number, COSTLY.formatted(number, "1%"), "greedy");
     }
 
+    assertThat(put("more", COSTLY.formatted(98, "1%"), "greedy"))
+        .contains("this token's windows would take 9.9 GB", "may have 9.6");
     assertThat(put("first", COSTLY.formatted(99, "1%"), "other")).isEmpty();
   }
 

@@ -260,11 +260,51 @@ class WideIncidentsTest {
     assertThat(pages().size()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "is_down > scalar(avg(is_down)) or is_down < scalar(min(is_down))",
+        "is_down > scalar(avg(is_down)) and is_down >= scalar(max(is_down))",
+        "is_down >= on () group_left min(is_down) unless is_down < scalar(avg(is_down))"
+      })
+  void soDoesAConditionThatHoldsEachSeriesAgainstTwoAggregates(String condition) {
+    SourceHost proxy = fleet.addServer("proxy", "a");
+    showOrigins(proxy, 600);
+    fleet.put("q", condition);
+    fleet.runBeats(12);
+    assertThat(pages().size()).isEqualTo(600);
+
+    showOrigins(proxy, 520);
+    fleet.runBeats(30);
+    assertThat(pages().size()).isEqualTo(520);
+  }
+
   @Test
-  @ExpectedToFail("Bug 3540: a server's list is judged only if the formula has no other series")
-  void soDoesAConditionThatHoldsEachSeriesAgainstTwoAggregates() {
+  void soDoesOneThatStoodBeforeTheIncident() {
+    assertThat(pagesOfALaterIncident("is_down > scalar(max(is_down)) * 0.8")).isEqualTo(600);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 4340: an aggregate is not narrowed for the series that no answer lists")
+  void soDoesOneWhoseSeriesEqualTheAggregate() {
+    assertThat(pagesOfALaterIncident("is_down >= scalar(max(is_down)) > 0")).isEqualTo(600);
+  }
+
+  private int pagesOfALaterIncident(String condition) {
+    SourceHost proxy = fleet.addServer("proxy", "a");
+    showOrigins(proxy, 0);
+    fleet.put("q", condition);
+    fleet.runBeats(4);
+    showOrigins(proxy, 600);
+    fleet.runBeats(40);
+    return pages().size();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3540: a server's list is judged only if the formula has no other list")
+  void soDoesOneThatHoldsTwoListsAgainstAggregates() {
     showOrigins(fleet.addServer("proxy", "a"), 600);
-    fleet.put("q", "is_down > scalar(avg(is_down)) or is_down < scalar(min(is_down))");
+    fleet.put("q", "is_down > scalar(avg(is_down)) or is_slow > scalar(avg(is_down))");
     fleet.runBeats(12);
 
     assertThat(pages().size()).isEqualTo(600);

@@ -87,7 +87,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 3221: agents are asked who had the series only for a rule of one absent")
   void soDoesOneThatIsJoinedWithAnotherCondition() {
     run(
         "joined absent",
@@ -107,14 +106,117 @@ class QueryScriptsTest {
   }
 
   @Test
+  void soDoesAnAbsentOfALabelWithManyValues() {
+    String roles =
+        IntStream.range(0, 20).mapToObj(" running{role=r%d}=1"::formatted).collect(joining());
+    run(
+        "absent of one of many values",
+        """
+        page a running{role=db}=1%1$s
+        page b%1$s
+        source a site=ams
+        source b site=ams
+        query gone absent(running{role="db"}) for 20s
+        beat 8
+        page a%1$s
+        beat 2
+        rest a
+        beat 20
+        pages none
+        """
+            .formatted(roles));
+  }
+
+  @Test
+  void thatExcuseOutlastsAFailureOfTheOtherConditionButNotTheSeriesReturn() {
+    run(
+        "joined absent that fails meanwhile",
+        """
+        page a leader=1
+        page b leader=0 quiet=1
+        source a site=ams
+        source b site=ams
+        query gone absent(leader == 1) unless on () sum(quiet) > 0 for 10s
+        beat 8
+        page a leader=0
+        beat 2
+        rest-long a
+        beat 10
+        expect gone: clear
+        restart
+        beat 10
+        page b leader=0 quiet=0
+        beat 20
+        pages none
+        expect gone: unknown
+
+        page b leader=1 quiet=0
+        beat 6
+        page b leader=0 quiet=0
+        beat 12
+        pages gone
+        """);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 3221: agents are not asked who had the series of an absent in an or")
+  void soDoesOneThatIsJoinedByOr() {
+    run(
+        "absent or another condition",
+        """
+        page a leader=1
+        page b leader=0
+        source a site=ams
+        source b site=ams
+        query gone absent(leader == 1) or sum(leader) > 1 for 20s
+        beat 8
+        page a leader=0
+        beat 2
+        rest a
+        beat 20
+        pages none
+        """);
+  }
+
+  @Test
   void anAlertIsNotClearWithoutAGroupThatADeadServerHadForFourMinutes() {
     run("group of four minutes", deathAfterBeatsWithANewGroup(133));
   }
 
+  /** Bug 2030. */
   @Test
-  @ExpectedToFail("Bug 2030: a second change of values waits for up to three minutes")
   void norIsItIfTheServerHadThatGroupForOneMinute() {
     run("group of one minute", deathAfterBeatsWithANewGroup(33));
+  }
+
+  @Test
+  void norIsItIfTheServerHadThatGroupForTwoBeats() {
+    run("group of two beats", deathAfterBeatsWithANewGroup(2));
+  }
+
+  /**
+   * The second change leaves the label unlisted, and the value that it lost must not be forgotten.
+   */
+  @Test
+  void anAbsentPagesIfALaterHolderLostTheValueJustAfterItHadGainedIt() {
+    run(
+        "two failovers",
+        """
+        page a running{role=db}=1
+        page b running{role=spare}=1
+        source a site=ams
+        source b site=ams
+        beat 8
+        rest-long a
+        beat 4
+        page b running{role=db}=1
+        beat 8
+        page b running{role=broken}=1
+        beat 120
+        query db absent(running{role="db"})
+        beat 12
+        expect db: firing
+        """);
   }
 
   private static String deathAfterBeatsWithANewGroup(int beats) {
@@ -292,7 +394,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 4044: a step does not say that its query had too many groups")
   void aWindowOverTooManySeriesSaysSo() {
     StringBuilder series = new StringBuilder();
     for (int key = 0; key < 700; key++) {
@@ -308,6 +409,29 @@ class QueryScriptsTest {
         query wide max_over_time((many)[18s:9s]) > 5 tolerate 1 missing
         beat 25
         expect wide: reason too_many_groups
+        """
+            .formatted(series));
+  }
+
+  @Test
+  void soDoesOneWhoseServersEachHaveFewEnoughUntilTheyHaveFewer() {
+    String series =
+        IntStream.range(0, 400).mapToObj(" many{k=v%d}=1"::formatted).collect(joining());
+    run(
+        "window of many servers' series",
+        """
+        page a%1$s
+        page b%1$s
+        page c%1$s
+        source a site=ams
+        source b site=ams
+        source c site=ams
+        query wide max_over_time((many)[18s:9s]) > 5 tolerate 1 missing
+        beat 25
+        expect wide: reason too_many_groups
+        page c many{k=v0}=1
+        beat 20
+        expect wide: clear
         """
             .formatted(series));
   }
@@ -339,7 +463,7 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1751: an agent without a state_dir knows of no earlier boot")
+  @ExpectedToFail("Bug 1751: an agent without a disk knows of no earlier boot")
   void theUsualRuleForARebootFires() {
     run(
         "reboot",

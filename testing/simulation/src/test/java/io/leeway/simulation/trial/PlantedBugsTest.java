@@ -168,7 +168,7 @@ class PlantedBugsTest {
     A_FORGOTTEN_SENDER_COUNTS_FOR_NOTHING(
         "TrueSenders",
         new Patch(
-            "agent.series.ForgottenSeries",
+            "agent.series.graph.ForgottenSeries",
             "if (departure.successorAtUs() <= shortlyBeforeUs) {",
             "if (false) {")),
 
@@ -220,6 +220,8 @@ class PlantedBugsTest {
             "relay.membership.HeardRuns",
             "new UndescribedRuns(listed,",
             "new UndescribedRuns(List.of(),")),
+    THE_RELAY_OF_AN_UNOPENED_ZONE_IS_NOT_ASKED(
+        "WhoCounts", new Patch("coordinator.zone.UnopenedRelays", "asked.add(relay)", "false")),
     A_GOODBYE_IS_NEVER_RECORDED(
         "WhoCounts",
         new Patch(
@@ -464,8 +466,8 @@ layout.apply(
         "Unknown",
         new Patch(
             "coordinator.CoordinatorApi",
-            "catalog -> catalog.placement().isEstablished(id)",
-            "catalog -> true")),
+            "return catalog.placement().isEstablished(id);",
+            "return true;")),
     A_RELAY_STARTS_BY_REQUIRING_NOTHING(
         "AcknowledgementSearch",
         new Patch("relay.RequiredRevision", "boolean vouches = isKnown &&", "boolean vouches =")),
@@ -667,7 +669,9 @@ layout.apply(
             "public void whenCurrent(Consumer<Boolean> done) { done.accept(true); }")),
 
     AN_UNCONFIRMED_ANSWER_KEEPS_ITS_ENDS(
-        "Unconfirmed", new Patch("coordinator.answer.Result", "Range.ALL,", "range,")),
+        "Unconfirmed",
+        new Patch(
+            "coordinator.answer.Result", "Status.WIDENED, Range.ALL,", "Status.WIDENED, range,")),
 
     NOTHING_IS_PROBED_WHILE_A_MEMBER_IS_MISSING(
         "LivingWithMissing",
@@ -855,6 +859,7 @@ reports[source] = said = new SourceReport(
               entry(Bug.AN_OPEN_PAGE_RECORDS_NO_FAILURE, new TrueWaits()),
               entry(Bug.A_PAUSE_WITHOUT_SAMPLES_HAS_NO_LIMIT, new RareCases.RareSamples()),
               entry(Bug.A_LAST_REPORT_IS_OUTDATED, new RareCases.OffenderThatWasWell()),
+              entry(Bug.THE_RELAY_OF_AN_UNOPENED_ZONE_IS_NOT_ASKED, new RareCases.UnopenedZone()),
               entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
               entry(
                   Bug.A_SHARE_IS_NOT_HELD_AGAINST_EACH_SUM_OF_A_RATIO,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Seeds whose values or bounds fail a check. One that starts to pass may only have a new run, since
@@ -61,6 +62,14 @@ class UnmendedSeedsTest {
   @Test
   void aLateAnswerHasARelabelledServer() {
     assertPasses(4_100_315, ClusterSize.SMALL, Inputs.GAUGES_AND_SERIES);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 4101: a seat outlasts its retired server, and two checks misread a cut")
+  void aFleetWithSeriesRecoversFromCuts() {
+    for (long seed : new long[] {4_303, 4_302, 4_313}) {
+      assertPasses(seed, ClusterSize.SMALL, Inputs.GAUGES_AND_SERIES, Hardship.CUT_REGIONS);
+    }
   }
 
   private static void assertPasses(long seed, ClusterSize size, Inputs inputs, Hardship... others) {

@@ -83,8 +83,7 @@ final class AbsenceFigures {
         });
   }
 
-  private static @Nullable Double usableShare(
-      Collection<QueryHistory> queries, List<Span> windows) {
+  static @Nullable Double usableShare(Collection<QueryHistory> queries, List<Span> windows) {
     return TimeShares.together(
         windows.stream().map(window -> bySecond(Quality.USABLE, queries, window)).toList());
   }

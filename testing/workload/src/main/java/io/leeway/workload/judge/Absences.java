@@ -81,12 +81,16 @@ final class Absences {
     return new Assumed(others, heard.with(least), heard.with(most));
   }
 
-  /** Those that could not be heard from before the answer's timestamp until after it arrived. */
+  /**
+   * Those that its client's side could not hear from before the answer's timestamp until after it
+   * arrived.
+   */
   static BitSet silencedMembers(History history, QueryHistory query, ReceivedAnswer answer) {
     long slackUs = history.run.clockSlackUs();
     BitSet silenced = new BitSet();
     for (RecordedFault fault : query.silences) {
-      if (answer.timestampUs() > fault.span().fromUs() + Leases.IN_FLIGHT_US + slackUs
+      if (fault.concerns(answer)
+          && answer.timestampUs() > fault.span().fromUs() + Leases.IN_FLIGHT_US + slackUs
           && answer.receivedUs() < fault.span().untilUs() - slackUs) {
         fault.sources().stream().filter(query.members::everHas).forEach(silenced::set);
       }

@@ -71,7 +71,12 @@ public record Figures(
   /** The busiest second. */
   public record Peak(double sourceMessagesPercent, double coordinatorMessagesPercent) {}
 
-  /** Dependent queries are those with a member that the fault affected. */
+  /**
+   * Dependent queries are those with a member that the fault affected.
+   *
+   * @param usableShareInside for a region's cut, of the queries of only that region's servers whose
+   *     clients are inside it
+   */
   public record OfFault(
       int line,
       Fault.Kind fault,
@@ -84,5 +89,6 @@ public record Figures(
       @Nullable Double settledS,
       @Nullable Double boundedShareDependent,
       @Nullable Double boundedShareIndependent,
+      @Nullable Double usableShareInside,
       Peak peak) {}
 }

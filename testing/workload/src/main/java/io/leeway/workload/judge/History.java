@@ -19,6 +19,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -31,8 +33,14 @@ final class History {
   final List<RecordedFault> incidents = new ArrayList<>();
   final Membership membership;
 
+  /** The cuts of regions, as the clients inside them saw them. */
+  final List<RecordedFault> insides = new ArrayList<>();
+
+  private final Map<String, Integer> clientByQuery;
+
   History(Workload workload, RecordFolder record, Offences offences) throws IOException {
     this.workload = workload;
+    this.clientByQuery = workload.clientByQuery();
     this.run = record.readRun();
     byLine(record.faults().read(), FaultRow::line, workload.faults(), "fault")
         .forEach(this::addFault);
@@ -40,7 +48,6 @@ final class History {
         new Membership(workload.fleet(), Tenures.of(workload.fleet(), record, incidents));
     addOperations(
         byLine(record.operations().read(), OperationRow::line, workload.operations(), "operation"));
-    incidents.forEach(this::findDependents);
     for (AnswerRow row : record.answers().read()) {
       QueryHistory query = queries.get(row.query());
       if (query == null) {
@@ -49,6 +56,8 @@ final class History {
         addAnswer(query, new ReceivedAnswer(row));
       }
     }
+    incidents.forEach(this::findDependents);
+    insides.forEach(this::findDependents);
   }
 
   /** From the end of the warm-up to the end of the last step. */
@@ -88,18 +97,40 @@ final class History {
       row.sources().forEach(affected::set);
     }
     Span span = new Span(row.startUs(), row.endUs());
-    incidents.add(new RecordedFault(row.line(), fault.kind(), span, affected, new HashSet<>()));
+    List<String> cutOff = fault.kind() == Fault.Kind.CUT_REGION ? fault.regions() : List.of();
+    Set<QueryHistory> dependent = new HashSet<>();
+    IntPredicate outside = client -> cutOff.stream().noneMatch(region -> isIn(client, region));
+    incidents.add(new RecordedFault(row.line(), fault.kind(), span, affected, outside, dependent));
+    for (String region : cutOff) {
+      BitSet beyond = new BitSet();
+      beyond.set(0, workload.fleet().size());
+      Arrays.stream(workload.fleet().inRegion(region)).forEach(beyond::clear);
+      IntPredicate inside = client -> isIn(client, region);
+      insides.add(new RecordedFault(row.line(), fault.kind(), span, beyond, inside, dependent));
+    }
+  }
+
+  private boolean isIn(int client, String region) {
+    return workload.network().filter(it -> it.regionOfClient(client).equals(region)).isPresent();
+  }
+
+  /** Returns whether one of these clients watched a query, or was to if nobody had an answer. */
+  boolean isWatchedBy(QueryHistory query, IntPredicate clients) {
+    return query.clients().isEmpty()
+        ? clients.test(clientByQuery.getOrDefault(query.id, 0))
+        : query.clients().stream().anyMatch(clients::test);
   }
 
   /** A query depends on the servers that are its members for the whole of the fault. */
   private void findDependents(RecordedFault fault) {
     for (QueryHistory query : queries.values()) {
-      if (query
-          .members
-          .sources(
-              tenure ->
-                  fault.sources().get(tenure.source()) && tenure.listed().covers(fault.span()))
-          .anyMatch(fault.sources()::get)) {
+      if (isWatchedBy(query, fault.clients())
+          && query
+              .members
+              .sources(
+                  tenure ->
+                      fault.sources().get(tenure.source()) && tenure.listed().covers(fault.span()))
+              .anyMatch(fault.sources()::get)) {
         fault.dependent().add(query);
         if (fault.kind().silences()) {
           query.silences.add(fault);

@@ -30,11 +30,17 @@ final class Leases {
 
   private static void check(QueryHistory query, History history, Offences offences) {
     long owedUntilUs = Math.min(query.closedUs(), history.run.endUs());
-    Stream<Span> crashes =
-        query.members.tenures().map(Tenure::crashed).filter(span -> span.lengthUs() > 0);
-    Stream.concat(query.silences.stream().map(RecordedFault::span), crashes)
-        .map(silence -> new Leases(silence, history.run.clockSlackUs(), offences))
-        .forEach(leases -> query.streams().forEach(stream -> leases.check(stream, owedUntilUs)));
+    List<Span> crashes =
+        query.members.tenures().map(Tenure::crashed).filter(span -> span.lengthUs() > 0).toList();
+    for (List<ReceivedAnswer> stream : query.streams()) {
+      Stream<Span> faults =
+          query.silences.stream()
+              .filter(fault -> stream.isEmpty() || fault.concerns(stream.get(0)))
+              .map(RecordedFault::span);
+      Stream.concat(faults, crashes.stream())
+          .map(silence -> new Leases(silence, history.run.clockSlackUs(), offences))
+          .forEach(leases -> leases.check(stream, owedUntilUs));
+    }
   }
 
   private void check(List<ReceivedAnswer> stream, long owedUntilUs) {

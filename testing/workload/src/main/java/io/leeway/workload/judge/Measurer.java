@@ -16,6 +16,9 @@ final class Measurer {
   /** The warm lag counts from this long before the measured part: longer than any window. */
   private static final long RUN_UP_US = 40_000_000;
 
+  /** A region that is cut off must answer its own queries from this long after the cut. */
+  private static final long REGION_SETTLES_US = 5_000_000;
+
   private final History history;
   private final TrafficCurve traffic;
   private final Collection<QueryHistory> queries;
@@ -90,7 +93,24 @@ final class Measurer {
         HeldAnswers.secondsUntil(Quality.USABLE, standing, toRecover, span.fromUs()),
         HeldAnswers.boundedShare(incident.dependent(), troubled),
         HeldAnswers.boundedShare(independent, troubled),
+        usableShareInside(incident),
         peak(span));
+  }
+
+  private @Nullable Double usableShareInside(RecordedFault cut) {
+    List<QueryHistory> own =
+        history.insides.stream()
+            .filter(side -> side.line() == cut.line())
+            .flatMap(side -> queries.stream().filter(query -> isOwn(query, side)))
+            .toList();
+    Span owed = new Span(cut.span().fromUs() + REGION_SETTLES_US, cut.span().untilUs());
+    return owed.lengthUs() == 0 ? null : AbsenceFigures.usableShare(own, List.of(owed));
+  }
+
+  private boolean isOwn(QueryHistory query, RecordedFault side) {
+    return history.isWatchedBy(query, side.clients())
+        && query.members.sources(run -> true).findAny().isPresent()
+        && query.members.sources(run -> true).noneMatch(side.sources()::get);
   }
 
   private double worstLagS(long[] byStepUs, long sinceUs) {

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ final class QueryHistory {
   final List<Request<Operation.Put>> puts = new ArrayList<>();
   @Nullable Request<Operation.Delete> delete;
 
-  /** The faults that silenced some of its members. */
+  /** The faults that silenced some of its members, for one of its clients at least. */
   final List<RecordedFault> silences = new ArrayList<>();
 
   private final Map<Integer, List<ReceivedAnswer>> answersByClient = new HashMap<>();
@@ -42,6 +43,10 @@ final class QueryHistory {
   /** What each client received, in order. If nobody received anything, that is one empty stream. */
   Collection<List<ReceivedAnswer>> streams() {
     return answersByClient.isEmpty() ? List.of(List.of()) : answersByClient.values();
+  }
+
+  Set<Integer> clients() {
+    return answersByClient.keySet();
   }
 
   Stream<ReceivedAnswer> answers() {

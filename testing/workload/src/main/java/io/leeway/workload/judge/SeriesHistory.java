@@ -3,6 +3,7 @@ package io.leeway.workload.judge;
 import io.leeway.workload.series.Exporter;
 import io.leeway.workload.series.Family;
 import io.leeway.workload.series.MetricName;
+import java.util.BitSet;
 
 /** The latest steps of one server's series: each gauge's values, and how far each counter rose. */
 final class SeriesHistory {
@@ -16,6 +17,7 @@ final class SeriesHistory {
 
     private final double[] cells;
     private final double[] lastValues;
+    private final BitSet shown = new BitSet();
 
     private Table(Family family, int rows) {
       this.family = family;
@@ -30,10 +32,16 @@ final class SeriesHistory {
       return cells[step % rows * labelSets.length + series];
     }
 
+    /** Returns whether the series was on the server's page at the step. */
+    boolean shows(int step, int series) {
+      return shown.get(step % rows * labelSets.length + series);
+    }
+
     private void add(int step) {
       int row = step % rows * labelSets.length;
       for (int series = 0; series < labelSets.length; series++) {
         double value = family.values()[series];
+        shown.set(row + series, !Double.isNaN(value));
         if (family.isOfCounters()) {
           value = (step == 0 ? 0 : get(step - 1, series)) + rise(series, value);
         }

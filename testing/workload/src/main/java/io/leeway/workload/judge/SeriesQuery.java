@@ -130,7 +130,10 @@ final class SeriesQuery {
     }
   }
 
-  /** A group can be left out only if the answer misses all of its members. */
+  /**
+   * A group can be left out only if the answer misses all of its members that have a part in it. As
+   * in PromQL, a ratio has no group where its numerator has no series.
+   */
   private boolean mustBeListed(Group group, ReceivedAnswer answer) {
     Attendance said = answer.attendance();
     long unnamed =
@@ -138,6 +141,10 @@ final class SeriesQuery {
             .members
             .sources(run -> history.membership.requires(run, answer.timestampUs(), said.claim()))
             .filter(source -> !said.named().contains(history.workload.fleet().server(source).id()))
+            .filter(
+                source ->
+                    !(question instanceof SeriesQuestion.Percentage ratio)
+                        || truth.hasSeries(ratio.part(), source))
             .count();
     return said.missing() != Attendance.UNSAID && unnamed > said.missing() - said.named().size();
   }

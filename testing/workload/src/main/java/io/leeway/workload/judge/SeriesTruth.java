@@ -98,6 +98,21 @@ final class SeriesTruth {
     return true;
   }
 
+  /** Returns whether a server surely showed one of a rate's series within its window. */
+  boolean hasSeries(Rate rate, int source) {
+    SeriesHistory.Table table = servers.get(source).of(rate.metric());
+    int[] selected = keysOf(rate.matchers(), "").byLabelSet();
+    int first = Math.max(0, newestSteps[source] - stepsIn(rate.seconds() * 1_000_000L) + 1);
+    for (int series = 0; series < table.labelSets.length; series++) {
+      for (int step = first; step <= oldestSteps[source]; step++) {
+        if (selected[table.labelSets[series]] != KeyedSums.NO_KEY && table.shows(step, series)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   Range sum(Rate rate, Choice members) {
     return sumBy("", rate, members).getOrDefault("", new Range(0, 0));
   }

@@ -11,7 +11,7 @@ import io.leeway.workload.Server;
  * @param heard the same, from when its relay answered it; this binds only while that relay is heard
  *     in turn
  * @param possible when it may be a missing member
- * @param bornUs when the server's first run started, before which no window has a sample
+ * @param bornUs the time before which no window of the server has a sample
  * @param crashed from its crash until somebody asked for its retirement; empty if it did not crash
  */
 record Tenure(

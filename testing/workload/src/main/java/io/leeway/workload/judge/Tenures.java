@@ -25,6 +25,7 @@ final class Tenures {
 
   private final Fleet fleet;
   private final long slackUs;
+  private final long startUs;
   private final List<RecordedFault> faults;
   private final Map<String, List<AgentRow>> rowsById;
   private final Map<String, RetirementRow> retirements = new HashMap<>();
@@ -32,6 +33,7 @@ final class Tenures {
   private Tenures(Fleet fleet, RecordFolder record, List<RecordedFault> faults) throws IOException {
     this.fleet = fleet;
     this.slackUs = record.readRun().clockSlackUs();
+    this.startUs = record.readRun().startUs();
     this.faults = faults;
     this.rowsById =
         record.agents().read().stream()
@@ -95,9 +97,16 @@ final class Tenures {
         new Span(readyUs + slackUs, askedUs),
         new Span(heardUs + graceUs, askedUs),
         new Span(row.startedUs() - EARLY_US - slackUs, ending.untilUs() + LINGER_US + slackUs),
-        rows.get(0).startedUs() - slackUs,
+        bornUs(source, rows.get(0)) - slackUs,
         readyUs,
         new Span(Math.max(readyUs, stoppedUs), askedUs));
+  }
+
+  /** A server of the first fleet is handed every step's reading, even if its agent starts late. */
+  private long bornUs(int source, AgentRow first) {
+    return fleet.isOriginal(source)
+        ? Math.min(first.startedUs(), startUs + fleet.server(source).phaseUs())
+        : first.startedUs();
   }
 
   /** Returns the time from when a run's end was asked for until it was confirmed. */

@@ -103,6 +103,12 @@ final class HandMadeLivingRun {
     outcomes.add(new OperationRow(0, us(-8), us(-7), 1L));
   }
 
+  /** Returns the leaver's row if its agent starts late, and is soon ready. */
+  static AgentRow leaverStartedAt(double startS) {
+    return new AgentRow(
+        "leaver", 0, us(startS), us(startS + 0.1), us(startS + 0.5), us(10), us(13), us(13));
+  }
+
   /** Returns a run whose query adds up a number from each server of a pool. */
   static HandMadeLivingRun ofPool(String pool, Input input) {
     Selector selector = Selector.of("pool", List.of(pool));

@@ -6,6 +6,7 @@ import io.leeway.workload.Expression;
 import io.leeway.workload.Fault;
 import io.leeway.workload.Fleet;
 import io.leeway.workload.Metric;
+import io.leeway.workload.Network;
 import io.leeway.workload.Operation;
 import io.leeway.workload.Outline;
 import io.leeway.workload.Selector;
@@ -55,6 +56,8 @@ final class HandMadeRun {
   private final List<EstimateRow> estimates = new ArrayList<>();
   private final List<NoticeRow> notices = new ArrayList<>();
   private long slackUs;
+  private int client;
+  private int nearSources = -1;
   private Tolerance tolerance = Tolerance.NONE;
   private float @Nullable [][] limits;
 
@@ -84,7 +87,7 @@ final class HandMadeRun {
 
   HandMadeRun answer(
       Status status, long revision, double stampS, double gotS, double lo, double hi) {
-    answers.add(new AnswerRow(0, "q", revision, us(gotS), status, us(stampS), lo, hi, null));
+    answers.add(new AnswerRow(client, "q", revision, us(gotS), status, us(stampS), lo, hi, null));
     return this;
   }
 
@@ -93,7 +96,7 @@ final class HandMadeRun {
     AnswerRow last = answers.remove(answers.size() - 1);
     answers.add(
         new AnswerRow(
-            0,
+            client,
             "q",
             last.revision(),
             last.receivedUs(),
@@ -137,6 +140,22 @@ final class HandMadeRun {
     return silence(Fault.ofSources((int) fromS, 1, Fault.Kind.CUT_REGION, ONE), fromS, untilS);
   }
 
+  /**
+   * Cuts off the region "near", which holds the first few sources and client 0. The other sources
+   * and client 1 are in "far".
+   */
+  HandMadeRun cutNear(int sources, double fromS, double untilS) {
+    nearSources = sources;
+    Selector near = Selector.of(Server.REGION, List.of("near"));
+    return silence(Fault.ofSources((int) fromS, 1, Fault.Kind.CUT_REGION, near), fromS, untilS);
+  }
+
+  /** Gives the answers that follow to this client. */
+  HandMadeRun to(int number) {
+    client = number;
+    return this;
+  }
+
   HandMadeRun cutInBackground(double fromS, double untilS) {
     return silence(
         new Fault((int) fromS, 1, Fault.Kind.CUT_SOURCES, ONE, 0, 0, false, true), fromS, untilS);
@@ -156,8 +175,7 @@ final class HandMadeRun {
   Verdict judge(Path folder) throws IOException {
     Outline outline =
         new Outline("story", 1_000, STEPS, 0, List.of(new Metric("m", 0, 100, 1)), null);
-    Fleet fleet =
-        new Fleet(IntStream.range(0, 3).mapToObj(i -> new Server("s" + i, 0, Map.of())).toList());
+    Fleet fleet = new Fleet(IntStream.range(0, 3).mapToObj(this::server).toList());
     RecordFolder record = RecordFolder.create(Files.createDirectories(folder.resolve("record")));
     Values values = Values.create(folder, outline, fleet.size());
     Applied applied = record.createApplied(STEPS, fleet.size());
@@ -189,7 +207,19 @@ final class HandMadeRun {
     }
     Values withLimits = WorkloadFolder.read(folder).values();
     return Judge.judge(
-        new Workload(outline, fleet, withLimits, operations, faults, Optional.empty()), record);
+        new Workload(outline, fleet, withLimits, operations, faults, network()), record);
+  }
+
+  private Server server(int index) {
+    String region = index < nearSources ? "near" : "far";
+    return new Server("s" + index, 0, nearSources < 0 ? Map.of() : Map.of(Server.REGION, region));
+  }
+
+  private Optional<Network> network() {
+    List<String> regions = List.of("near", "far");
+    Network.Link link = new Network.Link(regions, 100, 0, 0);
+    return Optional.of(new Network(List.of(link), regions, regions, regions))
+        .filter(network -> nearSources >= 0);
   }
 
   private HandMadeRun request(Operation operation, double sentS, @Nullable Long revision) {

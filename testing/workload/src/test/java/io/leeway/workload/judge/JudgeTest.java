@@ -10,6 +10,7 @@ import io.leeway.workload.record.CatalogRow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,6 +19,9 @@ import org.junit.jupiter.api.io.TempDir;
  * values.
  */
 class JudgeTest {
+  private static final int INSIDE = 0;
+  private static final int OUTSIDE = 1;
+
   @TempDir Path folder;
 
   @Test
@@ -91,6 +95,45 @@ class JudgeTest {
   void aRegionThatIsCutOffIsNeverVouchedFor() throws IOException {
     passes(sum().bounded(1.5, 63, 63).cutRegion(2, 8).widened(4.8, 0, 300));
     commits(Offence.LEASE, sum().cutRegion(2, 3).bounded(2.5, 66, 66));
+  }
+
+  @Test
+  void eachSideOfACutMustMissTheSourcesOfTheOther() throws IOException {
+    passes(sum().cutNear(1, 1, 3).to(INSIDE).widened(1.5, 11, 211).reporting(11, 11, "s1", "s2"));
+    passes(sum().cutNear(1, 1, 3).to(OUTSIDE).widened(1.5, 52, 152).reporting(52, 52, "s0"));
+
+    commits(
+        Offence.ASSUMED,
+        sum().cutNear(1, 1, 3).to(INSIDE).widened(1.5, 11, 211).reporting(52, 52, "s0"));
+    commits(
+        Offence.ASSUMED,
+        sum().cutNear(1, 1, 3).to(OUTSIDE).widened(1.5, 52, 152).reporting(11, 11, "s1", "s2"));
+    commits(Offence.ASSUMED, sum().cutNear(1, 1, 3).to(INSIDE).widened(1.5, 52, 152));
+    commits(Offence.ASSUMED, sum().cutNear(1, 1, 3).to(OUTSIDE).widened(1.5, 53, 211));
+    commits(Offence.LEASE, sum().cutNear(1, 1, 3).to(INSIDE).bounded(1.5, 63, 63));
+    commits(Offence.LEASE, sum().cutNear(1, 1, 3).to(OUTSIDE).bounded(1.5, 63, 63));
+  }
+
+  @Test
+  void onlyTheSideThatHasAllTheMembersMayStayBounded() throws IOException {
+    passes(sum().cutNear(3, 2, 8).to(INSIDE).bounded(1.5, 63, 63).bounded(4.5, 72, 72));
+    passes(sum().cutNear(0, 2, 8).to(OUTSIDE).bounded(1.5, 63, 63).bounded(4.5, 72, 72));
+
+    commits(Offence.LEASE, sum().cutNear(3, 2, 8).to(OUTSIDE).bounded(1.5, 63, 63));
+    commits(Offence.LEASE, sum().cutNear(0, 2, 8).to(INSIDE).bounded(1.5, 63, 63));
+    commits(
+        Offence.LEASE,
+        sum().cutNear(3, 2, 8).to(INSIDE).bounded(4.5, 72, 72).to(OUTSIDE).bounded(4.5, 72, 72));
+    commits(Offence.CONTAINMENT, sum().cutNear(3, 2, 8).to(INSIDE).bounded(4.5, 73, 73));
+  }
+
+  @Test
+  void measuresARegionsOwnQueriesForTheClientsInsideItsCut() throws IOException {
+    // Answers are owed from 7 s to 11 s, and this one is fresh until 9.5 s.
+    assertThat(usableInside(sum().cutNear(3, 2, 11).to(INSIDE).bounded(6.5, 78, 78)))
+        .isEqualTo(0.625);
+    assertThat(usableInside(sum().cutNear(3, 2, 11).to(OUTSIDE).widened(6.5, 0, 300))).isNull();
+    assertThat(usableInside(sum().cutNear(2, 2, 11).to(INSIDE).widened(6.5, 0, 300))).isNull();
   }
 
   @Test
@@ -225,6 +268,11 @@ class JudgeTest {
   private static HandMadeRun listedAt(long revision, HandMadeRun story) {
     story.catalog.set(0, new CatalogRow("q", revision));
     return story;
+  }
+
+  private @Nullable Double usableInside(HandMadeRun story) throws IOException {
+    Figures figures = story.judge(Files.createTempDirectory(folder, "run")).figures();
+    return figures.faults().get(0).usableShareInside();
   }
 
   private void passes(HandMadeRun story) throws IOException {

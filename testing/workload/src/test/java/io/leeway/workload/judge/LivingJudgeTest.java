@@ -328,6 +328,15 @@ class LivingJudgeTest {
   }
 
   @Test
+  void aServerOfTheFirstFleetMayCountReadingsFromBeforeItsLateAgent() throws IOException {
+    HandMadeLivingRun late = ofPool("a", Input.SERIES).answer(2.5, ORIGINALS, "");
+    late.agents.set(1, HandMadeLivingRun.leaverStartedAt(1.5));
+
+    passes(late);
+    commits(Offence.MEMBERS, ofPool("a", Input.SERIES).answer(4.2, ORIGINALS + " newcomer", ""));
+  }
+
+  @Test
   void aRecordMustAccountForEveryChange() {
     HandMadeLivingRun run = ofPool("a", Input.GAUGES);
     run.agents.removeIf(row -> row.run() == 1);

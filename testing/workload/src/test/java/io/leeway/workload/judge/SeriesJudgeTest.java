@@ -178,6 +178,40 @@ class SeriesJudgeTest {
   }
 
   @Test
+  void aRatioMayLackOnlyAGroupWhoseNumeratorHasNoSeries() throws IOException {
+    int absent = 0;
+    int idle = 0;
+    for (LabelSet series : HandMadeSeriesRun.page(0, STEP, MetricName.REQUESTS).keySet()) {
+      // Each of the first server's series is the numerator in turn, and the second's group lacks.
+      Matcher[] exactly =
+          series.labels().entrySet().stream()
+              .map(label -> new Matcher(label.getKey(), "=", label.getValue()))
+              .toArray(Matcher[]::new);
+      Predicate<LabelSet> same = other -> other.labels().equals(series.labels());
+      SeriesQuestion ratio =
+          new SeriesQuestion.Percentage(
+              EVERYONE,
+              List.of("site"),
+              rate(MetricName.REQUESTS, exactly),
+              rate(MetricName.REQUESTS));
+      HandMadeSeriesRun run = new HandMadeSeriesRun(ratio, ONE_PERCENT);
+      double part = rateOf(0, STEP, MetricName.REQUESTS, same);
+      AnswerDetails onlyFirst =
+          groups(group("a", 100 * part / rateOf(0, STEP, MetricName.REQUESTS, ALL)));
+
+      if (HandMadeSeriesRun.page(1, STEP, MetricName.REQUESTS).keySet().stream().noneMatch(same)) {
+        absent++;
+        passes(run, onlyFirst);
+      } else {
+        idle += rateOf(1, STEP, MetricName.REQUESTS, same) == 0 ? 1 : 0;
+        commits(Offence.GROUPS, run, onlyFirst);
+      }
+    }
+    assertThat(absent).as("series that the second server lacks").isPositive();
+    assertThat(idle).as("series that it has, and that did not rise").isPositive();
+  }
+
+  @Test
   void aSilentServerIsNamedAndLeftOutOfWhatWasReported() throws IOException {
     HandMadeSeriesRun run =
         new HandMadeSeriesRun(notFound(List.of()), ONE_PERCENT).cuttingOff("s1");

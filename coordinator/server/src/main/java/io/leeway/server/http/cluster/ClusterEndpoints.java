@@ -114,7 +114,7 @@ public final class ClusterEndpoints {
 
   private Future<Reply> status(ApiRequest request, Routes routes, Redundancy found) {
     return gateway
-        .overview()
+        .overviewForStatus()
         .compose(
             seen ->
                 routes.offLoop(

@@ -13,6 +13,7 @@ import io.leeway.server.alerting.ActiveAlerts;
 import io.leeway.server.alerting.AlertOnsets;
 import io.leeway.server.alerting.AlertSnapshot;
 import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.question.Asker;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** What the console needs beyond answers and status. All of it is one coordinator's view. */
 public final class ConsoleEndpoints {
@@ -43,8 +45,11 @@ public final class ConsoleEndpoints {
   private final CoordinatorGateway gateway;
   private final TrafficMeter meter;
   private final AlertOnsets onsets;
+  private final Asker asker;
 
-  public ConsoleEndpoints(CoordinatorGateway gateway, TrafficMeter meter, AlertOnsets onsets) {
+  public ConsoleEndpoints(
+      CoordinatorGateway gateway, TrafficMeter meter, AlertOnsets onsets, Asker asker) {
+    this.asker = asker;
     this.gateway = gateway;
     this.meter = meter;
     this.onsets = onsets;
@@ -72,10 +77,29 @@ public final class ConsoleEndpoints {
         .compose(ready -> gateway.snapshotOfAlerts(request))
         .compose(answered -> gateway.askCostly(request, AlertSnapshot::take))
         .compose(
-            snapshot ->
-                routes.offLoop(
-                    request,
-                    () -> Reply.json(ActiveAlerts.of(snapshot, onsets, isWanted, search, limit))));
+            snapshot -> {
+              FaultSearch faults = new FaultSearch();
+              Supplier<Future<Reply>> listing =
+                  () ->
+                      routes.offLoop(
+                          request,
+                          () ->
+                              Reply.json(
+                                  ActiveAlerts.of(
+                                      snapshot,
+                                      onsets,
+                                      isWanted,
+                                      search,
+                                      faults::verdictOf,
+                                      limit)));
+              return listing
+                  .get()
+                  .compose(
+                      first ->
+                          faults.hasQuestions()
+                              ? faults.ask(asker, request).compose(asked -> listing.get())
+                              : Future.succeededFuture(first));
+            });
   }
 
   private Future<Reply> groups(ApiRequest request, Routes routes) {

@@ -55,6 +55,7 @@ public final class CoordinatorGateway {
 
   private final CoordinatorApi frontCoordinatorApi;
   private final Executor coordinatorThread;
+  private final Executor aheadOfOthers;
   private final Vertx vertx;
   private final Executor apiLoop;
   private final PacedQueue costlyQuestions;
@@ -63,6 +64,9 @@ public final class CoordinatorGateway {
   private final ApiClock clock;
   private final SingleFlight<ClusterOverview> overview =
       new SingleFlight<>(() -> ask(CoordinatorApi::overview));
+  private final SingleFlight<Future<ClusterOverview>> overviewForStatus =
+      new SingleFlight<>(
+          () -> visitFirst((api, reply) -> reply.accept(attempt(CoordinatorApi::overview, api))));
   private final SingleFlight<Snapshot> allAnswers = new SingleFlight<>(() -> readAnswers(Set.of()));
   private final SingleFlight<Snapshot> allWatched =
       new SingleFlight<>(
@@ -90,6 +94,7 @@ public final class CoordinatorGateway {
   public CoordinatorGateway(
       CoordinatorApi coordinatorApi,
       Executor coordinatorThread,
+      Executor aheadOfOthers,
       Vertx vertx,
       Executor apiLoop,
       ApiClock clock) {
@@ -99,6 +104,7 @@ public final class CoordinatorGateway {
     this.costlyWrites = new FairQueue(1, apiLoop, Clock.SYSTEM);
     this.frontCoordinatorApi = coordinatorApi;
     this.coordinatorThread = coordinatorThread;
+    this.aheadOfOthers = aheadOfOthers;
     this.apiLoop = apiLoop;
     this.clock = clock;
     this.startedAtUs = clock.nowUs();
@@ -211,6 +217,14 @@ public final class CoordinatorGateway {
 
   public Future<ClusterOverview> overview() {
     return overview.ask();
+  }
+
+  /**
+   * Like {@link #overview}, but it overtakes other requests. Ask once for each {@link
+   * RedundancyChecks check}.
+   */
+  public Future<ClusterOverview> overviewForStatus() {
+    return overviewForStatus.ask().compose(result -> result);
   }
 
   /** Like {@link #overview}, but it fails while this coordinator may be the one that is cut off. */
@@ -491,9 +505,21 @@ public final class CoordinatorGateway {
     if (waiting >= MAX_WAITING) {
       return Future.failedFuture(ApiException.unavailable("too many requests are waiting"));
     }
+    return visit(coordinatorThread, errand);
+  }
+
+  /**
+   * Like {@link #visit}, but ahead of all that waits for the thread. It is for the status, which
+   * operators need most when the thread is behind. The caller must space such visits.
+   */
+  <T> Future<T> visitFirst(BiConsumer<CoordinatorApi, Consumer<T>> errand) {
+    return visit(aheadOfOthers, errand);
+  }
+
+  private <T> Future<T> visit(Executor way, BiConsumer<CoordinatorApi, Consumer<T>> errand) {
     waiting++;
     Promise<T> result = Promise.promise();
-    coordinatorThread.execute(
+    way.execute(
         () -> {
           clock.set(frontCoordinatorApi.nowUs());
           wasAtFault = frontCoordinatorApi.fault() != null;

@@ -81,7 +81,7 @@ public final class RedundancyChecks {
     }
     busy = true;
     next = null;
-    Future<Survey> survey = gateway.visit(CoordinatorApi::survey);
+    Future<Survey> survey = gateway.visitFirst(CoordinatorApi::survey);
     Future.fromCompletionStage(catalogCheck.get(), vertx.getOrCreateContext())
         .compose(members -> survey.map(seen -> Redundancy.of(members, seen, Instant.now())))
         .andThen(callers)

@@ -3,7 +3,7 @@ package io.leeway.server.http.prometheus;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import io.leeway.server.http.request.Routes.Reply;
-import io.leeway.server.series.Selection.Value;
+import io.leeway.server.series.PromSelector.Value;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;

@@ -14,7 +14,7 @@ import io.leeway.server.http.question.QuestionHistory;
 import io.leeway.server.http.question.ServerLabels;
 import io.leeway.server.http.question.Shortcomings;
 import io.leeway.server.http.request.Routes.Reply;
-import io.leeway.server.series.Selection.Value;
+import io.leeway.server.series.PromSelector.Value;
 import io.leeway.server.series.Steps;
 import java.util.ArrayList;
 import java.util.Collection;

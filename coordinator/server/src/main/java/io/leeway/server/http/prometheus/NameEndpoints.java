@@ -6,9 +6,9 @@ import io.leeway.server.http.question.Words;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.series.ExportedLabels;
+import io.leeway.server.series.PromSelector;
+import io.leeway.server.series.PromSelector.Match;
 import io.leeway.server.series.RecordedSelection;
-import io.leeway.server.series.Selection;
-import io.leeway.server.series.Selection.Match;
 import io.leeway.server.series.Steps;
 import io.leeway.server.series.TrackFilter;
 import io.leeway.server.timeline.Read;
@@ -51,7 +51,7 @@ record NameEndpoints(
   /** The labels are made one series at a time, as they are written. */
   private Reply seriesReply(PrometheusForm form, Stream<Match> matching, List<Listed> found) {
     List<Match> matches = matching.limit(form.limit()).toList();
-    Selection.requireRoomFor(matches.stream());
+    PromSelector.requireRoomFor(matches.stream());
     Stream<Map<String, String>> ofFleet =
         found.stream().flatMap(listed -> listed.series().get()).distinct();
     return Envelope.of(
@@ -160,7 +160,8 @@ record NameEndpoints(
         recall ->
             work.apply(
                 selectors.stream()
-                    .flatMap(selector -> Selection.parse(selector, meter).matches(recall).stream())
+                    .flatMap(
+                        selector -> PromSelector.parse(selector, meter).matches(recall).stream())
                     .distinct()));
   }
 

@@ -14,7 +14,7 @@ import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.series.MetricFamily;
-import io.leeway.server.series.Selection;
+import io.leeway.server.series.PromSelector;
 import io.leeway.server.series.Steps;
 import io.leeway.server.timeline.Read;
 import io.vertx.core.Future;
@@ -92,7 +92,7 @@ public final class PrometheusEndpoints {
       return routes
           .gateway()
           .confirmUnlessAny(query -> true)
-          .compose(ready -> constant(Envelope.scalar(new Selection.Value(steps.startUs(), 2))));
+          .compose(ready -> constant(Envelope.scalar(new PromSelector.Value(steps.startUs(), 2))));
     } else if (Topic.isAnswers(text)) {
       return select(request, text)
           .compose(
@@ -141,18 +141,18 @@ public final class PrometheusEndpoints {
                                 routes.offLoop(request, () -> series.range(steps, questions))));
   }
 
-  private static Reply vectorOf(String selector, Selection.Results results) {
+  private static Reply vectorOf(String selector, PromSelector.Results results) {
     List<String> doubts = Topic.warningsOf(selector);
     return results.series().isEmpty() && !doubts.isEmpty()
         ? Envelope.refusal(422, "execution", doubts.get(0))
         : Envelope.of(Envelope.vector(linesOf(results.series())), warningsOf(selector, results));
   }
 
-  private static Reply matrixOf(String selector, Selection.Results results) {
+  private static Reply matrixOf(String selector, PromSelector.Results results) {
     return Envelope.of(Envelope.matrix(linesOf(results.series())), warningsOf(selector, results));
   }
 
-  private static List<String> warningsOf(String selector, Selection.Results results) {
+  private static List<String> warningsOf(String selector, PromSelector.Results results) {
     return Stream.concat(Topic.warningsOf(selector).stream(), results.warnings().stream()).toList();
   }
 
@@ -171,13 +171,13 @@ public final class PrometheusEndpoints {
     return Future.succeededFuture(Envelope.of(data, List.of()));
   }
 
-  private Future<Selection> select(ApiRequest request, String text) {
+  private Future<PromSelector> select(ApiRequest request, String text) {
     return routes.offLoop(
-        request, () -> Selection.parse(text, new WorkMeter(PrometheusRoutes.MAX_STEPS)));
+        request, () -> PromSelector.parse(text, new WorkMeter(PrometheusRoutes.MAX_STEPS)));
   }
 
-  private static Stream<Line> linesOf(List<Selection.Result> results) {
-    Selection.requireRoomFor(results.stream().map(Selection.Result::match));
+  private static Stream<Line> linesOf(List<PromSelector.Result> results) {
+    PromSelector.requireRoomFor(results.stream().map(PromSelector.Result::match));
     return results.stream().map(each -> new Line(each.match().labels(), each.values()));
   }
 

@@ -12,8 +12,8 @@ import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.series.PromSelector;
 import io.leeway.server.series.Recall;
-import io.leeway.server.series.Selection;
 import io.leeway.server.timeline.Read;
 import io.vertx.core.Future;
 import java.util.Set;
@@ -113,7 +113,7 @@ record PrometheusRoutes(Routes routes, CoordinatorGateway gateway, TimelineGatew
           Envelope.refusal(status, status < 500 ? "bad_data" : "unavailable", failure.getMessage());
     } else if (failure instanceof IllegalArgumentException) {
       reply = Envelope.refusal(400, "bad_data", failure.getMessage());
-    } else if (failure instanceof Selection.NoUsableInterval) {
+    } else if (failure instanceof PromSelector.NoUsableInterval) {
       reply = Envelope.refusal(422, "execution", failure.getMessage());
     } else if (failure instanceof WorkMeter.Overrun) {
       reply =

@@ -10,10 +10,10 @@ import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Json;
 import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.series.PromSelector;
 import io.leeway.server.series.RecordedSelection;
 import io.leeway.server.series.RecordedSelection.Rule;
 import io.leeway.server.series.RecordedSelection.Values;
-import io.leeway.server.series.Selection;
 import io.leeway.server.series.Steps;
 import io.leeway.server.timeline.Read;
 import io.vertx.core.Future;
@@ -73,7 +73,7 @@ record RecordedEndpoints(PrometheusRoutes routes, Asker asker) {
   }
 
   private Future<Optional<RecordedSelection>> bind(
-      ApiRequest request, Selection selector, List<StandingQuery> all) {
+      ApiRequest request, PromSelector selector, List<StandingQuery> all) {
     List<StandingQuery> rules =
         all.stream()
             .filter(
@@ -91,9 +91,9 @@ record RecordedEndpoints(PrometheusRoutes routes, Asker asker) {
   }
 
   /** Any other text is a question, whose parser says best what is wrong with it. */
-  private static Optional<Selection> parse(String text) {
+  private static Optional<PromSelector> parse(String text) {
     try {
-      return Optional.of(Selection.parse(text, new WorkMeter(PrometheusRoutes.MAX_STEPS)))
+      return Optional.of(PromSelector.parse(text, new WorkMeter(PrometheusRoutes.MAX_STEPS)))
           .filter(selector -> selector.name() != null);
     } catch (IllegalArgumentException e) {
       return Optional.empty();

@@ -63,7 +63,8 @@ const REASONS = {
   },
   value_unknown: {
     title: "Value unknown",
-    meaning: "An agent is alive, but its value is unset, too old or not a number.",
+    meaning:
+      "An agent is alive, but its value is unset, too old or not a number. If one of its exporters has never answered, what the others gave still counts as reported.",
     advice: "Check the agent's input on that server.",
   },
   not_enrolled: {

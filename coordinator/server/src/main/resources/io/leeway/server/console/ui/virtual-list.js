@@ -7,14 +7,14 @@ const SPARE_ROWS = 2;
 export class VirtualList {
   #viewport;
   #rows;
-  #first = 0;
+  #ids = [];
 
   constructor(viewport) {
     this.#viewport = viewport;
     this.#rows = viewport.firstElementChild;
   }
 
-  /** Shows the items that are in view, and returns them. */
+  /** Shows the items that are in view, and returns them. Each has an `id`. */
   draw(items, rowOf) {
     const { scrollTop, clientHeight } = this.#viewport;
     const rowPx = parseFloat(getComputedStyle(this.#viewport).getPropertyValue("--row-height"));
@@ -24,19 +24,14 @@ export class VirtualList {
     const visible = items.slice(first, first + count);
     this.#rows.style.height = `${items.length * rowPx}px`;
     this.#rows.style.paddingTop = `${first * rowPx}px`;
+    const focused = this.#ids[[...this.#rows.children].indexOf(document.activeElement)];
     show(this.#rows, visible.map(rowOf));
-    this.#moveFocus(this.#first - first);
-    this.#first = first;
-    return visible;
-  }
-
-  /** Rows are reused as the list scrolls, so the focus must follow its item to another row. */
-  #moveFocus(places) {
-    const rows = [...this.#rows.children];
-    const focused = rows.indexOf(document.activeElement);
-    if (focused >= 0) {
-      rows[focused + places]?.focus({ preventScroll: true });
+    this.#ids = visible.map(({ id }) => id);
+    // Rows are reused as the list scrolls or changes, so the focus must follow its item.
+    if (focused !== undefined) {
+      this.#rows.children[this.#ids.indexOf(focused)]?.focus({ preventScroll: true });
     }
+    return visible;
   }
 
   scrollToTop() {

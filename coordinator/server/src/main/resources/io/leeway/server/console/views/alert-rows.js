@@ -69,6 +69,8 @@ function details(alert, answer) {
     "dl.facts",
     annotationLines(annotations),
     line("Servers at fault", servers.length > 0 && [servers.join(", "), otherServers(alert)]),
+    line("Also at fault", alert.also_at_fault?.join(", ")),
+    line("Perhaps at fault", alert.perhaps_at_fault?.join(", ")),
     line(
       "Series at fault",
       series && [

@@ -44,7 +44,7 @@ export class AlertsPage {
         search
           ? empty(
               "None matches",
-              "An alert is found only by the servers that it names, and others may be at fault too.",
+              "Give a server's whole id to find the alerts in which it is at fault. A sum or an average is found only by those that it names.",
             )
           : quiet(rules),
       );

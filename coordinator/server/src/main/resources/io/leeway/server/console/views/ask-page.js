@@ -4,6 +4,7 @@ import { callFleet } from "../data/api.js";
 import { nowUs } from "../data/clock.js";
 import { groupsOf } from "../data/group-timelines.js";
 import { withoutVoidValue } from "../data/language.js";
+import { Parts } from "../data/parts.js";
 import { byId, html, show } from "../ui/dom.js";
 import { empty, expression, labelWarnings } from "../ui/parts.js";
 import { linkTo } from "../ui/route.js";
@@ -21,7 +22,7 @@ export class AskPage {
   #groups = new GroupsTable(byId("asked-groups"));
   #completions;
 
-  /** The `text` that was last sent, and its `reply` or its `failure` once that has come. */
+  /** The `text` that was last sent, and its `reply` or its `failure` once that has come, with any `parts`. */
   #asked = {};
 
   constructor({ catalog }) {
@@ -43,8 +44,8 @@ export class AskPage {
       byId("asked-cards"),
       this.#cards().map((card) => html("section.card", card)),
     );
-    const { reply } = this.#asked;
-    this.#groups.draw(undefined, reply?.answer.groups && groupsOf(answerOf(reply)), "", []);
+    const answer = this.#asked.reply && answerOf(this.#asked);
+    this.#groups.draw(undefined, answer?.groups && groupsOf(answer), "", []);
     return [];
   }
 
@@ -53,7 +54,10 @@ export class AskPage {
     this.#asked = asked;
     this.#groups.reset();
     callFleet("POST", "v1/ask", { query: text }).then(
-      (reply) => (asked.reply = reply),
+      (reply) => {
+        asked.reply = reply;
+        asked.parts = reply.parts && new Parts(reply.parts, () => this.#asked === asked);
+      },
       (failure) => (asked.failure = failure),
     );
   }
@@ -63,7 +67,7 @@ export class AskPage {
     if (failure) {
       return [problem(text, failure)];
     } else if (reply) {
-      return cardsOf(reply);
+      return cardsOf(this.#asked);
     }
     return [
       text
@@ -76,8 +80,17 @@ export class AskPage {
   }
 }
 
-function answerOf({ answer, question }) {
-  return withoutVoidValue(answer, question);
+function answerOf({ reply, parts }) {
+  return parts?.answer ?? withoutVoidValue(reply.answer, reply.question);
+}
+
+function partsNote({ asked, answered, failed }) {
+  return html(
+    answered < asked ? "p.warning.widened" : "p.note",
+    `One answer cannot list so many servers, so they are asked in ${asked} parts, at different times. `,
+    `Answered: ${answered} of ${asked}.`,
+    failed > 0 && ` Failed: ${failed}. Ask again for those.`,
+  );
 }
 
 /** Waiting does not help a question, since nothing is recorded for one that is no longer asked. */
@@ -91,9 +104,10 @@ function unrecordedNote({ reason, missing_reasons: parts = [] }) {
   );
 }
 
-function cardsOf(reply) {
+function cardsOf(asked) {
+  const { reply, parts } = asked;
   const { question } = reply;
-  const answer = answerOf(reply);
+  const answer = answerOf(asked);
   const hasExpired = nowUs() + DRAW_EVERY_MS * 1000 >= answer.expires_us;
   return [
     [
@@ -103,6 +117,7 @@ function cardsOf(reply) {
         hasExpired && html("span.note", "No longer current. Ask again for a new answer."),
       ),
       headline(answer, null, ""),
+      parts && partsNote(parts.progress),
       labelWarnings(reply),
       answer.reason && explanation(answer, ""),
       unrecordedNote(answer),

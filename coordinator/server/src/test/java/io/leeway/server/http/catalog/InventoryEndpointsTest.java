@@ -62,7 +62,7 @@ class InventoryEndpointsTest implements CatalogLog, Clock {
     Routes routes =
         new Routes(vertx, null, connections, new FairQueue(1, loop, this), clock, () -> 0);
     CoordinatorGateway gateway =
-        new CoordinatorGateway(coordinator.coordinatorApi(), loop, vertx, loop, clock);
+        new CoordinatorGateway(coordinator.coordinatorApi(), loop, loop, vertx, loop, clock);
     new InventoryEndpoints(gateway, routes).addRoutes();
     vertx.setPeriodic(5, timer -> coordinator.poll());
     return vertx

@@ -7,6 +7,7 @@ import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.protocol.time.Clock;
 import io.leeway.server.http.request.ApiClock;
 import io.vertx.core.Vertx;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +17,7 @@ class CoordinatorGatewayTest {
   private final CoordinatorGateway gateway =
       new CoordinatorGateway(
           LoneCoordinator.withoutALog().coordinatorApi(),
+          Runnable::run,
           Runnable::run,
           vertx,
           Runnable::run,
@@ -37,6 +39,23 @@ class CoordinatorGatewayTest {
   void aChangeThatThrowsStopsTheCoordinator() {
     assertThatThrownBy(() -> gateway.change(CoordinatorGatewayTest::meetBug))
         .hasMessage("a bug in a");
+  }
+
+  /** Bug 4161. */
+  @Test
+  void theStatusDoesNotWaitBehindOtherRequests() {
+    Executor backlog = neverRun -> {};
+    CoordinatorGateway behind =
+        new CoordinatorGateway(
+            LoneCoordinator.withoutALog().coordinatorApi(),
+            backlog,
+            Runnable::run,
+            vertx,
+            Runnable::run,
+            new ApiClock(Clock.SYSTEM));
+
+    assertThat(behind.overview().isComplete()).isFalse();
+    assertThat(behind.overviewForStatus().result()).isNotNull();
   }
 
   private static String meetBug(CoordinatorApi api) {

@@ -1,0 +1,260 @@
+package io.leeway.agent.series.graph;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.leeway.agent.series.Claim;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Loss;
+import io.leeway.agent.series.SeriesTests;
+import io.leeway.agent.series.value.Origins;
+import io.leeway.agent.series.value.WorkBudget;
+import io.leeway.agent.series.window.Delay;
+import io.leeway.agent.series.window.PartialWindow;
+import io.leeway.agent.series.window.Stage;
+import io.leeway.agent.series.window.Summary;
+import io.leeway.agent.series.window.Windows;
+import io.leeway.agent.series.window.Youth;
+import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.NameSeries;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leaf takes from each feed, and what it does with it.
+ *
+ * @param expression the selector itself, or a function of its window
+ * @param isGauge whether the server has a gauge of the metric's name
+ */
+record Selection(
+    ServerExpression expression,
+    SeriesSelector selector,
+    boolean isGauge,
+    Labels server,
+    WorkBudget budget) {
+
+  private static final String BUCKET = "bucket";
+  private static final String EXPORTED = "exported_";
+  private static final String NOBODYS_JOB = "?";
+
+  /** Some series, and the index of each among those that were offered. */
+  @SuppressWarnings("ArrayRecordComponent") // These are never compared, and never changed.
+  record Matches(List<Labels> series, int[] indexes) {}
+
+  Selection withServer(Labels other) {
+    return new Selection(expression, selector, isGauge, other, budget);
+  }
+
+  /** Returns whether it would select the same series if the server had other labels. */
+  boolean isUnaffectedBy(Labels other) {
+    return selector.matchers().stream()
+        .flatMap(
+            test -> Stream.iterate(test.label(), name -> !name.isEmpty(), Selection::unexported))
+        .allMatch(name -> server.get(name).equals(other.get(name)));
+  }
+
+  /**
+   * Returns the labels that a selected series would have if the server had other labels. It returns
+   * null if a label of its own may have been renamed for one that the server gains or loses.
+   */
+  @Nullable Labels relabelled(Labels series, FeedConfig feed, Labels other) {
+    Labels before = feed.labels().from(server);
+    Labels after = feed.labels().from(other);
+    Labels own = series.keeping(name -> before.get(name).isEmpty());
+    Labels renamed =
+        own.keeping(
+            name ->
+                Stream.iterate(unexported(name), bare -> !bare.isEmpty(), Selection::unexported)
+                    .anyMatch(bare -> before.get(bare).isEmpty() != after.get(bare).isEmpty()));
+    return renamed.size() > 0 ? null : own.from(after);
+  }
+
+  /** Returns the empty text for a name without the prefix. */
+  private static String unexported(String name) {
+    return name.startsWith(EXPORTED) ? name.substring(EXPORTED.length()) : "";
+  }
+
+  String metric() {
+    return selector.metric();
+  }
+
+  /**
+   * Says whether a feed can affect the selection. It cannot if its labels or the server's rule out
+   * every series that it could have, unless those series would hide a gauge.
+   */
+  boolean mayFindAnyIn(FeedConfig feed) {
+    if (!feed.mayHave().test(metric())) {
+      return false;
+    } else if (isGauge) {
+      return true;
+    }
+    return SeriesTests.mayFindAny(selector, feed.labels().from(server));
+  }
+
+  SeriesTests testsIn(FeedConfig feed) {
+    return SeriesTests.of(selector, feed.labels().from(server));
+  }
+
+  /** Says whether the selector requires a label that the feed adds, as it does {@code job}. */
+  boolean requiresLabelOf(FeedConfig feed) {
+    return selector.matchers().stream()
+        .filter(matcher -> !feed.labels().get(matcher.label()).isEmpty())
+        .anyMatch(matcher -> !matcher.compile(steps -> {}).test(""));
+  }
+
+  /**
+   * Says whether the selector picks certain jobs, and so expects the metric of each that it picks.
+   * A test such as {@code job=~".+"} or {@code job!="db"} picks none.
+   */
+  boolean namesJobs() {
+    return selector.matchers().stream()
+        .filter(matcher -> matcher.label().equals(Claim.JOB))
+        .anyMatch(matcher -> !matcher.compile(steps -> {}).test(NOBODYS_JOB));
+  }
+
+  /**
+   * Returns the series that match, with all their labels. Returns null if a test of {@code bucket}
+   * could mean either a histogram's edges or its own label of that name.
+   *
+   * @param origins for each series its index when it was last offered, or -1 if it is untested
+   * @param outcomes by those indexes, the labels of the series that matched
+   */
+  @Nullable Matches select(
+      List<Labels> offered, FeedConfig feed, int[] origins, @Nullable Labels[] outcomes) {
+    Labels origin = feed.labels().from(server).inOneArray();
+    Predicate<Labels> matches = compile();
+    boolean testsBucket = testsBucket();
+    List<Labels> selected = new ArrayList<>(offered.size());
+    int[] indexes = new int[offered.size()];
+    for (int i = 0; i < offered.size(); i++) {
+      Labels labels = origins[i] < 0 ? null : outcomes[origins[i]];
+      if (origins[i] < 0) {
+        labels = offered.get(i).withNormalNumbers().from(origin);
+        budget.spend(labels.size() + selector.matchers().size());
+        if (testsBucket && hasDisplacedBucket(labels)) {
+          return null;
+        }
+        labels = matches.test(labels) ? labels : null;
+      }
+      if (labels != null) {
+        indexes[selected.size()] = i;
+        selected.add(labels);
+      }
+    }
+    return new Matches(selected, Arrays.copyOf(indexes, selected.size()));
+  }
+
+  /**
+   * Returns the same window over all the metric's series, or null if this one cannot be read off
+   * that. A test of {@code bucket} must see even the series that fail it.
+   */
+  @Nullable ServerExpression withoutMatchers() {
+    if (!(expression instanceof WindowCall call)
+        || selector.matchers().isEmpty()
+        || testsBucket()) {
+      return null;
+    }
+    SeriesSelector all = new SeriesSelector(metric(), List.of(), selector.offset());
+    return new WindowCall(call.function(), all, call.window(), call.horizonS());
+  }
+
+  /**
+   * Returns the indexes of those series that match, among some that have all their labels.
+   *
+   * @param passed the indexes that it returned for the list that was tested before
+   */
+  int[] indexesAmong(Labels[] series, Labels[] tested, int[] passed) {
+    int[] origins = Origins.of(series, tested);
+    Predicate<Labels> matches = compile();
+    budget.spend(series.length);
+    int[] indexes = new int[series.length];
+    int count = 0;
+    for (int i = 0; i < series.length; i++) {
+      if (origins[i] < 0 ? matches.test(series[i]) : Arrays.binarySearch(passed, origins[i]) >= 0) {
+        indexes[count++] = i;
+      }
+    }
+    return Arrays.copyOf(indexes, count);
+  }
+
+  private boolean testsBucket() {
+    return selector.matchers().stream().anyMatch(it -> it.label().equals(BUCKET));
+  }
+
+  /** The window and then the offset, as far as there are any, with nothing in them yet. */
+  Stage[] newStages() {
+    List<Stage> stages = new ArrayList<>();
+    if (expression instanceof WindowCall call) {
+      stages.add(orPartial(Windows.stageOf(call), Windows.summaryOf(call)));
+    }
+    if (!selector.offset().isZero()) {
+      Delay delay = new Delay(MICROSECONDS.convert(selector.offset()));
+      stages.add(orPartial(delay, new Summary.Nothing()));
+    }
+    selector
+        .partialReach()
+        .ifPresent(reach -> stages.add(new Youth(MICROSECONDS.convert(reach), false)));
+    selector
+        .restartedReach()
+        .ifPresent(reach -> stages.add(new Youth(MICROSECONDS.convert(reach), true)));
+    return stages.toArray(Stage[]::new);
+  }
+
+  private Stage orPartial(Stage whole, Summary untilFilled) {
+    return selector.allowsPartial() ? new PartialWindow(whole, untilFilled) : whole;
+  }
+
+  /** Names its state in a checkpoint. An offset that was saved without stretches is of no use. */
+  String savedName() {
+    return expression.text() + (selector.offset().isZero() ? "" : " in stretches");
+  }
+
+  boolean mayHaveSuffered(Loss loss) {
+    return reachUs() > 0
+        && mayFindAnyIn(
+            FeedConfig.of(Duration.ZERO).withOnly(loss.metrics()).withLabels(loss.labels()));
+  }
+
+  /** How far back it looks. */
+  long reachUs() {
+    return windowUs() + MICROSECONDS.convert(selector.offset());
+  }
+
+  /** Returns the length of its window, or 0 if it has none. */
+  long windowUs() {
+    return expression instanceof WindowCall call ? MICROSECONDS.convert(call.window()) : 0;
+  }
+
+  /** Whether an exponential bucket's edges have taken the name of one of the series' own labels. */
+  private static boolean hasDisplacedBucket(Labels labels) {
+    return labels.get(BUCKET).contains(",") && !labels.get(EXPORTED + BUCKET).isEmpty();
+  }
+
+  /** Makes a test of all the matchers, which runs each only once on each distinct value. */
+  Predicate<Labels> compile() {
+    Predicate<Labels> matches = labels -> true;
+    for (LabelMatcher matcher : selector.tests()) {
+      Predicate<String> test = matcher.compile(budget::spend);
+      Map<String, Boolean> outcomes = new HashMap<>();
+      matches =
+          matches.and(it -> outcomes.computeIfAbsent(valueOf(matcher.label(), it), test::test));
+    }
+    return matches;
+  }
+
+  private static String valueOf(String label, Labels series) {
+    return label.startsWith(NameSeries.PART_OF)
+        ? NameSeries.partOf(series.get(label.substring(NameSeries.PART_OF.length())))
+        : series.get(label);
+  }
+}
