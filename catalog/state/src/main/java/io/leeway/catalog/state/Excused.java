@@ -2,13 +2,18 @@ package io.leeway.catalog.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.leeway.protocol.seal.Sha256;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +30,25 @@ public final class Excused {
   private static final int MAX_BYTES = 300_000;
 
   private static final int BYTES_PER_ID = 16;
+  private static final int MAX_IN_COMMON = 4;
 
   private final SortedSet<String> ids;
   private final boolean isEverybody;
   private final int hash;
   private final long bytes;
 
+  /** Lists are compared by this, which takes no longer for long ones. */
+  private final byte[] digest;
+
+  /** What it has in common with the last few lists that it was held against, by their digests. */
+  private final Map<ByteBuffer, Excused> inCommon = new ConcurrentHashMap<>(0);
+
   private Excused(SortedSet<String> ids, boolean isEverybody) {
     this.ids = Collections.unmodifiableSortedSet(ids);
     this.isEverybody = isEverybody;
     this.hash = ids.hashCode();
     this.bytes = ids.stream().mapToLong(Excused::bytesOf).sum();
+    this.digest = Sha256.of(new WireWriter().flag(isEverybody).texts(ids).toBytes());
   }
 
   /** Returns as many of the servers as a list may have. It is always safe to excuse fewer. */
@@ -58,13 +71,31 @@ public final class Excused {
   }
 
   /** Returns whether the list excuses no server but these. */
-  public boolean isWithin(Set<String> servers) {
+  private boolean isWithin(Set<String> servers) {
     return !isEverybody && servers.containsAll(ids);
   }
 
   /** Returns those of the servers that the list excuses. */
   public Excused among(Set<String> servers) {
     return isWithin(servers) ? this : of(servers.stream().filter(this::contains).toList());
+  }
+
+  /** Returns the servers that both lists excuse. */
+  public Excused among(Excused other) {
+    if (other.isEverybody || equals(other)) {
+      return this;
+    } else if (isEverybody || other.ids.isEmpty()) {
+      return other;
+    } else if (ids.isEmpty()) {
+      return this;
+    } else if (inCommon.size() > MAX_IN_COMMON) {
+      inCommon.clear();
+    }
+    return inCommon.computeIfAbsent(ByteBuffer.wrap(other.digest), first -> among(other.ids));
+  }
+
+  public Excused without(String server) {
+    return of(ids.stream().filter(id -> !id.equals(server)).toList());
   }
 
   /** Returns the room that the list takes. */
@@ -74,11 +105,7 @@ public final class Excused {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return this == other
-        || (other instanceof Excused list
-            && hash == list.hash
-            && isEverybody == list.isEverybody
-            && ids.equals(list.ids));
+    return other instanceof Excused list && Arrays.equals(digest, list.digest);
   }
 
   @Override

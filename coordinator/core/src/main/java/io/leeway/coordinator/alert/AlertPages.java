@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Pages;
 import io.leeway.catalog.state.SenderCount;
@@ -155,7 +156,7 @@ final class AlertPages {
     for (Page page : saved) {
       Page row = pages.rowOf(query, page.group());
       if (row.phase() != Page.Phase.GONE || row.atUs() <= page.sinceUs()) {
-        Sighting firing = Sighting.firing(page.atUs(), page.excused().ids(), page.members());
+        Sighting firing = Sighting.firing(page.atUs(), page.excused(), page.members());
         unwritten.put(page.labels(), new Unwritten(page.group(), firing, page.value()));
         ofAnyGroup = ofAnyGroup == null ? firing : ofAnyGroup.and(firing);
         rowless.restore(page);
@@ -238,15 +239,15 @@ final class AlertPages {
     }
     List<Offender> found = unlistedSeries.follow(answer, catalog);
     Sighting whole = sightings.undecided();
+    Map<String, Excused> withoutEach = new HashMap<>();
     for (Offender one : unlistedWaits.due(found, query, unlistedSeries.term(), answer, catalog)) {
       if (catalog.pages().rowOf(query.id(), one.group()).phase() != Page.Phase.OPEN) {
-        Set<String> silent = whole.silent().get();
         // The server may have gone missing since, and is not to be excused from its own page.
-        boolean isSilent = silent.contains(one.server());
-        if (isSilent) {
-          silent = new HashSet<>(silent);
-          silent.remove(one.server());
-        }
+        boolean isSilent = whole.silent().contains(one.server());
+        Excused silent =
+            isSilent
+                ? withoutEach.computeIfAbsent(one.server(), whole.silent()::without)
+                : whole.silent();
         Sighting firing = Sighting.firing(one.instantUs(), silent, answer.members());
         unwritten.putIfAbsent(
             Labels.of(one.group()), new Unwritten(one.group(), firing, one.value()));
@@ -338,7 +339,7 @@ final class AlertPages {
           writes.put(target, row.waiting(instantUs, instantUs, Page.Waited.NOTHING));
         } else if (instantUs - roomless.merge(target, instantUs, Math::min)
             >= requireNonNull(query.query().alert()).forUs()) {
-          remember(Page.OVERFLOW, Sighting.firing(instantUs, Set.of(), answer.members()));
+          remember(Page.OVERFLOW, Sighting.firing(instantUs, Excused.NOBODY, answer.members()));
         }
       }
       roomlessSinceUs = roomless;
@@ -482,8 +483,7 @@ final class AlertPages {
         return;
       }
       if (seen.fires()) {
-        remember(
-            row.group(), Sighting.firing(seen.instantUs(), seen.silent().get(), seen.members()));
+        remember(row.group(), Sighting.firing(seen.instantUs(), seen.silent(), seen.members()));
       } else if (!lacksRoom(row)) {
         writes.put(row.labels(), next);
       }
@@ -540,10 +540,10 @@ final class AlertPages {
     }
 
     private Page afterFiring(Page row, Sighting firing) {
-      Set<String> silent = firing.silent().get();
+      Excused silent = firing.silent();
       if (!row.isActive() && overflow.isActive()) {
         // The group may have fired without room, through a member that has been missing since.
-        silent = overflow.excused().among(silent).ids();
+        silent = overflow.excused().among(silent);
       }
       // An end that was written meanwhile did not know of this firing, however late it is dated.
       long instantUs =

@@ -27,10 +27,11 @@ import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Alert;
 import io.leeway.protocol.datagram.ForgottenValues;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  * that a row or a missing value leaves unknown is offered again when that has come.
  */
 public final class PageKeeper implements AnsweredQueries.Pages {
-  /** One write is under way at a time, and it takes no more rows once it has this much. */
+  /** One write is under way at a time, and it takes no more rows once it has this much of them. */
   private static final long BYTES_PER_WRITE = 100_000;
 
   private static final int FEW_GROUPS = 20;
@@ -85,7 +86,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   private final Set<String> stale = new LinkedHashSet<>();
 
   /** The rows to be written, by query, in the order of their turns. */
-  private final Map<String, Iterator<PageChange.Row>> due = new LinkedHashMap<>();
+  private final Map<String, Deque<PageChange.Row>> due = new LinkedHashMap<>();
 
   /** The queries that have been reviewed since their writes were last stood in for. */
   private final Set<String> awaitingRows = new LinkedHashSet<>();
@@ -443,19 +444,25 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     }
     List<PageChange.Row> rows = new ArrayList<>();
     Set<Excused> lists = new HashSet<>();
+    long bytesOfLists = 0;
     for (long bytes = 0; !due.isEmpty() && bytes < BYTES_PER_WRITE; ) {
       String query = due.keySet().iterator().next();
-      Iterator<PageChange.Row> rest = requireNonNull(due.remove(query));
-      PageChange.Row row = rest.next();
+      Deque<PageChange.Row> rest = requireNonNull(due.get(query));
+      // A list is written once, so it counts apart, and leaves room for all the rows that have it.
+      Excused list = rest.element().page().excused();
+      if (bytesOfLists >= BYTES_PER_WRITE && list.bytes() > 0 && !lists.contains(list)) {
+        break;
+      }
+      PageChange.Row row = rest.remove();
       if (mayCount(row)) {
         rows.add(row);
-        bytes +=
-            row.page().bytes()
-                + (lists.add(row.page().excused()) ? row.page().excused().bytes() : 0);
+        bytes += row.page().bytes();
+        bytesOfLists += lists.add(list) ? list.bytes() : 0;
       } else {
         stale.add(query);
       }
-      if (rest.hasNext()) {
+      due.remove(query);
+      if (!rest.isEmpty()) {
         due.put(query, rest);
       }
     }
@@ -526,7 +533,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
                         || row.waited().heldUs() == 0)
             .map(row -> PageChange.Row.of(query, row))
             .toList();
-    due.compute(query.id(), (id, earlier) -> rows.isEmpty() ? null : rows.iterator());
+    due.compute(query.id(), (id, earlier) -> rows.isEmpty() ? null : new ArrayDeque<>(rows));
   }
 
   private static Answer undecided(Answer answer) {

@@ -45,13 +45,11 @@ final class PageRules {
     boolean isNews = !isAfter(row.atUs(), instantUs);
     if (!row.isActive()) {
       if (seen.fires()) {
-        return isNews
-            ? row.opened(instantUs, Excused.of(seen.silent().get()), seen.members())
-            : row;
+        return isNews ? row.opened(instantUs, seen.silent(), seen.members()) : row;
       }
       return isNews ? afterWaiting(row, seen.finding(), instantUs, forUs) : row;
     } else if (seen.fires()) {
-      Excused fewer = row.excused().among(seen.silent().get());
+      Excused fewer = seen.silentAmong().apply(row.excused());
       boolean reopens = (!row.hasFinishedItsWait() || row.isPresumed()) && isNews;
       boolean isRecounted =
           isNews && (row.members() == 0 ? seen.members() > 0 : seen.members() < row.members());
@@ -137,7 +135,7 @@ final class PageRules {
   }
 
   private static Page keptOpen(Page row, Sighting seen) {
-    return row.excusing(row.excused().among(seen.silent().get()))
+    return row.excusing(seen.silentAmong().apply(row.excused()))
         .keptOpen(seen.instantUs(), seen.finding().waited());
   }
 
@@ -154,7 +152,8 @@ final class PageRules {
     boolean stands =
         switch (decision.state()) {
           case FIRING ->
-              row.phase() == Page.Phase.OPEN && row.excused().isWithin(seen.silent().get());
+              row.phase() == Page.Phase.OPEN
+                  && seen.silentAmong().apply(row.excused()).equals(row.excused());
           case CLEAR ->
               !wasActiveAt(row, seen.instantUs())
                   || decision.basis() == Basis.ALL

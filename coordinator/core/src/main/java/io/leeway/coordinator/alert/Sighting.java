@@ -5,18 +5,17 @@ import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Excusable;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * What one answer shows of one group.
  *
  * @param decision its alert by the evidence alone, whatever its page says
- * @param silent the members that gave no value
+ * @param silentAmong gives those of a list that are members and gave no value
  * @param members how many members the whole query has, or zero if it is not known who is silent
  * @param isAnswered whether every missing member is accounted for, if some are excused: either no
  *     other is missing, or the condition fails with the others as they were last heard
@@ -24,7 +23,7 @@ import java.util.function.Supplier;
 record Sighting(
     long instantUs,
     AlertDecision decision,
-    Supplier<Set<String>> silent,
+    UnaryOperator<Excused> silentAmong,
     int members,
     Predicate<Excused> isAnswered) {
 
@@ -36,27 +35,33 @@ record Sighting(
     return new Sighting(
         instantUs,
         new AlertDecision(AlertState.CLEAR, Basis.ALL, finding),
-        Set::of,
+        Excusable.NOBODY::among,
         0,
         excused -> true);
   }
 
   static Sighting unknown(long instantUs) {
-    return new Sighting(instantUs, AlertDecision.UNKNOWN, Set::of, 0, excused -> false);
+    return new Sighting(
+        instantUs, AlertDecision.UNKNOWN, Excusable.NOBODY::among, 0, excused -> false);
   }
 
-  static Sighting firing(long instantUs, Set<String> silent, int members) {
+  static Sighting firing(long instantUs, Excused silent, int members) {
     return new Sighting(
         instantUs,
         new AlertDecision(AlertState.FIRING, Basis.REPORTED),
-        () -> silent,
+        list -> list.among(silent),
         members,
         excused -> false);
   }
 
+  /** Returns the members that gave no value. */
+  Excused silent() {
+    return silentAmong.apply(Excused.EVERYBODY);
+  }
+
   /** Returns those of the excused that are not shown to have given a value. */
   Excused unheardAmong(Excused excused) {
-    return members == 0 || excused.equals(Excused.NOBODY) ? excused : excused.among(silent.get());
+    return members == 0 || excused.equals(Excused.NOBODY) ? excused : silentAmong.apply(excused);
   }
 
   Finding finding() {
@@ -69,8 +74,6 @@ record Sighting(
 
   /** Returns one firing that stands for this one and a later one. */
   Sighting and(Sighting later) {
-    Set<String> both = new HashSet<>(silent.get());
-    both.retainAll(later.silent.get());
-    return firing(later.instantUs, both, later.members);
+    return firing(later.instantUs, later.silentAmong.apply(silent()), later.members);
   }
 }

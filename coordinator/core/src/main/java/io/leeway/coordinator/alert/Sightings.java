@@ -8,6 +8,7 @@ import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Excusable;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
@@ -22,7 +23,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
@@ -37,7 +37,7 @@ final class Sightings {
   private final Absentees absentees;
 
   /* Groups of series share their members, so what follows from those is worked out once. */
-  private final Map<MissingMembers, Set<String>> silent = new HashMap<>();
+  private final Map<MissingMembers, Excusable> silent = new HashMap<>();
   private final Map<Assumed, Silence.Outcome> outcomes = new HashMap<>();
 
   Sightings(Query query, Answer answer, Catalog catalog, Absentees absentees) {
@@ -76,12 +76,15 @@ final class Sightings {
     return new Sighting(
         answer.timestampUs(),
         decision,
-        () ->
-            excusesTheSilent
-                ? silent.computeIfAbsent(missing, first -> missing.excusable(expression))
-                : Set.of(),
+        list -> excusableIn(result).among(list),
         decision.state() == AlertState.FIRING || result.members() > 0 ? answer.members() : 0,
         excused -> missing.areAllAmong(excused) || fails.test(Finding.of(decision), excused));
+  }
+
+  Excusable excusableIn(Result result) {
+    return excusesTheSilent
+        ? silent.computeIfAbsent(result.coverage().missing(), all -> all.excusable(expression))
+        : Excusable.NOBODY;
   }
 
   /** Returns a sighting that says only who is silent. */

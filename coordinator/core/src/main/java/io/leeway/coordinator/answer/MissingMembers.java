@@ -19,9 +19,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +110,11 @@ public final class MissingMembers {
     }
   }
 
+  /** How many a list does not excuse, and the first of them in the order of their ids. */
+  public record Unexcused(int count, List<String> first) {
+    public static final int MAX_NAMES = 20;
+  }
+
   private interface Lister {
     /** Returns the parts, with at most so many of each run that is {@link #listedLater}. */
     List<Part> list(int mostLater);
@@ -145,6 +153,9 @@ public final class MissingMembers {
   private volatile @Nullable List<String> names;
   private volatile @Nullable List<MissingMembers> byDifferingReason;
   private volatile @Nullable Set<String> sources;
+  private volatile @Nullable Set<String> lapsed;
+  private volatile @Nullable Excusable excusable;
+  private volatile @Nullable Map<Excused, Unexcused> unexcused;
   private @Nullable Servers @Nullable [] servers;
   private FillingWindows.@Nullable Filling filling;
   private @Nullable Overlap lastOverlap;
@@ -458,8 +469,18 @@ public final class MissingMembers {
   /**
    * Returns those that a page may excuse: each gave none of the values that the query asks of it.
    */
-  public Set<String> excusable(Expression expression) {
-    return expression.terms().size() == 1 ? sources() : lackingAllOf(expression);
+  public Excusable excusable(Expression expression) {
+    if (count == 0) {
+      return Excusable.NOBODY;
+    } else if (expression.terms().size() > 1) {
+      return new Excusable(lackingAllOf(expression));
+    }
+    Excusable known = excusable;
+    if (known == null) {
+      known = new Excusable(sources());
+      excusable = known;
+    }
+    return known;
   }
 
   public boolean areAllAmong(Excused excused) {
@@ -469,7 +490,51 @@ public final class MissingMembers {
         return false;
       }
     }
-    return areAllListed() && sources().stream().allMatch(excused::contains);
+    return areAllListed() && besides(excused).count() == 0;
+  }
+
+  /** Returns those that are listed, and that a page's list does not excuse. */
+  public Unexcused besides(Excused excused) {
+    if (count == 0) {
+      return new Unexcused(0, List.of());
+    }
+    Map<Excused, Unexcused> known = unexcused;
+    if (known == null) {
+      known = new ConcurrentHashMap<>();
+      unexcused = known;
+    }
+    return known.computeIfAbsent(excused, this::findBesides);
+  }
+
+  private Unexcused findBesides(Excused excused) {
+    TreeSet<String> first = new TreeSet<>();
+    int all = 0;
+    for (String id : sources()) {
+      if (!excused.contains(id)) {
+        all++;
+        if (first.size() < Unexcused.MAX_NAMES) {
+          first.add(id);
+        } else if (id.compareTo(first.last()) < 0) {
+          first.pollLast();
+          first.add(id);
+        }
+      }
+    }
+    return new Unexcused(all, List.copyOf(first));
+  }
+
+  /** Returns the ids of those that have let their leases run out. */
+  public Set<String> lapsed() {
+    Set<String> known = lapsed;
+    if (known == null) {
+      known =
+          listedAtOnce().stream()
+              .filter(Part::hasLapsed)
+              .flatMap(Part::ids)
+              .collect(Collectors.toSet());
+      lapsed = known;
+    }
+    return known;
   }
 
   private Set<String> lackingAllOf(Expression expression) {

@@ -124,7 +124,7 @@ class PageModelTest {
         new Sighting(
             8,
             new AlertDecision(AlertState.CLEAR, Basis.REPORTED, holds),
-            Set::of,
+            list -> Excused.NOBODY,
             2,
             excused -> true);
 
@@ -138,7 +138,7 @@ class PageModelTest {
     return new Sighting(
         instantUs,
         new AlertDecision(AlertState.UNKNOWN, null, finding),
-        Set::of,
+        list -> Excused.NOBODY,
         2,
         excused -> true);
   }
@@ -238,7 +238,7 @@ class PageModelTest {
     if (heard == 0) {
       return Sighting.unknown(beat);
     } else if ((heard & atFault) != 0) {
-      return Sighting.firing(beat, idsOf(~heard), 2);
+      return Sighting.firing(beat, Excused.of(idsOf(~heard)), 2);
     }
     Truth overAll = heard == EVERYONE ? Truth.FALSE : Truth.UNKNOWN;
     Finding fails =
@@ -248,7 +248,7 @@ class PageModelTest {
     return new Sighting(
         beat,
         clear,
-        () -> idsOf(~heard),
+        list -> list.among(idsOf(~heard)),
         2,
         excused -> idsOf(~heard & suspects).stream().allMatch(excused::contains));
   }

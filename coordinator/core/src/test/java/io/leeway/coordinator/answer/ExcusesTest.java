@@ -21,7 +21,7 @@ class ExcusesTest {
             2,
             List.of(lacks("dead", either, 0), lacks("dead", either, 1), lacks("hot", either, 1)));
 
-    assertThat(first.excusable(either)).containsExactly("dead");
+    assertThat(first.excusable(either).ids()).containsExactly("dead");
   }
 
   @Test
@@ -29,7 +29,7 @@ class ExcusesTest {
     Expression both = expression("max(x{instance='a'} * 2) + max(x{instance='b'} * 3) > 90");
     MissingMembers missing = new MissingMembers(1, List.of(lacks("a", both, 0)));
 
-    assertThat(missing.excusable(both)).containsExactly("a");
+    assertThat(missing.excusable(both).ids()).containsExactly("a");
   }
 
   @Test

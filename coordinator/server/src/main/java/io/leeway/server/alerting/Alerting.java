@@ -36,6 +36,7 @@ public final class Alerting implements MeterBinder, AutoCloseable {
 
   private final SortedMap<String, String> labels;
   private final @Nullable PagesFile file;
+  private final DiskWork saves = new DiskWork("pages-file");
   private boolean areLabelsRecorded;
   private volatile String consoleUrl;
 
@@ -90,6 +91,7 @@ public final class Alerting implements MeterBinder, AutoCloseable {
   public void close() {
     threads.forEach(Thread::interrupt);
     notifiers.forEach(Notifier::close);
+    saves.close();
   }
 
   private void run(CoordinatorAccess coordinator) {
@@ -126,7 +128,8 @@ public final class Alerting implements MeterBinder, AutoCloseable {
       }
       if (file != null) {
         long nowUs = TimeUnit.MILLISECONDS.toMicros(snapshot.now().toEpochMilli());
-        file.save(coordinator.pagesToSave(), nowUs);
+        List<PageChange.Row> pages = coordinator.pagesToSave();
+        saves.runBriefly(() -> file.save(pages, nowUs));
       }
       notifiers.forEach(notifier -> notifier.offer(snapshot));
       List<String> problems =

@@ -181,6 +181,14 @@ final class Mirror {
     return Batches.inTurns(due, AlertmanagerAlert::query);
   }
 
+  /** Returns those of some alerts that are Leeway's own, or are pages that have not ended. */
+  List<AlertmanagerAlert> stillOpen(List<AlertmanagerAlert> due, AlertSnapshot snapshot) {
+    Predicate<Map<String, String>> isOpen = isOfOpenPage(snapshot);
+    return due.stream()
+        .filter(alert -> alert.query().isEmpty() || isOpen.test(alert.labels()))
+        .toList();
+  }
+
   /**
    * A page from before the cut may have been recorded and ended beyond it, though it has no row
    * here. So it is sent only once, unless some server of its group is heard here.

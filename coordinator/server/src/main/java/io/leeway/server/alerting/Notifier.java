@@ -44,6 +44,9 @@ final class Notifier implements AutoCloseable {
   /** A page that is still rejected has been tried again within this time. */
   private static final Duration REJECTION_MEMORY = Duration.ofSeconds(30);
 
+  /** A sender that has got through none of its work for this long says so. */
+  private static final Duration STANDSTILL = Duration.ofSeconds(45);
+
   private static final Duration RESCUE_INTERVAL = Duration.ofMinutes(10);
 
   private final AlertmanagerClient alertmanager;
@@ -67,6 +70,9 @@ final class Notifier implements AutoCloseable {
   private Instant rescuedAt = Instant.MIN;
   private volatile @Nullable String problem;
 
+  /** When Alertmanager last took a post, or there was last nothing that could be posted. */
+  private volatile long progressNs = System.nanoTime();
+
   Notifier(URI url, AlertingOptions options, Supplier<String> consoleUrl) {
     this.alertmanager = new AlertmanagerClient(url);
     this.reader = new AlertmanagerReader(alertmanager);
@@ -81,9 +87,13 @@ final class Notifier implements AutoCloseable {
     return alertmanager.toString();
   }
 
-  /** Returns why the latest post failed or some page is rejected, or else null. */
+  /** Returns why pages are not being delivered, or some page is rejected, or else null. */
   @Nullable String problem() {
     String latestProblem = problem;
+    if (latestProblem == null && System.nanoTime() - progressNs > STANDSTILL.toNanos()) {
+      return "cannot deliver pages to %s: it is too slow to work out which are due"
+          .formatted(alertmanager);
+    }
     return latestProblem == null ? rejection : latestProblem;
   }
 
@@ -95,6 +105,7 @@ final class Notifier implements AutoCloseable {
   /** Sends until the thread is interrupted. */
   void run(CoordinatorAccess coordinator) {
     try {
+      progressNs = System.nanoTime();
       reader.awaitFirst();
       while (true) {
         try {
@@ -172,7 +183,18 @@ final class Notifier implements AutoCloseable {
     boolean isConfirmed = !isCutOff && coordinator.confirmCatalog();
     BooleanSupplier isCurrent = isConfirmed ? sinceConfirmation : lifetimeFromNow();
     AlertSnapshot snapshot = coordinator.snapshotOfAllPages();
-    if (!postWhileCurrent(mirror.due(snapshot, isConfirmed), isCurrent, snapshot.now())) {
+    List<AlertmanagerAlert> due = mirror.due(snapshot, isConfirmed);
+    if (due.isEmpty()) {
+      progressNs = System.nanoTime();
+    } else if (!isCurrent.getAsBoolean()) {
+      // Another look would be as slow, so only which of these pages are still open is read again.
+      isCurrent = lifetimeFromNow();
+      if (isConfirmed && !coordinator.confirmCatalog()) {
+        return false;
+      }
+      due = mirror.stillOpen(due, coordinator.snapshot());
+    }
+    if (!postWhileCurrent(due, isCurrent, snapshot.now())) {
       // Rows that have merely expired must not hold up the ends.
       return isConfirmed && problem == null;
     }
@@ -404,6 +426,7 @@ final class Notifier implements AutoCloseable {
 
   private Fate note(Delivery delivery) {
     boolean failed = delivery.fate() != Fate.TAKEN;
+    progressNs = failed ? progressNs : System.nanoTime();
     if (failed && problem == null) {
       LOG.warn(
           "Cannot send alerts to {}, and will keep trying: {}", alertmanager, delivery.problem());

@@ -4,8 +4,8 @@ import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.alert.Alerts;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Result;
-import io.leeway.coordinator.answer.Silence;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.ServerRanking;
@@ -39,18 +39,16 @@ final class PageFacts {
   private static final String VALUE = "value";
   static final String MISSING = "missing";
   private static final int DIGITS = 4;
-  private static final int MAX_MISSING_NAMED = 20;
+  private static final int MAX_MISSING_NAMED = MissingMembers.Unexcused.MAX_NAMES;
 
   private final AlertSnapshot.Entry alert;
   private final String expression;
   private final boolean isReadInTurns;
-  private final Set<String> silent;
   private final Map<Labels, Result> results;
   private final Map<Labels, Result> counts;
 
   PageFacts(AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
     this.alert = alert;
-    this.silent = Silence.silentAmong(alert.answer().result().coverage().missing()).keySet();
     this.expression = alert.query().query().toString();
     this.isReadInTurns = Alerts.readsTheRestInTurns(alert.query().query(), alert.answer());
     this.results = alert.results();
@@ -71,7 +69,7 @@ final class PageFacts {
     String own = page.labels().get(Schema.INSTANCE);
     facts.put(
         "silent",
-        silent.contains(own)
+        !own.isEmpty() && alert.answer().result().coverage().missing().lapsed().contains(own)
             ? own + " is silent: it is down, cut off, or its agent has stopped"
             : "");
     facts.put("groups_total", Objects.toString(groupsInAll(), ""));
@@ -187,12 +185,12 @@ final class PageFacts {
         return missing.contains(own) ? own : "";
       }
     }
-    List<String> holders =
-        Stream.concat(page.servers().stream().filter(missing::contains), missing.stream().sorted())
-            .distinct()
-            .filter(server -> !page.excused().contains(server))
-            .toList();
-    return list(holders.stream().limit(MAX_MISSING_NAMED).toList(), holders.size());
+    MissingMembers.Unexcused all = result.coverage().missing().besides(page.excused());
+    Stream<String> atFault =
+        page.servers().stream().filter(id -> missing.contains(id) && !page.excused().contains(id));
+    return list(
+        Stream.concat(atFault, all.first().stream()).distinct().limit(MAX_MISSING_NAMED).toList(),
+        all.count());
   }
 
   static String list(List<String> named, @Nullable Integer inAll) {
