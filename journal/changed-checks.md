@@ -772,3 +772,8 @@ The recorder is kept outside the project, and its looser rule for a cut-off site
 ## A test of the heap runs alone
 
 `CheckedFileTest` failed once with 226 MB of growth, though it writes only 64 MB. It measures the whole heap, and a test that had begun beside it was starting a cluster in the same process. It now runs alone, with the same limit. Nobody else has read that change.
+
+## Awaiting a second reader: a used-up join token makes missing members
+
+`JoinServerTest` demanded that an expired token make no more missing members than its `--max-servers`. That demand was [bug 5409](bugs/bug-5409-beyond-max-servers.md), since a real server beyond the limit sends the same request as a thief.
+The test keeps its workload and its assertion about the ids that get a place. It now also demands that the other 597 are told of as refused, and that none is once the token is revoked.

@@ -844,3 +844,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [4260](bug-4260-clear-in-a-surge.md) | An alert was clear in a surge, and the judge says that it held. |
 | [4203](bug-4203-a-change-counts-early.md) | A slow change of the roster counts before its reply says. |
 | [4420](bug-4420-faults-from-the-last-check.md) | A coordinator that returned from a cut closed another region's page. The entry has 4421 to 4423 too. *Open.* |
+| [5360](bug-5360-a-server-that-gets-no-replies.md) | With security on, a server that got no replies was left out of bounded answers. |
+| [5409](bug-5409-beyond-max-servers.md) | A server beyond the limit of its join token was left out of bounded answers. |
+| [5357](bug-5357-a-delayed-hello-enrolled-again.md) | One delayed hello enrolled a server again after its goodbye. |

@@ -171,8 +171,9 @@ public final class Relay implements StateMachine, Link.Listener {
     if (sender != null && !sender.limits().mayBeHeard(clock.monotonicUs())) {
       return;
     }
-    if (datagram instanceof Hello hello) {
-      runs.onHello(hello, memberOf(hello, salt), stalls.dateArrival(clock.monotonicUs()));
+    if (datagram instanceof Hello hello
+        && !runs.onHello(hello, memberOf(hello, salt), stalls.dateArrival(clock.monotonicUs()))) {
+      return;
     }
     if (assignment != null && sender != null && !sender.admits(salt)) {
       // Someone has another key for this id, and the real server may be either of the two.
@@ -321,6 +322,7 @@ public final class Relay implements StateMachine, Link.Listener {
       String id, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
     RunState state =
         switch (verdict) {
+          case TOKEN_USED_UP -> RunState.TOKEN_USED_UP;
           case TOKEN_EXPIRED -> RunState.TOKEN_EXPIRED;
           case ID_IN_USE -> RunState.TOKEN_REFUSED;
           case LABELS_REFUSED -> RunState.LABELS_REFUSED;
@@ -329,6 +331,11 @@ public final class Relay implements StateMachine, Link.Listener {
     MemberMetrics stated =
         new MemberMetrics(true, metrics.gauges(), List.of(), metrics.hasInputs());
     runs.onKeyRequest(new Member(id, labels).withMetrics(stated), state, clock.monotonicUs());
+  }
+
+  /** Takes an authentic hello that belongs to no session, and so may be a replay. */
+  public void onChallenged(Hello hello, long salt) {
+    runs.onChallenged(hello, memberOf(hello, salt), clock.monotonicUs());
   }
 
   /** Notes a request with a join token that is not this zone's. */

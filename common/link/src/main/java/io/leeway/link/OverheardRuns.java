@@ -14,8 +14,10 @@ public record OverheardRuns(List<Overheard> runs) implements Frame {
   /**
    * One run, which was surely alive between two times unless the first is the later.
    *
-   * @param number {@link RunId#UNKNOWN} for an agent that has no key yet
-   * @param state why such an agent has no key
+   * @param number {@link RunId#UNKNOWN} for an agent that has no key yet, or no session
+   * @param state why such an agent has none
+   * @param claimed the number that the run gives itself, even if it has no session
+   * @param agentClockUs its own clock when it sent its latest message
    */
   public record Overheard(
       Member member,
@@ -23,10 +25,13 @@ public record OverheardRuns(List<Overheard> runs) implements Frame {
       RunState state,
       long firstHeardUs,
       long heardUs,
-      boolean leaving) {
+      boolean leaving,
+      long claimed,
+      long agentClockUs) {
     private void write(WireWriter out) {
       member.write(out);
       out.fixed64(number).choice(state).signed(firstHeardUs).signed(heardUs).flag(leaving);
+      out.fixed64(claimed).fixed64(agentClockUs);
     }
 
     private static Overheard read(WireReader in) {
@@ -36,7 +41,7 @@ public record OverheardRuns(List<Overheard> runs) implements Frame {
           in.choice(RunState.values()),
           in.signed(),
           in.signed(),
-          in.flag());
+          in.flag(), in.fixed64(), in.fixed64());
     }
   }
 

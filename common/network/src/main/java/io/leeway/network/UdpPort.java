@@ -39,6 +39,7 @@ public final class UdpPort implements DatagramPort {
   private final MalformedInput malformedInput;
   private @Nullable JoinServer joins;
   private Receiver receiver = (from, datagram, salt, arrivedAtUs) -> {};
+  private PacketCodec.Challenged challenged = PacketCodec.Challenged.IGNORED;
   private ToLongFunction<String> enrolledSalts = source -> 0;
 
   /**
@@ -63,7 +64,7 @@ public final class UdpPort implements DatagramPort {
                 source -> enrolledSalts.applyAsLong(source),
                 MAX_SOURCES,
                 Clock.SYSTEM,
-                this::transmit);
+                this::transmit, (hello, salt) -> challenged.onHello(hello, salt));
     malformedInput = loops.malformedInput();
     try {
       socket = new UdpSocket(listen, runner);
@@ -85,11 +86,12 @@ public final class UdpPort implements DatagramPort {
 
   /** Begins to deliver datagrams. Call it on the loop. */
   public void start(BiConsumer<InetSocketAddress, Datagram> started) {
-    start((from, datagram, salt, arrivedAtUs) -> started.accept(from, datagram), source -> 0);
+    start((from, datagram, salt, arrivedAtUs) -> started.accept(from, datagram), source -> 0, PacketCodec.Challenged.IGNORED);
   }
 
   /** Begins to deliver datagrams to a relay, which knows the salt of each enrolled source's key. */
-  public void start(Receiver started, ToLongFunction<String> salts) {
+  public void start(Receiver started, ToLongFunction<String> salts, PacketCodec.Challenged hellos) {
+    challenged = hellos;
     receiver = started;
     enrolledSalts = salts;
     inbox.start();

@@ -1,5 +1,6 @@
 package io.leeway.network;
 
+import io.leeway.protocol.seal.PacketCodec.Challenged;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,7 +64,7 @@ class UdpPortTest {
       for (int i = 0; i < BURST; i++) {
         send(sender, port, "s" + i);
       }
-      runner.execute(() -> port.start(slow, source -> 0));
+      runner.execute(() -> port.start(slow, source -> 0, Challenged.IGNORED));
 
       for (int i = 0; i < BURST; i++) {
         assertThat(outcomes.poll(30, SECONDS)).isEqualTo("s" + i);
@@ -87,7 +88,7 @@ class UdpPortTest {
       MachineRunner runner = loops.newRunner();
       UdpPort port =
           new UdpPort(new InetSocketAddress("127.0.0.1", 0), null, loops, runner, new Counts());
-      runner.execute(() -> port.start((from, datagram, salt, atUs) -> outcomes.add(atUs), id -> 0));
+      runner.execute(() -> port.start((from, datagram, salt, atUs) -> outcomes.add(atUs), id -> 0, Challenged.IGNORED));
       for (int i = 0; i < 10; i++) {
         send(sender, port, "prompt");
         assertThat(outcomes.poll(30, SECONDS)).isInstanceOf(Long.class);

@@ -137,7 +137,7 @@ public final class RelayHost implements AutoCloseable {
     supervisor = relay;
     links.start(new PositionKeeper(relay));
     port.serveJoins(new ServedZone(relay, credentials));
-    port.start(relay::onDatagram, relay::saltOf);
+    port.start(relay::onDatagram, relay::saltOf, relay::onChallenged);
     runner.start(() -> poll(relay));
     return this;
   }

@@ -1,5 +1,6 @@
 package io.leeway.relay.host;
 
+import io.leeway.protocol.datagram.Hello;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.protocol.datagram.Datagram;
@@ -49,6 +50,10 @@ final class RelaySupervisor implements StateMachine, Link.Listener {
   void onKeyRequest(
       String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
     deliver(running -> running.onKeyRequest(source, labels, metrics, verdict));
+  }
+
+  void onChallenged(Hello hello, long salt) {
+    deliver(running -> running.onChallenged(hello, salt));
   }
 
   void onWrongToken() {

@@ -47,6 +47,9 @@ public final class HeardRuns {
   /** The few ids that have something to list, claim or forget. */
   private final Set<RunsOfId> unsettled = new LinkedHashSet<>();
 
+  /** The last words of the runs that were last dropped, the oldest first. */
+  private final Map<RunId, LastWord> dropped = new LinkedHashMap<>();
+
   /** The ids that may have records of which this relay has not been told. */
   private final Set<String> withheld = new HashSet<>();
 
@@ -78,17 +81,20 @@ public final class HeardRuns {
     this.startedAtUs = nowUs;
   }
 
-  /** Takes a hello, and the member that it describes. */
-  public void onHello(Hello hello, Member member, long nowUs) {
+  /** Takes a hello and the member that it describes, and returns false if it must be ignored. */
+  public boolean onHello(Hello hello, Member member, long nowUs) {
+    if (!hello.leaving() && isStale(member.id(), hello.incarnation(), hello.sentAtUs(), nowUs)) {
+      return false;
+    }
     RunsOfId ofId = admit(member.id(), nowUs);
     if (ofId == null || hello.incarnation() == RunId.UNKNOWN) {
-      return;
+      return true;
     }
     Run run = ofId.find(hello.incarnation());
     if (run != null && run.member.salt() != member.salt()) {
       // A run's number is no secret, so only a key that its record admits may take it over.
       if (ofId.isRecorded(run) && !SourceStatus.admits(run.member.salt(), member.salt())) {
-        return;
+        return true;
       }
       ofId.runs().remove(run);
       run = null;
@@ -106,6 +112,55 @@ public final class HeardRuns {
     }
     onHeard(ofId, run, hello.leaving(), hello.sentAtUs(), nowUs);
     unsettled.add(ofId);
+    return true;
+  }
+
+  /**
+   * Takes a hello that has no session. Its run is listed as one with no key is, so a replay can
+   * neither enrol a server nor have it missed for over two leases.
+   */
+  public void onChallenged(Hello hello, Member member, long nowUs) {
+    if (!hello.leaving()) {
+      onChallenged(member, hello.incarnation(), hello.sentAtUs(), isServing(), nowUs);
+    }
+  }
+
+  private void onChallenged(
+      Member member, long claimed, long sentAtUs, boolean isServed, long nowUs) {
+    RunsOfId known = byId.get(member.id());
+    if ((known != null && known.accountsFor(claimed))
+        || isStale(member.id(), claimed, sentAtUs, nowUs)) {
+      return;
+    }
+    RunsOfId ofId = admit(member.id(), nowUs);
+    if (ofId != null) {
+      Run run = onKeyless(ofId, member, RunState.UNANSWERED, isServed, nowUs);
+      run.claimed = claimed;
+      run.lastWord.advanceTo(sentAtUs);
+    }
+  }
+
+  /** Returns whether a message is of a run that has ended since it was sent. */
+  private boolean isStale(String id, long number, long sentAtUs, long nowUs) {
+    RunsOfId ofId = byId.get(id);
+    Run run = ofId == null ? null : ofId.find(number);
+    if (run != null) {
+      return run.hasEnded() && run.lastWord.isStale(sentAtUs, nowUs, timetable);
+    }
+    LastWord last = dropped.get(new RunId(id, number));
+    return last != null && last.isStale(sentAtUs, nowUs, timetable);
+  }
+
+  private void dropEnded(RunsOfId ofId, long nowUs) {
+    for (Run run : ofId.dropEnded(nowUs, timetable)) {
+      // A refused run has not ended, and is only forgotten while it is silent.
+      if (run.hasKey() && !run.isRefused()) {
+        dropped.put(new RunId(ofId.id(), run.number), run.lastWord);
+      }
+      if (dropped.size() > MAX_IDS) {
+        dropped.remove(dropped.keySet().iterator().next());
+      }
+    }
   }
 
   /** Takes a report, and returns false if its run must say hello first. */
@@ -115,7 +170,9 @@ public final class HeardRuns {
     if (ofId == null || run == null || run.member.salt() != salt) {
       return false;
     }
-    onHeard(ofId, run, report.leaving(), report.sentAtUs(), nowUs);
+    if (!run.hasEnded() || !run.lastWord.isStale(report.sentAtUs(), nowUs, timetable)) {
+      onHeard(ofId, run, report.leaving(), report.sentAtUs(), nowUs);
+    }
     return true;
   }
 
@@ -168,16 +225,21 @@ public final class HeardRuns {
       return;
     }
     Run run = ofId.findKeyless(member);
+    // The request may be the one that the newest run made, and have taken longer than its hello.
+    if ((run != null && run.member.equals(member))
+        || ofId.runs().stream()
+            .noneMatch(
+                one ->
+                    one.hasKey()
+                        && one.hasLabelsOf(member)
+                        && nowUs - one.firstHeardAtUs < timetable.leaseUs())) {
+      onKeyless(ofId, member, state, isServed, nowUs);
+    }
+  }
+
+  private Run onKeyless(RunsOfId ofId, Member member, RunState state, boolean isServed, long nowUs) {
+    Run run = ofId.findKeyless(member);
     if (run == null || !run.member.equals(member)) {
-      // The request may be the one that the newest run made, and have taken longer than its hello.
-      if (ofId.runs().stream()
-          .anyMatch(
-              one ->
-                  one.hasKey()
-                      && one.hasLabelsOf(member)
-                      && nowUs - one.firstHeardAtUs < timetable.leaseUs())) {
-        return;
-      }
       run = add(ofId, new Run(RunId.UNKNOWN, member, nowUs));
     }
     run.onHeard(nowUs, timetable);
@@ -186,6 +248,7 @@ public final class HeardRuns {
       run.isServed = isServed;
       run.obstacle = state;
     }
+    return run;
   }
 
   /**
@@ -199,8 +262,14 @@ public final class HeardRuns {
   public void onOverheard(OverheardRuns overheard, TimeFix now) {
     for (OverheardRuns.Overheard told : overheard.runs()) {
       long heardAtUs = Math.min(now.monotonicUs(), now.monotonicBefore(told.heardUs()));
-      if (told.number() == RunId.UNKNOWN) {
+      if (told.state() == RunState.UNANSWERED) {
+        onChallenged(told.member(), told.claimed(), told.agentClockUs(), false, heardAtUs);
+        continue;
+      } else if (told.number() == RunId.UNKNOWN) {
         onKeyRequest(told.member(), told.state(), false, heardAtUs);
+        continue;
+      } else if (!told.leaving()
+          && isStale(told.member().id(), told.number(), told.agentClockUs(), heardAtUs)) {
         continue;
       }
       RunsOfId ofId = admit(told.member().id(), now.monotonicUs());
@@ -215,6 +284,7 @@ public final class HeardRuns {
         add(ofId, run);
       }
       run.onHeard(heardAtUs, timetable);
+      run.lastWord.advanceTo(told.agentClockUs());
       run.setLeaving(run.leaving || told.leaving());
       unsettled.add(ofId);
     }
@@ -372,7 +442,7 @@ public final class HeardRuns {
    * no {@link #review}, so the runs that have ended are dropped here.
    */
   public UndescribedRuns listAll(int mostNamed, long nowUs) {
-    unsettled.forEach(ofId -> ofId.dropEnded(nowUs, timetable));
+    unsettled.forEach(ofId -> dropEnded(ofId, nowUs));
     unsettled.removeIf(RunsOfId::isUnused);
     byId.values().removeIf(RunsOfId::isUnused);
     return list(byId.values(), run -> true, nowUs, List.of(), nowUs).namingAtMost(mostNamed);
@@ -430,7 +500,7 @@ public final class HeardRuns {
                         && run.toldAtUs >= run.heardAtUs
                         && nowUs - run.toldAtUs >= RunTimes.keptUs(timetable));
       }
-      ofId.dropEnded(nowUs, timetable);
+      dropEnded(ofId, nowUs);
       if (ofId.isSettled(nowUs, timetable)) {
         unsettled.remove(ofId);
       }

@@ -13,8 +13,13 @@ import org.jspecify.annotations.Nullable;
 final class Run {
   static final long NEVER = Long.MIN_VALUE / 2;
 
-  /** It is {@link RunId#UNKNOWN} for an agent that has no key yet. */
+  /** It is {@link RunId#UNKNOWN} for an agent that has no key yet, or no session. */
   final long number;
+
+  /** The number that it gives itself, which only a session proves to be of a living run. */
+  long claimed;
+
+  final LastWord lastWord = new LastWord();
 
   final Member member;
   final Fingerprint fingerprint;
@@ -69,10 +74,10 @@ final class Run {
   boolean leaving;
   long toldAtUs = NEVER;
   private long endedAtUs = NEVER;
-  private long agentClockUs = Long.MIN_VALUE;
 
   Run(long number, Member member, long heardAtUs) {
     this.number = number;
+    this.claimed = number;
     this.member = member;
     this.fingerprint = member.fingerprint();
     this.predecessor = number;
@@ -98,8 +103,7 @@ final class Run {
    * Notes whether a message says goodbye. Messages may be reordered, so the last one sent decides.
    */
   void noteLeaving(boolean saysGoodbye, long sentAtUs) {
-    if (sentAtUs >= agentClockUs) {
-      agentClockUs = sentAtUs;
+    if (lastWord.advanceTo(sentAtUs)) {
       setLeaving(saysGoodbye);
     }
   }
@@ -110,6 +114,11 @@ final class Run {
       endedAtUs = NEVER;
       toldAtUs = NEVER;
     }
+  }
+
+  /** One hello with no session may be a replay, or be answered a moment later. */
+  boolean keepsGreetingInVain(Timetable timetable) {
+    return obstacle == RunState.UNANSWERED && heardAtUs - steadySinceUs >= timetable.leaseUs() / 2;
   }
 
   boolean isDescribed() {

@@ -86,6 +86,11 @@ final class RunsOfId {
     return nowUs - crowdedAtUs < RunTimes.successionUs(timetable);
   }
 
+  /** Returns whether a run is known here or to the catalog, so that nothing need stand for it. */
+  boolean accountsFor(long number) {
+    return number == RunId.UNKNOWN || number == recorded || find(number) != null;
+  }
+
   boolean isRecorded(Run run) {
     return run.hasKey() && run.number == recorded;
   }
@@ -130,16 +135,14 @@ final class RunsOfId {
     return ended;
   }
 
-  /** Returns whether a run has a living twin that only a standby hears. */
+  /** Returns whether a run has a living twin that only a standby hears, or no reply reaches. */
   boolean hasUnservedTwin(Run run, long nowUs, Timetable timetable) {
     return runs.size() > 1
-        && others(run)
+        && Stream.concat(
+                others(run).filter(other -> !other.isServed),
+                runs.stream().filter(other -> other.keepsGreetingInVain(timetable)))
             .anyMatch(
-                other ->
-                    !other.isServed
-                        && !other.leaving
-                        && other.isAlive(nowUs, timetable)
-                        && other.overlaps(run));
+                other -> !other.leaving && other.isAlive(nowUs, timetable) && other.overlaps(run));
   }
 
   /** Returns the state of a run that the roster does not describe. */
@@ -169,8 +172,8 @@ final class RunsOfId {
         : RunState.JOINING;
   }
 
-  /** Forgets the runs that are not recorded, and have ended in one of the ways that they can. */
-  void dropEnded(long nowUs, Timetable timetable) {
+  /** Forgets and returns the runs that are not recorded, and have ended in any way. */
+  List<Run> dropEnded(long nowUs, Timetable timetable) {
     List<Run> ended =
         runs.stream().filter(run -> !isRecorded(run) && isOver(run, nowUs, timetable)).toList();
     for (Run run : ended) {
@@ -179,6 +182,7 @@ final class RunsOfId {
           .forEach(next -> next.followOn(run));
     }
     runs.removeAll(ended);
+    return ended;
   }
 
   private boolean isOver(Run run, long nowUs, Timetable timetable) {

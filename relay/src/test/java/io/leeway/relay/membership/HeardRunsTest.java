@@ -110,7 +110,7 @@ class HeardRunsTest {
         new OverheardRuns(
             List.of(
                 new OverheardRuns.Overheard(
-                    inPool("p", 0), RunId.UNKNOWN, RunState.AWAITING_KEY, nowUs, nowUs, false))),
+                    inPool("p", 0), RunId.UNKNOWN, RunState.AWAITING_KEY, nowUs, nowUs, false, RunId.UNKNOWN, 0))),
         now());
 
     pass(3);
@@ -277,6 +277,74 @@ class HeardRunsTest {
         new RunRecords(false, List.of(new RunId("s", 1)), List.of(), List.of()), now(), nowUs);
 
     assertThat(runs.isFirst("s", 1)).isFalse();
+  }
+
+  /** Bug 5360. */
+  @Test
+  void aRunWithNoSessionIsMissedWhileItGreetsAndIsNeverClaimed() {
+    for (int second = 0; second < 10; second++) {
+      runs.onChallenged(helloOf(1, nowUs), inPool("p", 7), nowUs);
+      pass(1);
+      assertThat(states()).containsExactly(RunState.UNANSWERED);
+    }
+
+    pass(4);
+    assertThat(states()).isEmpty();
+    assertThat(claims).isEmpty();
+  }
+
+  @Test
+  void aChallengeAddsNothingToARunThatHasASession() {
+    runs.onChallenged(helloOf(1, nowUs), inPool("p", 7), nowUs);
+    greet(1, inPool("p", 7), false, 0);
+    pass(3);
+    runs.onChallenged(helloOf(1, nowUs), inPool("p", 7), nowUs);
+
+    assertThat(states()).containsExactly(RunState.JOINING);
+  }
+
+  /** Bug 5357. */
+  @Test
+  void aDelayedHelloDoesNotBringBackARunThatHasLeft() {
+    Hello delayed = helloOf(1, nowUs);
+    enrolAndLeave();
+
+    assertThat(runs.onHello(delayed, inPool("p", 7), nowUs)).isFalse();
+    runs.onChallenged(delayed, inPool("p", 7), nowUs);
+    pass(1);
+
+    assertThat(states()).isEmpty();
+    assertThat(claims).isEmpty();
+  }
+
+  @Test
+  void aSnapshotOfARunThatHasLeftIsMissedOnceItKeepsGreeting() {
+    long agentClockUs = nowUs - 60 * SECOND_US;
+    enrolAndLeave();
+
+    for (int second = 0; second < 4; second++) {
+      runs.onHello(helloOf(1, agentClockUs + second * SECOND_US), inPool("p", 7), nowUs);
+      pass(1);
+    }
+
+    assertThat(states()).containsExactly(RunState.JOINING);
+  }
+
+  private void enrolAndLeave() {
+    enrolFirstRun();
+    pass(3);
+    greet(1, inPool("p", 7), true, 0);
+    RunRecords.Ending ending = new RunRecords.Ending(new RunId("s", 1), nowUs);
+    runs.onRecords(
+        new RunRecords(false, List.of(new RunId("s", RunId.UNKNOWN)), List.of(ending), List.of()),
+        now(),
+        nowUs);
+    pass(20);
+    claims.clear();
+  }
+
+  private static Hello helloOf(long number, long sentAtUs) {
+    return new Hello("s", number, sentAtUs, false, inPool("p", 7).labels(), List.of());
   }
 
   private void enrolFirstRun() {

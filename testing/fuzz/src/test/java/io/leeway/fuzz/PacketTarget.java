@@ -26,6 +26,9 @@ final class PacketTarget implements Target {
           Clock.SYSTEM,
           (to, packet) -> {
             throw new AssertionError("a stranger was answered");
+          },
+          (hello, salt) -> {
+            throw new AssertionError("a stranger was missed");
           });
 
   @Override

@@ -7,6 +7,8 @@ package io.leeway.model.membership;
  * <pre>
  * state           in answers   leaves it when
  * AWAITING_KEY    missing      it has its key, and says hello
+ * UNANSWERED      missing      it answers a challenge, or has been silent for two leases
+ * TOKEN_USED_UP   missing      it is given another token, or has been silent for two leases
  * TOKEN_EXPIRED   missing      it is given another token, or has been silent for two leases
  * TOKEN_REFUSED   missing      its id is retired, or it has been silent for two leases
  * JOINING         missing      the catalog records it, and the roster that describes it counts
@@ -24,6 +26,10 @@ package io.leeway.model.membership;
 public enum RunState {
   /** The agent has asked for its key with a valid join token. */
   AWAITING_KEY,
+  /** The agent has said hello with an authentic key, and has not answered the challenge. */
+  UNANSWERED,
+  /** The agent has asked for its key with a join token that has no room for it. */
+  TOKEN_USED_UP,
   /** The agent has asked for its key with a join token that has expired. */
   TOKEN_EXPIRED,
   /** The agent has asked for the key of an id whose enrolled server is silent. */
@@ -47,6 +53,8 @@ public enum RunState {
   public String explanation() {
     return switch (this) {
       case AWAITING_KEY -> "it is waiting for its key";
+      case UNANSWERED -> "its relay's replies have not reached it: allow UDP from the relay";
+      case TOKEN_USED_UP -> "its join token is used up: give it a new one from 'leeway keys join'";
       case TOKEN_EXPIRED -> "its join token has expired: give it a new one from 'leeway keys join'";
       case TOKEN_REFUSED ->
           "its join token is refused for an id that is enrolled: retire that source, or use a token from 'leeway keys join --id'";
@@ -63,8 +71,8 @@ public enum RunState {
   /** Returns whether only an operator can make such a run count. */
   public boolean isRefused() {
     return switch (this) {
-      case TOKEN_EXPIRED, TOKEN_REFUSED, LABELS_REFUSED, ID_TAKEN, ZONE_FULL -> true;
-      case AWAITING_KEY, JOINING, TWIN, RECORDED, ENDED -> false;
+      case TOKEN_USED_UP, TOKEN_EXPIRED, TOKEN_REFUSED, LABELS_REFUSED, ID_TAKEN, ZONE_FULL -> true;
+      case AWAITING_KEY, UNANSWERED, JOINING, TWIN, RECORDED, ENDED -> false;
     };
   }
 }

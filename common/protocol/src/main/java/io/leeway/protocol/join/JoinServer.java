@@ -49,7 +49,7 @@ public final class JoinServer {
     }
 
     /**
-     * Notes that somebody has asked for a key with a token that is not authentic, or is used up.
+     * Notes that somebody has asked for a key with a token that is not authentic.
      */
     default void onWrongToken() {}
   }
@@ -96,20 +96,24 @@ public final class JoinServer {
     KeyRing keys = zoneKeys == null ? null : zoneKeys.get();
     JoinToken.Claims token = claimed.token();
     boolean wantsFirstKey = token != null && claimed.publicKey() != null;
-    for (SecretKey secret : secretsFor(claimed, keys)) {
-      if (envelope.isSealedWith(secret)
-          && (token == null || uses.hasRoom(token, claimed.source()))) {
-        JoinRequest request = JoinRequest.open(envelope, secret);
-        JoinReply reply = reply(from, request, envelope.tag(), keys, secret);
-        if (token != null && wantsFirstKey) {
-          uses.record(token, request.source());
-          zone.onKeyRequest(request.source(), request.labels(), request.metrics(), reply.verdict());
-        }
-        send(from, reply, secret);
-        return;
+    SecretKey secret =
+        secretsFor(claimed, keys).stream().filter(envelope::isSealedWith).findFirst().orElse(null);
+    if (secret != null && (token == null || uses.hasRoom(token, claimed.source()))) {
+      JoinRequest request = JoinRequest.open(envelope, secret);
+      JoinReply reply = reply(from, request, envelope.tag(), keys, secret);
+      if (token != null && wantsFirstKey) {
+        uses.record(token, request.source());
+        zone.onKeyRequest(request.source(), request.labels(), request.metrics(), reply.verdict());
       }
+      send(from, reply, secret);
+      return;
     }
-    if (wantsFirstKey) {
+    if (wantsFirstKey && secret != null) {
+      // The token gives no key, but it shows that a server runs, which answers must then miss.
+      JoinRequest request = JoinRequest.open(envelope, secret);
+      zone.onKeyRequest(
+          request.source(), request.labels(), request.metrics(), Verdict.TOKEN_USED_UP);
+    } else if (wantsFirstKey) {
       zone.onWrongToken();
     }
     if (refusals.tryTake(clock.monotonicUs())) {

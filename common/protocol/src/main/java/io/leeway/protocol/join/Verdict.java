@@ -25,7 +25,8 @@ public enum Verdict {
   NO_COORDINATOR(Kind.UNAVAILABLE, "is running, but no coordinator serves it"),
   STANDBY(Kind.UNAVAILABLE, "stands by, while the zone's other relay is active"),
 
-  // The rest are the agent's own findings, and are never sent.
+  // The rest are never sent. The first is a relay's own finding, and the others are the agent's.
+  TOKEN_USED_UP(Kind.REFUSED, "refuses the join token, which has served all its servers"),
   NO_REPLY(Kind.UNAVAILABLE, "does not reply: it is down, or UDP to or from it is blocked"),
   UNKNOWN_HOST(Kind.UNAVAILABLE, "has a name that cannot be looked up");
 

@@ -1,5 +1,6 @@
 package io.leeway.protocol.seal;
 
+import io.leeway.protocol.datagram.Hello;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.protocol.datagram.Datagram;
@@ -41,6 +42,7 @@ final class AuthenticatedChannel implements PacketCodec {
   private final LongSupplier expectedSalt;
   private final Clock clock;
   private final Socket socket;
+  private final Challenged challenged;
 
   /** The one that was sent on longest ago first, and at most one for an address. */
   private final List<Session> sessions = new ArrayList<>(2);
@@ -66,7 +68,8 @@ final class AuthenticatedChannel implements PacketCodec {
       LongFunction<KeyRing> keysBySalt,
       LongSupplier expectedSalt,
       Clock clock,
-      Socket socket) {
+      Socket socket, Challenged challenged) {
+    this.challenged = challenged;
     this.clock = clock;
     this.side = side;
     this.encryption = side == Side.SOURCE ? Encryption.KEY_PER_SOURCE : Encryption.KEY_PER_PACKET;
@@ -102,6 +105,10 @@ final class AuthenticatedChannel implements PacketCodec {
                   generationToAnswer(packet),
                   encryptionToAnswer(packet))
               .seal(side, keys, cipher));
+      // A server that no reply reaches never has a session, and must be missed all the same.
+      if (side == Side.RELAY && datagramOf(packet) instanceof Hello hello) {
+        challenged.onHello(hello, keys.salt());
+      }
       return null;
     }
     session.take(packet.number());
@@ -115,6 +122,10 @@ final class AuthenticatedChannel implements PacketCodec {
       // This names no session. A source that cannot open it asks for the new key at once.
       socket.send(from, Packet.challenge(0, 0, source, inUse, encryption).seal(side, keys, cipher));
     }
+    return datagramOf(packet);
+  }
+
+  private Datagram datagramOf(Packet packet) {
     Datagram datagram = Datagram.WIRE.decode(packet.body());
     require(datagram.source().equals(source), "it names another source");
     return datagram;

@@ -1,5 +1,6 @@
 package io.leeway.protocol.seal;
 
+import io.leeway.protocol.datagram.Hello;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.protocol.datagram.Datagram;
@@ -19,6 +20,13 @@ public interface PacketCodec extends DatagramPort {
     void send(InetSocketAddress to, byte[] packet);
   }
 
+  /** Takes the authentic hellos that were challenged. Any of them may be a replay. */
+  interface Challenged {
+    Challenged IGNORED = (hello, salt) -> {};
+
+    void onHello(Hello hello, long salt);
+  }
+
   /**
    * Opens the packet that lies between 0 and the buffer's limit.
    *
@@ -29,7 +37,7 @@ public interface PacketCodec extends DatagramPort {
 
   static PacketCodec atSource(String id, Supplier<KeyRing> sourceKeys, Clock clock, Socket socket) {
     return new AuthenticatedChannel(
-        Side.SOURCE, id, salt -> sourceKeys.get(), () -> sourceKeys.get().salt(), clock, socket);
+        Side.SOURCE, id, salt -> sourceKeys.get(), () -> sourceKeys.get().salt(), clock, socket, Challenged.IGNORED);
   }
 
   /**
@@ -42,8 +50,8 @@ public interface PacketCodec extends DatagramPort {
       ToLongFunction<String> enrolledSalts,
       int maxSources,
       Clock clock,
-      Socket socket) {
-    return new ZonePacketCodec(zoneKeys, enrolledSalts, maxSources, clock, socket);
+      Socket socket, Challenged challenged) {
+    return new ZonePacketCodec(zoneKeys, enrolledSalts, maxSources, clock, socket, challenged);
   }
 
   /** No authentication: accepts datagrams from anyone. */

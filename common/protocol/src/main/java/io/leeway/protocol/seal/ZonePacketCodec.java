@@ -16,6 +16,7 @@ final class ZonePacketCodec implements PacketCodec {
   private final ToLongFunction<String> enrolledSalts;
   private final Clock clock;
   private final Socket socket;
+  private final Challenged challenged;
   private final int maxSources;
   private final PacketCipher ofStrangers = new PacketCipher();
 
@@ -40,7 +41,8 @@ final class ZonePacketCodec implements PacketCodec {
       ToLongFunction<String> enrolledSalts,
       int maxSources,
       Clock clock,
-      Socket socket) {
+      Socket socket, Challenged challenged) {
+    this.challenged = challenged;
     this.clock = clock;
     this.zoneKeys = zoneKeys;
     this.enrolledSalts = enrolledSalts;
@@ -99,7 +101,7 @@ final class ZonePacketCodec implements PacketCodec {
             new SourceKeys(zoneKeys, source)::withSalt,
             () -> enrolledSalts.applyAsLong(source),
             clock,
-            socket);
+            socket, challenged);
     bySource.put(source, new Entry(channel));
     return channel;
   }

@@ -42,6 +42,7 @@ class JoinServerTest implements JoinServer.Zone, Clock {
   private final Set<String> enrolled = new HashSet<>(Set.of("old"));
   private final Set<String> reporting = new HashSet<>();
   private final Set<String> asking = new HashSet<>();
+  private final Set<String> beyondLimit = new HashSet<>();
   private final List<byte[]> replies = new ArrayList<>();
   private final JoinServer server =
       new JoinServer(() -> zoneKeys, this, this, (to, packet) -> replies.add(packet));
@@ -97,9 +98,20 @@ class JoinServerTest implements JoinServer.Zone, Clock {
     }
   }
 
-  /** Each request that the zone is told of makes a missing member (bug 1640). */
+  /** Bug 5409. */
   @Test
-  void anExpiredTokenMakesNoMoreMissingMembersThanItsLimitAndNoneOnceRevoked() {
+  void aServerBeyondATokensLimitGetsNoKeyAndIsToldOf() {
+    Credential forOne = limitedToken(1);
+    ask("a", forOne);
+
+    assertRefused("b", forOne, Verdict.WRONG_KEY);
+
+    assertThat(beyondLimit).containsExactly("b");
+  }
+
+  /** Each request that the zone is told of makes a missing member (bugs 1640 and 5409). */
+  @Test
+  void anExpiredTokenGivesNoMorePlacesThanItsLimitAndMakesNoMissingMemberOnceRevoked() {
     Credential forThree = limitedToken(3);
     nowUs = EXPIRY_US;
 
@@ -108,6 +120,7 @@ class JoinServerTest implements JoinServer.Zone, Clock {
     ask("another", token);
 
     assertThat(asking).containsExactlyInAnyOrder("made-up0", "made-up1", "made-up2");
+    assertThat(beyondLimit).hasSize(597).doesNotContain("another");
   }
 
   @Test
@@ -169,7 +182,7 @@ class JoinServerTest implements JoinServer.Zone, Clock {
   public void onKeyRequest(
       String source, SortedMap<String, String> labels, StatedMetrics metrics, Verdict verdict) {
     statedLabels = labels;
-    asking.add(source);
+    (verdict == Verdict.TOKEN_USED_UP ? beyondLimit : asking).add(source);
   }
 
   @Test

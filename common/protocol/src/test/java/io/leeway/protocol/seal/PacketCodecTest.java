@@ -1,5 +1,7 @@
 package io.leeway.protocol.seal;
 
+import java.util.TreeMap;
+import io.leeway.protocol.datagram.Hello;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -45,6 +47,22 @@ class PacketCodecTest {
     assertThat(site.recording).hasSize(5);
     assertThat(relay.delivered).containsExactly(report(1), report(2));
     assertThat(agent.delivered).containsExactly(ask(2));
+  }
+
+  /** Bug 5360. */
+  @Test
+  void eachHelloOfAnAgentThatGetsNoRepliesIsToldOfOnce() {
+    Hello hello = new Hello("s1", 1, 0, false, new TreeMap<>(), List.of());
+    for (int attempt = 0; attempt < 3; attempt++) {
+      agent.codec.send(relay.address, hello);
+      Site.Flight sent = site.inFlight.remove();
+      site.deliver(sent);
+      site.deliver(sent);
+      site.inFlight.clear();
+    }
+
+    assertThat(relay.delivered).isEmpty();
+    assertThat(site.challenged).containsExactly(hello, hello, hello);
   }
 
   /** A standby that restarts may have a new address, and each standby asks agents to answer. */

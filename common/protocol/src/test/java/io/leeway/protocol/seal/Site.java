@@ -50,6 +50,7 @@ final class Site implements Clock {
   long nowUs;
   long enrolledSalt;
   final List<Flight> recording = new ArrayList<>();
+  final List<Datagram> challenged = new ArrayList<>();
   final Deque<Flight> inFlight = new ArrayDeque<>();
   private final Map<InetSocketAddress, Host> hosts = new HashMap<>();
 
@@ -70,7 +71,7 @@ final class Site implements Clock {
   Host relay(int port, Supplier<KeyRing> zoneKeys) {
     return new Host(
         port,
-        socket -> PacketCodec.atRelay(zoneKeys, id -> enrolledSalt, MAX_SOURCES, this, socket));
+        socket -> PacketCodec.atRelay(zoneKeys, id -> enrolledSalt, MAX_SOURCES, this, socket, (hello, salt) -> challenged.add(hello)));
   }
 
   Host agent(int port, String id, Supplier<KeyRing> keys) {
