@@ -74,6 +74,7 @@ final class ExporterHealth implements InputNotes.Keeper {
   private final Predicate<String> given = this::mayHaveGiven;
   private final PartHistory parts = new PartHistory();
   private final MetricNames expected;
+  private final SeriesFilter filter;
   private final ExportersKernel kernel;
   private final Predicate<String> awaited;
   private volatile long nameCharacters;
@@ -90,7 +91,8 @@ final class ExporterHealth implements InputNotes.Keeper {
   private FailedParts failedParts = FailedParts.NONE;
 
   /** The metrics that the config names in full are awaited from any collector that fails. */
-  ExporterHealth(MetricNames expected, ExportersKernel kernel) {
+  ExporterHealth(MetricNames expected, SeriesFilter filter, ExportersKernel kernel) {
+    this.filter = filter;
     this.kernel = kernel;
     this.expected = expected;
     this.awaited = expected.and(metric -> !metric.equals(PageParser.UP));
@@ -107,6 +109,10 @@ final class ExporterHealth implements InputNotes.Keeper {
 
   boolean mayBeAFlag(String metric) {
     return FailureFlag.mayBe(metric) && !counts.contains(metric);
+  }
+
+  boolean isJudgedBy(String metric) {
+    return mayBeAFlag(metric) || metric.equals(ExportersKernel.BOOT_TIME);
   }
 
   /** Returns what is unknown before the first read has ended, when no input can be told apart. */
@@ -126,11 +132,15 @@ final class ExporterHealth implements InputNotes.Keeper {
     return new Doubt(awaited, null, Labels.NONE, new Claim(given, expected, Set.of()));
   }
 
-  /** Builds a page's scrape, in which the metrics that a failure may have cut are withheld. */
-  synchronized Scrape judge(Scrape.Builder builder, ToIntFunction<String> linesOf) {
+  /**
+   * Builds a page's scrape, in which the metrics that a failure may have cut are withheld.
+   *
+   * @param unpublished the series that health is judged by, and that the filter has left out
+   */
+  synchronized Scrape judge(Scrape.Builder builder, Scrape unpublished, ToIntFunction<String> linesOf) {
     Scrape built = builder.build();
     Scrape page = built.withWholeSelections();
-    List<FailureFlag> failing = failingFlags(page);
+    List<FailureFlag> failing = failingFlags(page, unpublished);
     parts.onPage(page, haveWorked, Set.copyOf(failing));
     failures = failing.stream().filter(this::isFailure).toList();
     failingNames = failing.stream().map(FailureFlag::name).collect(Collectors.toUnmodifiableSet());
@@ -158,7 +168,7 @@ final class ExporterHealth implements InputNotes.Keeper {
     List<FailureFlag> neverWorked =
         failing.stream()
             .filter(it -> it.isAboutAPart() || (it.isAboutCollecting() && !haveWorked.contains(it)))
-            .filter(it -> !hasNothingToRead(it, page))
+            .filter(it -> !hasNothingToRead(it, page) && !hasNothingToRead(it, unpublished))
             .toList();
     page.metrics()
         .forEach(
@@ -259,11 +269,21 @@ final class ExporterHealth implements InputNotes.Keeper {
   }
 
   /** Returns the flags that show no success, and notes those that do. */
-  private List<FailureFlag> failingFlags(Scrape page) {
+  private List<FailureFlag> failingFlags(Scrape page, Scrape unpublished) {
     Set<FailureFlag> worked = new HashSet<>();
+    counts.removeIf(
+        name -> !page.metrics().containsKey(name) && !unpublished.metrics().containsKey(name));
+    List<FailureFlag> failed = failingAmong(page, worked);
+    failingAmong(unpublished, worked).stream()
+        .filter(flag -> !isAboutAPartThatIsLeftOut(flag, page))
+        .forEach(failed::add);
+    haveWorked = worked;
+    return failed;
+  }
+
+  private List<FailureFlag> failingAmong(Scrape series, Set<FailureFlag> worked) {
     List<FailureFlag> failed = new ArrayList<>();
-    counts.retainAll(page.metrics().keySet());
-    page.metrics()
+    series.metrics()
         .forEach(
             (name, family) -> {
               if (mayBeAFlag(name) && FailureFlag.isACount(name, family)) {
@@ -283,8 +303,21 @@ final class ExporterHealth implements InputNotes.Keeper {
                 }
               }
             });
-    haveWorked = worked;
     return failed;
+  }
+
+  /** A device or a server whose series would all be left out takes none with it when it fails. */
+  private boolean isAboutAPartThatIsLeftOut(FailureFlag flag, Scrape page) {
+    Map<String, String> part = flag.part();
+    if (part.isEmpty()) {
+      return false;
+    }
+    List<String> own =
+        Stream.concat(had.keySet().stream(), page.metrics().keySet().stream())
+            .filter(new MetricNames(flag.mayOwn(expected)))
+            .toList();
+    return !own.isEmpty()
+        && own.stream().noneMatch(metric -> filter.mayKeep(metric, part));
   }
 
   private void remember(String metric) {

@@ -71,6 +71,12 @@ final class PageParser {
   /** This tests the series of the present metric. It is null if the filter leaves all out. */
   private @Nullable Predicate<Labels> stays;
 
+  /** The metrics by which the exporter's health is judged, and their series that are left out. */
+  private Predicate<String> showsHealth = name -> false;
+
+  private final Scrape.Builder unpublished;
+  private boolean isOfHealth;
+
   private @Nullable Sample last;
   private @Nullable Sample expected;
 
@@ -104,6 +110,7 @@ final class PageParser {
     this.nowS = wallUs / 1e6;
     this.scrape = scrape;
     this.samples = samples;
+    this.unpublished = new Scrape.Builder(any -> true, any -> true, scrape.maxBytes());
     // A failed read keeps the labels, so that the recording need not hold a second copy of them.
     if (samples.values().stream().anyMatch(sample -> sample.isOnPage)) {
       samples.values().removeIf(sample -> !sample.isOnPage);
@@ -119,7 +126,9 @@ final class PageParser {
     return this;
   }
 
-  PageParser leavingOut(SeriesFilter unwanted) {
+  /** Has a filter leave series out. Those of the metrics that show health are kept apart. */
+  PageParser leavingOut(SeriesFilter unwanted, Predicate<String> ofHealth) {
+    showsHealth = ofHealth;
     filter = unwanted;
     return this;
   }
@@ -152,6 +161,12 @@ final class PageParser {
       }
       wanted = scrape.accepts(metric);
       isAmongSamples = wanted;
+    } else if (stays == null && isOfHealth) {
+      try {
+        readSeries(line, nameEnd);
+      } catch (IllegalArgumentException e) {
+        unpublished.unknown(metric, Unknown.MALFORMED);
+      }
     } else if (hasSample && nameEnd > 0 && lineCount[0] > 1) {
       unwantedOpening = (metric + "{").getBytes(StandardCharsets.US_ASCII);
     }
@@ -228,6 +243,11 @@ final class PageParser {
     return Math.min(parsedBytes, scrape.maxBytes());
   }
 
+  /** Returns the series that show the exporter's health, and that the filter has left out. */
+  Scrape unpublished() {
+    return unpublished.build();
+  }
+
   boolean hasCounters() {
     return hasCounters;
   }
@@ -282,6 +302,7 @@ final class PageParser {
   private void beginMetric(String name) {
     metric = name.intern();
     stays = filter.of(name);
+    isOfHealth = showsHealth.test(name);
     wanted = stays != null && scrape.accepts(name);
     isSpare = !scrape.wants(name);
     lineCount = lineCounts.getOrDefault(name.hashCode(), new int[1]);
@@ -304,6 +325,9 @@ final class PageParser {
     boolean isStamped = !timestamp.isEmpty() && !timestamp.startsWith("#");
     Sample sample = sampleOf(series);
     if (stays == null || !stays.test(sample.labels)) {
+      if (isOfHealth) {
+        unpublished.add(metric, sample.labels, number(value));
+      }
       return;
     }
     double number = number(value);

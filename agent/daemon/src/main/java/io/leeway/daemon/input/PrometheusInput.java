@@ -113,7 +113,7 @@ public final class PrometheusInput implements Input {
     this.exporter = digestOf(url, asksForUtf8Names);
     this.sampling = sampling;
     this.expected = expected;
-    this.health = new ExporterHealth(expected, new ExportersKernel(Path.of("/"), endpoint.url()));
+    this.health = new ExporterHealth(expected, filter, new ExportersKernel(Path.of("/"), endpoint.url()));
     this.feedConfig =
         FeedConfig.of(sampling.maxAge())
             .withLabels(labels)
@@ -222,7 +222,7 @@ public final class PrometheusInput implements Input {
     fetch(parser);
     Map<String, Integer> series = new HashMap<>();
     health
-        .judge(builder, parser::linesOf)
+        .judge(builder, parser.unpublished(), parser::linesOf)
         .metrics()
         .keySet()
         .forEach(it -> series.put(it, parser.linesOf(it)));
@@ -246,7 +246,7 @@ public final class PrometheusInput implements Input {
     PageParser parser = reading.parser();
     TimeInterval when = reading.when();
     lastReadTook = Duration.of(when.widthUs(), ChronoUnit.MICROS);
-    Scrape published = health.judge(builder, parser::linesOf);
+    Scrape published = health.judge(builder, parser.unpublished(), parser::linesOf);
     // A page keeps a little more than it needs, so that it can grow while another has the rest.
     borrowedBytes = Math.min(builder.bytes() * 9 / 8, builder.maxBytes()) - maxBytes;
     spare.lend(this, borrowedBytes);
@@ -345,7 +345,7 @@ public final class PrometheusInput implements Input {
       Scrape.Builder builder, Map<String, PageParser.Sample> samples, long wallUs) {
     return new PageParser(builder, samples, wallUs)
         .tellingTypesTo(health::onType)
-        .leavingOut(filter);
+        .leavingOut(filter, health::isJudgedBy);
   }
 
   private void fetch(PageParser parser) throws IOException {
@@ -407,8 +407,7 @@ public final class PrometheusInput implements Input {
   }
 
   private boolean needsItself(String metric) {
-    return health.mayBeAFlag(metric)
-        || metric.equals(ExportersKernel.BOOT_TIME)
+    return health.isJudgedBy(metric)
         || choices.stream().anyMatch(choice -> choice.selector().name().equals(metric));
   }
 

@@ -32,6 +32,17 @@ public final class SeriesFilter {
     boolean fits(Labels labels) {
       return tests.stream().allMatch(test -> test.passes().test(labels.get(test.label())));
     }
+
+    boolean fitsAllOf(Map<String, String> part) {
+      return tests.stream().allMatch(test -> part.containsKey(test.label())) && mayFit(part);
+    }
+
+    boolean mayFit(Map<String, String> part) {
+      return tests.stream()
+          .allMatch(
+              test ->
+                  !part.containsKey(test.label()) || test.passes().test(part.get(test.label())));
+    }
   }
 
   private final List<?> settings;
@@ -69,6 +80,13 @@ public final class SeriesFilter {
     return labels ->
         drop.stream().noneMatch(rule -> rule.fits(labels))
             && (keep.isEmpty() || keep.stream().anyMatch(rule -> rule.fits(labels)));
+  }
+
+  /** Returns whether a series of a metric may stay if it has some labels, and any others. */
+  boolean mayKeep(String metric, Map<String, String> part) {
+    return dropped.stream().noneMatch(rule -> rule.name().test(metric) && rule.fitsAllOf(part))
+        && (kept.isEmpty()
+            || kept.stream().anyMatch(rule -> rule.name().test(metric) && rule.mayFit(part)));
   }
 
   private static Predicate<String> testOf(String pattern) {

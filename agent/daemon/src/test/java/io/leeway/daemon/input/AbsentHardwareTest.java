@@ -56,7 +56,7 @@ class AbsentHardwareTest {
 
   private ExporterHealth healthAt(String host) {
     URI url = URI.create("http://" + host + ":9100/metrics");
-    return new ExporterHealth(MetricNames.ANY, new ExportersKernel(root, url));
+    return new ExporterHealth(MetricNames.ANY, SeriesFilter.NONE, new ExportersKernel(root, url));
   }
 
   private static Predicate<String> unknownAfterFailure(
@@ -65,7 +65,7 @@ class AbsentHardwareTest {
         new Scrape.Builder(any -> true)
             .add("node_boot_time_seconds", Labels.NONE, (double) bootS)
             .add("node_scrape_collector_success", Labels.of(Map.of("collector", collector)), 0);
-    health.judge(page, metric -> 1);
+    health.judge(page, Scrape.EMPTY, metric -> 1);
     UnknownMetrics.Doubt unseen = health.unseen();
     return unseen == null ? metric -> false : unseen.metrics();
   }

@@ -1,5 +1,7 @@
 package io.leeway.daemon.input;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
@@ -231,6 +233,50 @@ class LargePageTest {
           .map(server::read)
           .containsExactly("600.0", "", "9.0", "");
     }
+  }
+
+  /** Bug 5252. */
+  @Test
+  void aFlagThatIsLeftOutStillShowsAFailure() throws IOException {
+    readWith(new SeriesFilter(List.of(), List.of(Map.of("__name__", "redis_clients"))));
+    server.want(sum("redis_clients"), sum("redis_up"));
+    read("redis_up 1\nredis_clients 900\n");
+    assertThat(server.read(sum("redis_clients"))).isEqualTo("900.0");
+    assertThat(server.read(sum("redis_up"))).isEmpty();
+
+    read("redis_up 0\n");
+
+    assertThat(server.read(sum("redis_clients"))).containsIgnoringCase("input_failed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tmpfs, 5.0", "nfs, INPUT_FAILED"})
+  void aFailedDeviceCountsUnlessItsSeriesAreLeftOut(String failedType, String expected)
+      throws IOException {
+    readWith(
+        new SeriesFilter(
+            List.of(
+                Map.of("__name__", "node_filesystem_.*", "fstype", "tmpfs"),
+                Map.of("__name__", ".*_error")),
+            List.of()));
+    server.want(sum("node_filesystem_files"));
+
+    read(
+        """
+        node_load1 1
+        node_filesystem_device_error{fstype="ext4"} 0
+        node_filesystem_device_error{fstype="%s"} 1
+        node_filesystem_files{fstype="ext4"} 5
+        """
+            .formatted(failedType));
+
+    assertThat(server.read(sum("node_filesystem_files"))).containsIgnoringCase(expected);
+  }
+
+  private void readWith(SeriesFilter filter) {
+    input = inputOf(filter);
+    reader = new Reader(input);
+    server = reader.series;
   }
 
   @Test
