@@ -847,3 +847,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5360](bug-5360-a-server-that-gets-no-replies.md) | With security on, a server that got no replies was left out of bounded answers. |
 | [5409](bug-5409-beyond-max-servers.md) | A server beyond the limit of its join token was left out of bounded answers. |
 | [5357](bug-5357-a-delayed-hello-enrolled-again.md) | One delayed hello enrolled a server again after its goodbye. |
+| [5252](bug-5252-keep-hid-a-failure.md) | `keep` or `drop` hid an exporter's failure, so a sum was bounded without its server. |
+| [5354](bug-5354-a-value-outside-was-told-once.md) | A late digest or a takeover lost a value outside its range. The entry has 5355 too. |

@@ -7,6 +7,7 @@ import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
 import io.leeway.link.FullestAgents;
 import io.leeway.link.GaugeRequest;
+import io.leeway.link.KeptOutliers;
 import io.leeway.link.KinshipTold;
 import io.leeway.link.Link;
 import io.leeway.link.OverheardRuns;
@@ -99,6 +100,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final KinshipCache kinships;
   private final SourceTable sourceTable = new SourceTable();
   private final TwinHandover twins = new TwinHandover(sourceTable);
+  private final OutlierHandover outliers = new OutlierHandover(sourceTable);
   private final ReportCollectors collectors;
   private final ZoneBudget budget;
   private final ReportMemory memory;
@@ -298,6 +300,9 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     if (assignment != null && assignedOnThisLink) {
       nextUs = Math.min(nextUs, sourceTable.poll(assignment.timetable(), nowUs, uplink::send));
+    }
+    if (assignment != null && assignedOnThisLink && !assignment.active()) {
+      nextUs = Math.min(nextUs, outliers.poll(assignment.timetable(), nowUs, uplink::send));
     }
     if (now != null && assignedOnThisLink) {
       nextUs = Math.min(nextUs, runReporter.poll(now));
@@ -513,11 +518,17 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!collected || lags || report.wantsTime() || report.orderId() != source.orderId(assigned)) {
       order(source, assigned, now);
     }
+    boolean isOutside =
+        source.position() >= 0
+            && said.leavesARange(
+                assigned.metrics(), assigned.sources().get(source.position()).limits());
     if (collected) {
       source.lastHeard().onReport(said);
+    } else if (isOutside && report.instantUs() <= now.time().latestUs()) {
+      source.lastHeard().onUncollected(said);
     }
-    if (collected && source.position() >= 0 && (source.isTwinned(nowUs) || !credible)) {
-      // A report that does not count may still show that a range is not to be assumed.
+    if (isOutside || (collected && (source.isTwinned(nowUs) || !credible))) {
+      // The report may not count, or its digest may not, so every later digest repeats the value.
       recall(source);
     }
     if (!credible) {
@@ -619,6 +630,7 @@ public final class Relay implements StateMachine, Link.Listener {
    */
   private void onAssignment(Assignment next, @Nullable Session continued, long nowUs) {
     boolean takingOver = next.active() && !isActive();
+    boolean standsDown = !next.active() && isActive();
     assignment = next;
     if (!assignedOnThisLink) {
       sourceTable.onOwnerChanged(nowUs);
@@ -644,6 +656,11 @@ public final class Relay implements StateMachine, Link.Listener {
                 new Dropouts(),
                 continued == null ? new Forecasts() : continued.forecasts())
             : null;
+    if (standsDown) {
+      outliers.onStandingDown(next, bequest);
+    } else if (takingOver) {
+      outliers.onTakeover(requireNonNull(session).checker());
+    }
     List<SourceState> roster = sourceTable.roster();
     roster.forEach(this::recall);
     expressions =
@@ -725,6 +742,8 @@ public final class Relay implements StateMachine, Link.Listener {
       if (tenure.onPartners(partners, clock.monotonicUs())) {
         current.checker().releaseLastValues();
       }
+    } else if (frame instanceof KeptOutliers kept) {
+      outliers.onTold(kept.outliers(), current.checker());
     } else if (frame instanceof InMaintenance resting) {
       current.checker().setInMaintenance(resting.servers());
     } else if (frame instanceof SeriesAsked asked) {
@@ -857,6 +876,8 @@ public final class Relay implements StateMachine, Link.Listener {
         sourceTable.learn(addresses, clock.monotonicUs());
       } else if (frame instanceof Twins told) {
         twins.onTold(told);
+      } else if (frame instanceof KeptOutliers kept && kept.areSettled()) {
+        outliers.onSettled(kept.outliers());
       } else if (frame instanceof SoughtSources silent) {
         standbyCheck.seek(silent, sourceTable, uplink::send);
       } else if (frame instanceof RunRecords records) {

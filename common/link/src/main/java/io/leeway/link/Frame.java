@@ -45,6 +45,7 @@ public interface Frame extends MessageCodec.Message {
         .with(123, RunsAsked.class, RunsAsked::read)
         .with(124, RunsTold.class, RunsTold::read)
         .with(121, SoughtSources.class, SoughtSources::read)
+        .with(237, KeptOutliers.class, KeptOutliers::read)
         .with(119, Unanswering.class, Unanswering::read)
         .with(140, HeardProfiles.class, HeardProfiles::read)
         .with(200, KinshipAsked.class, KinshipAsked::read)

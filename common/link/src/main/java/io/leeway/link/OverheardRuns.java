@@ -41,7 +41,9 @@ public record OverheardRuns(List<Overheard> runs) implements Frame {
           in.choice(RunState.values()),
           in.signed(),
           in.signed(),
-          in.flag(), in.fixed64(), in.fixed64());
+          in.flag(),
+          in.fixed64(),
+          in.fixed64());
     }
   }
 

@@ -64,7 +64,8 @@ public final class UdpPort implements DatagramPort {
                 source -> enrolledSalts.applyAsLong(source),
                 MAX_SOURCES,
                 Clock.SYSTEM,
-                this::transmit, (hello, salt) -> challenged.onHello(hello, salt));
+                this::transmit,
+                (hello, salt) -> challenged.onHello(hello, salt));
     malformedInput = loops.malformedInput();
     try {
       socket = new UdpSocket(listen, runner);
@@ -86,7 +87,10 @@ public final class UdpPort implements DatagramPort {
 
   /** Begins to deliver datagrams. Call it on the loop. */
   public void start(BiConsumer<InetSocketAddress, Datagram> started) {
-    start((from, datagram, salt, arrivedAtUs) -> started.accept(from, datagram), source -> 0, PacketCodec.Challenged.IGNORED);
+    start(
+        (from, datagram, salt, arrivedAtUs) -> started.accept(from, datagram),
+        source -> 0,
+        PacketCodec.Challenged.IGNORED);
   }
 
   /** Begins to deliver datagrams to a relay, which knows the salt of each enrolled source's key. */

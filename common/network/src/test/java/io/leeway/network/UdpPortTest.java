@@ -1,11 +1,11 @@
 package io.leeway.network;
 
-import io.leeway.protocol.seal.PacketCodec.Challenged;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.ReportRequest;
+import io.leeway.protocol.seal.PacketCodec.Challenged;
 import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -88,7 +88,10 @@ class UdpPortTest {
       MachineRunner runner = loops.newRunner();
       UdpPort port =
           new UdpPort(new InetSocketAddress("127.0.0.1", 0), null, loops, runner, new Counts());
-      runner.execute(() -> port.start((from, datagram, salt, atUs) -> outcomes.add(atUs), id -> 0, Challenged.IGNORED));
+      runner.execute(
+          () ->
+              port.start(
+                  (from, datagram, salt, atUs) -> outcomes.add(atUs), id -> 0, Challenged.IGNORED));
       for (int i = 0; i < 10; i++) {
         send(sender, port, "prompt");
         assertThat(outcomes.poll(30, SECONDS)).isInstanceOf(Long.class);

@@ -1,6 +1,7 @@
 package io.leeway.relay.evidence;
 
 import io.leeway.link.Assignment;
+import io.leeway.link.KeptOutliers.Outlier;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Layout;
@@ -13,9 +14,11 @@ import io.leeway.link.evidence.Tallies;
 import io.leeway.link.evidence.Updates;
 import io.leeway.model.formula.CellWriter;
 import io.leeway.model.keyed.Listing;
+import io.leeway.model.keyed.RangeBasis;
 import io.leeway.protocol.keyed.Key;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -96,6 +99,11 @@ public final class DigestChecker {
       this.breaches = breaches;
     }
 
+    /** Adds an outlier for each end of a range that a source's series were last beyond. */
+    public void findOutliers(Collection<Outlier> found) {
+      breaches.findOutliers(found);
+    }
+
     /**
      * Returns the checker of a new session.
      *
@@ -138,6 +146,11 @@ public final class DigestChecker {
    */
   public void onHeard(int source, LastHeard heard) {
     moved.compare(source, heard);
+  }
+
+  /** Takes another relay's word that a source's series were beyond an end of a range. */
+  public void onBreach(Outlier ofSeries) {
+    breaches.add(ofSeries.source(), new RangeBasis.End(ofSeries.metric(), ofSeries.isAbove()));
   }
 
   public void follow(Plan plan) {

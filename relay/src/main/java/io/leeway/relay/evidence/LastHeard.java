@@ -1,5 +1,7 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.link.Assignment.Enrolled;
+import io.leeway.link.KeptOutliers.Outlier;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.metric.Metric;
@@ -8,7 +10,9 @@ import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.number.Range;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +42,44 @@ public final class LastHeard {
       if (reading.isKnown()) {
         boolean isLater = entries[gauge * FIELDS + UNTIL] < instantUs;
         hold(gauge * FIELDS, reading.lo(), reading.hi(), instantUs, isLater);
+      }
+    }
+  }
+
+  /** Takes a report that came too late to be collected, as far as nothing later has been heard. */
+  public void onUncollected(SourceReport said) {
+    for (int gauge = 0; gauge < said.gauges().size(); gauge++) {
+      Reading reading = said.report().readings().get(gauge);
+      if (reading.isKnown()) {
+        Range range = new Range(reading.lo(), reading.hi());
+        learn(said.gauges().get(gauge), range, said.report().instantUs());
+      }
+    }
+  }
+
+  /** Takes a gauge's value from elsewhere, unless a later one has been heard. */
+  public void learn(String gauge, Range range, long untilUs) {
+    if (!names.contains(gauge)) {
+      turnTo(Stream.concat(names.stream(), Stream.of(gauge)).toList());
+    }
+    int entry = names.indexOf(gauge) * FIELDS;
+    if (entries[entry + UNTIL] <= untilUs) {
+      hold(entry, range.lo(), range.hi(), untilUs, false);
+    }
+  }
+
+  /** Adds an outlier for each end of a range that a gauge was last beyond. */
+  public void findOutliers(Enrolled source, List<Metric> metrics, Collection<Outlier> found) {
+    for (Metric metric : metrics) {
+      Held held = of(metric.name());
+      if (held != null) {
+        Range assumed = metric.assumedRange(source.limits());
+        if (held.range().hi() > assumed.hi()) {
+          found.add(new Outlier(source.id(), metric.name(), true, held.range(), held.untilUs()));
+        }
+        if (held.range().lo() < assumed.lo()) {
+          found.add(new Outlier(source.id(), metric.name(), false, held.range(), held.untilUs()));
+        }
       }
     }
   }

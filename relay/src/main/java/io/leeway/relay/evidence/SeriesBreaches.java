@@ -1,14 +1,18 @@
 package io.leeway.relay.evidence;
 
 import io.leeway.link.Assignment.Enrolled;
+import io.leeway.link.KeptOutliers.Outlier;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.keyed.RangeBasis.End;
 import io.leeway.model.roster.Zone;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -33,6 +37,16 @@ final class SeriesBreaches {
           own.remove(end);
           return own.isEmpty() ? null : own;
         });
+  }
+
+  void findOutliers(Collection<Outlier> found) {
+    new TreeMap<>(byId)
+        .forEach(
+            (id, ends) ->
+                ends.stream()
+                    .sorted(Comparator.comparing(End::metric).thenComparing(End::isUpper))
+                    .forEach(
+                        end -> found.add(new Outlier(id, end.metric(), end.isUpper(), null, 0))));
   }
 
   /** Returns the breaches of one metric, by the positions of a roster. */

@@ -1,10 +1,13 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Fingerprint;
 import io.leeway.model.roster.Member;
+import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.ReadingsDecoder;
+import io.leeway.protocol.number.Range;
 import java.util.List;
 
 /**
@@ -23,6 +26,20 @@ public record SourceReport(
     ReadingsDecoder.Readings expressions) {
   SourceReport withOnlyGauges() {
     return new SourceReport(report, member, fingerprint, gauges, ReadingsDecoder.Readings.NO_ROOM);
+  }
+
+  /** Returns whether any of its gauges is outside the range that is assumed under some limits. */
+  public boolean leavesARange(List<Metric> metrics, Limits limits) {
+    for (int index = 0; index < metrics.size(); index++) {
+      Reading reading = gauge(metrics.get(index).name());
+      if (reading.isKnown()) {
+        Range assumed = metrics.get(index).assumedRange(limits);
+        if (reading.hi() > assumed.hi() || reading.lo() < assumed.lo()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns its reading of a gauge, which is unknown if the agent has no such gauge. */

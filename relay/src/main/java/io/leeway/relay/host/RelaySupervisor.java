@@ -1,9 +1,9 @@
 package io.leeway.relay.host;
 
-import io.leeway.protocol.datagram.Hello;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.join.StatedMetrics;
 import io.leeway.protocol.join.Verdict;

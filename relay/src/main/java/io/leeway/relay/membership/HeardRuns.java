@@ -237,7 +237,8 @@ public final class HeardRuns {
     }
   }
 
-  private Run onKeyless(RunsOfId ofId, Member member, RunState state, boolean isServed, long nowUs) {
+  private Run onKeyless(
+      RunsOfId ofId, Member member, RunState state, boolean isServed, long nowUs) {
     Run run = ofId.findKeyless(member);
     if (run == null || !run.member.equals(member)) {
       run = add(ofId, new Run(RunId.UNKNOWN, member, nowUs));

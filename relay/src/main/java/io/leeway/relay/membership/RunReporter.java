@@ -97,7 +97,9 @@ public final class RunReporter {
                 Objects.requireNonNullElse(run.obstacle, RunState.JOINING),
                 now.at(Math.max(run.firstHeardAtUs, run.knownSinceUs)).latestUs(),
                 now.at(run.heardAtUs).earliestUs(),
-                run.leaving, run.claimed, run.lastWord.sentAtUs()));
+                run.leaving,
+                run.claimed,
+                run.lastWord.sentAtUs()));
       }
     }
     return overheard;

@@ -110,7 +110,14 @@ class HeardRunsTest {
         new OverheardRuns(
             List.of(
                 new OverheardRuns.Overheard(
-                    inPool("p", 0), RunId.UNKNOWN, RunState.AWAITING_KEY, nowUs, nowUs, false, RunId.UNKNOWN, 0))),
+                    inPool("p", 0),
+                    RunId.UNKNOWN,
+                    RunState.AWAITING_KEY,
+                    nowUs,
+                    nowUs,
+                    false,
+                    RunId.UNKNOWN,
+                    0))),
         now());
 
     pass(3);

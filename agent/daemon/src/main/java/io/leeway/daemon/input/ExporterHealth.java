@@ -137,7 +137,8 @@ final class ExporterHealth implements InputNotes.Keeper {
    *
    * @param unpublished the series that health is judged by, and that the filter has left out
    */
-  synchronized Scrape judge(Scrape.Builder builder, Scrape unpublished, ToIntFunction<String> linesOf) {
+  synchronized Scrape judge(
+      Scrape.Builder builder, Scrape unpublished, ToIntFunction<String> linesOf) {
     Scrape built = builder.build();
     Scrape page = built.withWholeSelections();
     List<FailureFlag> failing = failingFlags(page, unpublished);
@@ -283,7 +284,8 @@ final class ExporterHealth implements InputNotes.Keeper {
 
   private List<FailureFlag> failingAmong(Scrape series, Set<FailureFlag> worked) {
     List<FailureFlag> failed = new ArrayList<>();
-    series.metrics()
+    series
+        .metrics()
         .forEach(
             (name, family) -> {
               if (mayBeAFlag(name) && FailureFlag.isACount(name, family)) {
@@ -316,8 +318,7 @@ final class ExporterHealth implements InputNotes.Keeper {
         Stream.concat(had.keySet().stream(), page.metrics().keySet().stream())
             .filter(new MetricNames(flag.mayOwn(expected)))
             .toList();
-    return !own.isEmpty()
-        && own.stream().noneMatch(metric -> filter.mayKeep(metric, part));
+    return !own.isEmpty() && own.stream().noneMatch(metric -> filter.mayKeep(metric, part));
   }
 
   private void remember(String metric) {

@@ -113,7 +113,8 @@ public final class PrometheusInput implements Input {
     this.exporter = digestOf(url, asksForUtf8Names);
     this.sampling = sampling;
     this.expected = expected;
-    this.health = new ExporterHealth(expected, filter, new ExportersKernel(Path.of("/"), endpoint.url()));
+    this.health =
+        new ExporterHealth(expected, filter, new ExportersKernel(Path.of("/"), endpoint.url()));
     this.feedConfig =
         FeedConfig.of(sampling.maxAge())
             .withLabels(labels)

@@ -48,9 +48,7 @@ public final class JoinServer {
       return List.of();
     }
 
-    /**
-     * Notes that somebody has asked for a key with a token that is not authentic.
-     */
+    /** Notes that somebody has asked for a key with a token that is not authentic. */
     default void onWrongToken() {}
   }
 

@@ -1,9 +1,9 @@
 package io.leeway.protocol.seal;
 
-import io.leeway.protocol.datagram.Hello;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.seal.Packet.Encryption;
 import io.leeway.protocol.time.Clock;
 import java.net.InetSocketAddress;
@@ -68,7 +68,8 @@ final class AuthenticatedChannel implements PacketCodec {
       LongFunction<KeyRing> keysBySalt,
       LongSupplier expectedSalt,
       Clock clock,
-      Socket socket, Challenged challenged) {
+      Socket socket,
+      Challenged challenged) {
     this.challenged = challenged;
     this.clock = clock;
     this.side = side;

@@ -1,10 +1,10 @@
 package io.leeway.protocol.seal;
 
-import io.leeway.protocol.datagram.Hello;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
+import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.net.InetSocketAddress;
@@ -37,7 +37,13 @@ public interface PacketCodec extends DatagramPort {
 
   static PacketCodec atSource(String id, Supplier<KeyRing> sourceKeys, Clock clock, Socket socket) {
     return new AuthenticatedChannel(
-        Side.SOURCE, id, salt -> sourceKeys.get(), () -> sourceKeys.get().salt(), clock, socket, Challenged.IGNORED);
+        Side.SOURCE,
+        id,
+        salt -> sourceKeys.get(),
+        () -> sourceKeys.get().salt(),
+        clock,
+        socket,
+        Challenged.IGNORED);
   }
 
   /**
@@ -50,7 +56,8 @@ public interface PacketCodec extends DatagramPort {
       ToLongFunction<String> enrolledSalts,
       int maxSources,
       Clock clock,
-      Socket socket, Challenged challenged) {
+      Socket socket,
+      Challenged challenged) {
     return new ZonePacketCodec(zoneKeys, enrolledSalts, maxSources, clock, socket, challenged);
   }
 

@@ -41,7 +41,8 @@ final class ZonePacketCodec implements PacketCodec {
       ToLongFunction<String> enrolledSalts,
       int maxSources,
       Clock clock,
-      Socket socket, Challenged challenged) {
+      Socket socket,
+      Challenged challenged) {
     this.challenged = challenged;
     this.clock = clock;
     this.zoneKeys = zoneKeys;
@@ -101,7 +102,8 @@ final class ZonePacketCodec implements PacketCodec {
             new SourceKeys(zoneKeys, source)::withSalt,
             () -> enrolledSalts.applyAsLong(source),
             clock,
-            socket, challenged);
+            socket,
+            challenged);
     bySource.put(source, new Entry(channel));
     return channel;
   }

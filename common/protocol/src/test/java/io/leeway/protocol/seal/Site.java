@@ -71,7 +71,14 @@ final class Site implements Clock {
   Host relay(int port, Supplier<KeyRing> zoneKeys) {
     return new Host(
         port,
-        socket -> PacketCodec.atRelay(zoneKeys, id -> enrolledSalt, MAX_SOURCES, this, socket, (hello, salt) -> challenged.add(hello)));
+        socket ->
+            PacketCodec.atRelay(
+                zoneKeys,
+                id -> enrolledSalt,
+                MAX_SOURCES,
+                this,
+                socket,
+                (hello, salt) -> challenged.add(hello)));
   }
 
   Host agent(int port, String id, Supplier<KeyRing> keys) {

@@ -3,6 +3,8 @@ package io.leeway.coordinator.zone;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.RelaySession;
@@ -13,6 +15,7 @@ import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.Frame;
+import io.leeway.link.KeptOutliers;
 import io.leeway.link.OverheardRuns;
 import io.leeway.link.Probe;
 import io.leeway.link.Reassignment;
@@ -200,6 +203,31 @@ public final class OwnedZone {
     }
     overheard.add(runs, nowUs);
     send(runs);
+  }
+
+  /** Passes a standby's outliers to the active relay, and tells it which it need not repeat. */
+  void onKeptOutliers(RelayConnection from, KeptOutliers kept, Catalog catalog) {
+    if (from != active && !kept.areSettled()) {
+      send(kept);
+      List<KeptOutliers.Outlier> settled =
+          kept.outliers().stream().filter(outlier -> isSettled(outlier, catalog)).toList();
+      if (!settled.isEmpty()) {
+        from.link().send(new KeptOutliers(settled, /* areSettled= */ true));
+      }
+    }
+  }
+
+  /** An outlier is settled once the catalog has its mark, or the active relay hears its source. */
+  private boolean isSettled(KeptOutliers.Outlier outlier, Catalog catalog) {
+    int metric = catalog.rosters().latest().metricIndex(outlier.metric());
+    Mark ofGauge = outlier.isAbove() ? Mark.ABOVE : Mark.BELOW;
+    Mark ofSeries = outlier.isAbove() ? Mark.WAS_ABOVE : Mark.WAS_BELOW;
+    BitSet marks = catalog.fleet().outliers().of(outlier.source());
+    return metric < 0
+        || catalog.rosters().member(outlier.source()) == null
+        || (marks != null
+            && marks.get((outlier.gauge() == null ? ofSeries : ofGauge).bitFor(metric)))
+        || isPresent(outlier.source());
   }
 
   /** Notes which silent sources have answered a standby. */

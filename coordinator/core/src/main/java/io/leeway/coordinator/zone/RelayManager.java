@@ -27,6 +27,7 @@ import io.leeway.link.Frame;
 import io.leeway.link.GaugeStatistics;
 import io.leeway.link.HeardProfiles;
 import io.leeway.link.InputFailures;
+import io.leeway.link.KeptOutliers;
 import io.leeway.link.KinshipAsked;
 import io.leeway.link.KinshipTold;
 import io.leeway.link.Link;
@@ -670,6 +671,8 @@ public final class RelayManager {
       onClaims(ownedZone, connection, claims.claims(), now);
     } else if (frame instanceof OverheardRuns runs) {
       ownedZone.onOverheard(connection, rosterUpdater.withoutEnded(runs, now), nowUs);
+    } else if (frame instanceof KeptOutliers kept) {
+      ownedZone.onKeptOutliers(connection, kept, replica.catalog());
     } else if (frame instanceof SoughtSources found) {
       ownedZone.onFound(connection, found, nowUs);
     } else if (frame instanceof SeriesTold reply) {

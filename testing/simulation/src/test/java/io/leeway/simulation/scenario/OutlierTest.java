@@ -11,14 +11,19 @@ import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
+import io.leeway.link.evidence.Digest;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
+import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -387,6 +392,78 @@ class OutlierTest {
     scene.run(2 * BEAT_US);
 
     assertThat(upperEnds("site", 3)).containsOnly(Double.POSITIVE_INFINITY);
+  }
+
+  /** The owner drops a digest that comes too late, so no one digest is enough (bug 5354). */
+  @Test
+  void everyDigestRepeatsAReportedValueUntilItsServerIsHeardAgain() {
+    SourceHost source = scene.startRun("a3", "a", 1);
+    // Its moves are lost, so only its report tells of the rise.
+    scene.world.network().corrupt(source, sent -> sent instanceof Move ? List.of() : List.of(sent));
+    scene.run(8 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 1_000);
+    scene.set("a3", 60_000);
+    scene.run(300_000);
+    source.kill();
+    scene.run(BEAT_US);
+    List<Digest> later = new ArrayList<>();
+    scene
+        .world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, MessageCodec.Message message) {
+                if (message instanceof Digest digest && scene.world.relaysOf("a").contains(from)) {
+                  later.add(digest);
+                }
+              }
+            });
+
+    scene.run(3 * BEAT_US);
+
+    assertThat(later)
+        .isNotEmpty()
+        .allMatch(digest -> digest.ranges().stream().anyMatch(it -> !it.inMoves().isEmpty()));
+  }
+
+  /** Bug 5355. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aValueThatOnlyAReplacedRelayHeardIsRemembered(boolean isOfSeries) {
+    SourceHost source =
+        isOfSeries ? scene.startWithSeries("a3", "a", 100) : scene.startRun("a3", "a", 1);
+    scene.put("top", "max(load{site=\"a\"}) within 1");
+    scene.run(8 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 1_200_000);
+    Host active =
+        scene.world.relaysOf("a").stream()
+            .filter(host -> host.relay().state().active())
+            .findAny()
+            .orElseThrow();
+    Runnable mend =
+        scene
+            .world
+            .network()
+            .impair(
+                (from, to) ->
+                    (from == active && to instanceof CoordinatorHost)
+                        || (to == active && from instanceof CoordinatorHost),
+                Conditions.CUT);
+    if (isOfSeries) {
+      scene.setSeries("a3", 60_000);
+    } else {
+      scene.set("a3", 60_000);
+    }
+    scene.run(1_500_000);
+    source.kill();
+    scene.run(8 * BEAT_US);
+    mend.run();
+    scene.run(8 * BEAT_US);
+    assertThat(upperEnds("top", 3)).containsOnly(Double.POSITIVE_INFINITY);
+
+    restartEverything();
+    assertThat(upperEnds("top", 8)).containsOnly(Double.POSITIVE_INFINITY);
   }
 
   private void restartEverything() {
