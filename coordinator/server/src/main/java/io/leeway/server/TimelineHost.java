@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.HistoryId;
+import io.leeway.catalog.state.Origin;
+import io.leeway.catalog.state.OriginChange.NameCluster;
 import io.leeway.coordinator.Coordinator;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.keeper.Steps;
@@ -35,6 +37,9 @@ final class TimelineHost implements MeterBinder, AutoCloseable {
   private volatile Steps.Report report = Steps.Report.NONE;
   private volatile Supplier<HistoryId> history = () -> HistoryId.UNKNOWN;
   private volatile boolean isClosed;
+
+  /** Whether a write of the cluster's name is under way. It belongs to the coordinator's thread. */
+  private boolean isNaming;
 
   TimelineHost(CoordinatorOptions options, TrafficMeter meter) {
     Path stateDir = options.stateDir();
@@ -106,11 +111,27 @@ final class TimelineHost implements MeterBinder, AutoCloseable {
     }
     addresses.remove(api.id());
     links.setAddresses(addresses);
+    followName(api);
     report = coordinator.stepReport();
     api.setHistoryTroubles(troubles());
     if (!isClosed) {
       CompletableFuture.delayedExecutor(POLL_MS, MILLISECONDS, thread)
           .execute(() -> poll(coordinator, thread));
+    }
+  }
+
+  /** The catalog names the cluster, unless an earlier version left the name only in the folders. */
+  private void followName(CoordinatorApi api) {
+    Origin origin = api.catalog().origin();
+    HistoryId present = history.get();
+    if (!present.isKnown()) {
+      return;
+    }
+    if (origin.isNamed()) {
+      timeline.onNamed(origin.clusterIn(present));
+    } else if (timeline.cluster() != origin.clusterIn(present) && !isNaming) {
+      isNaming = true;
+      api.submit("", new NameCluster(timeline.cluster()), outcome -> isNaming = false);
     }
   }
 }

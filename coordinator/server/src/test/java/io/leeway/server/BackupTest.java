@@ -192,6 +192,7 @@ class BackupTest {
   }
 
   private static JsonNode content(String backup) throws IOException {
-    return ((ObjectNode) Http.JSON.readTree(backup)).without(List.of("revision", "outliers"));
+    return ((ObjectNode) Http.JSON.readTree(backup))
+        .without(List.of("revision", "saved_at_us", "outliers"));
   }
 }

@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.model.roster.Zone;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -51,8 +50,8 @@ public final class AutomaticRetirements {
     return more < size && earlier + more <= share.of(size + earlier);
   }
 
-  void add(String source, Zone zone) {
-    zoneBySource.put(source, zone.name());
+  void add(String source, String zone) {
+    zoneBySource.put(source, zone);
   }
 
   void onReturned(String source) {

@@ -80,6 +80,7 @@ public final class Catalog {
   private final KnownRelays knownRelays = new KnownRelays();
   private final Profiles profiles = new Profiles();
   private final Pages pages = new Pages();
+  private final Origin origin = new Origin();
   private final ReadInstants readInstants = new ReadInstants();
   private final PendingWrites pending = new PendingWrites();
   private final HoldRules holdRules = new HoldRules(this, pending);
@@ -269,6 +270,10 @@ public final class Catalog {
     return pages;
   }
 
+  public Origin origin() {
+    return origin;
+  }
+
   public Settings settings() {
     return settings;
   }
@@ -355,7 +360,13 @@ public final class Catalog {
     idsByAge = null;
     pages.ends().limitAsIn(request.version());
     HoldRules.Before before = holdRules.before(request.command());
+    boolean isOfRestore = origin.isRestoring() && request.key().check() == WriteKey.Check.PART;
+    List<Long> held = isOfRestore ? measureContents() : List.of();
     Outcome outcome = applyOrRefuse(request, stampUs);
+    if (isOfRestore
+        && (request.command() instanceof PageChange || !held.equals(measureContents()))) {
+      origin.onBrought();
+    }
     if (request.version() >= Versions.OLDEST_WITH_WITNESSES) {
       holdRules.after(AsOwner.carriedOut(request.command(), outcome), outcome, before);
     }
@@ -367,7 +378,10 @@ public final class Catalog {
       }
     }
     lastCompiled = queries.follow(rosters.latest().metrics(), profiles.takeNewsOfNames());
-    List<String> hidden = queries.followReaders(revision, stampUs);
+    List<String> hidden =
+        origin.isRestoring() && request.command() instanceof RestoreQueries
+            ? queries.followReaders(revision, restoredSinceUs(stampUs), origin.keptSteps())
+            : queries.followReaders(revision, stampUs, Map.of());
     if (!hidden.isEmpty()) {
       lastCompiled = Stream.concat(hidden.stream(), lastCompiled.stream()).distinct().toList();
     }
@@ -378,6 +392,16 @@ public final class Catalog {
       }
     }
     return outcome;
+  }
+
+  /** Returns figures that change whenever a restore brings what another would not take away. */
+  private List<Long> measureContents() {
+    return List.of(
+        rosters.latest().revision(),
+        (long) fleet.inventory().size(),
+        (long) fleet.maintenance().windows().size(),
+        (long) fleet.retirements().unconfirmed().size(),
+        (long) queries.byId().size());
   }
 
   /**
@@ -488,6 +512,8 @@ public final class Catalog {
     } else if (command instanceof RecordProfiles record) {
       profiles.apply(record, rosters, stampUs);
       return Outcome.done(revision);
+    } else if (command instanceof OriginChange change) {
+      return origin.apply(change, revision, stampUs);
     } else if (command instanceof RecordRead read) {
       readInstants.record(read, stampUs, settings.timetable());
       return Outcome.done(revision);
@@ -600,12 +626,14 @@ public final class Catalog {
         : queries.problemWith(put, version, rosters.latest(), settings.timetable());
   }
 
-  /**
-   * The limits are not checked again. No restored query is answered before the restored roster
-   * takes effect.
-   */
+  /** No restored query, hidden or not, is answered before the restored roster takes effect. */
+  private long restoredSinceUs(long stampUs) {
+    return Math.max(stampUs, rosters.latestStartUs());
+  }
+
+  /** The limits are not checked again. */
   private Outcome reinstate(RestoreQueries backup, long stampUs) {
-    long sinceUs = Math.max(stampUs, rosters.latestStartUs());
+    long sinceUs = restoredSinceUs(stampUs);
     revision = Math.max(revision, backup.revision());
     for (StandingQuery saved : backup.queries()) {
       StandingQuery old = queries.byId().get(saved.id());
@@ -651,6 +679,7 @@ public final class Catalog {
     profiles.write(draft);
     placement.newcomers().write(draft.now());
     pending.write(draft);
+    origin.write(draft.now());
     return draft;
   }
 
@@ -698,8 +727,11 @@ public final class Catalog {
       catalog.placement.newcomers().read(in);
       catalog.pending.read(in);
     }
+    if (in.hasRemaining()) {
+      catalog.origin.read(in);
+    }
     // The snapshot has the hidden queries already, unless an earlier release made it.
-    catalog.queries.followReaders(catalog.revision, catalog.queries.latestSinceUs());
+    catalog.queries.followReaders(catalog.revision, catalog.queries.latestSinceUs(), Map.of());
     return catalog;
   }
 }

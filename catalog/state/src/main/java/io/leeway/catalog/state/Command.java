@@ -102,6 +102,11 @@ public interface Command extends MessageCodec.Message {
           .with(102, AsOwner.class, AsOwner::read)
           .with(103, FleetChange.RecordRuns.class, FleetChange.RecordRuns::read)
           .with(104, FleetChange.PinZone.class, FleetChange.PinZone::read)
+          .with(160, OriginChange.BeginRestore.class, OriginChange.BeginRestore::read)
+          .with(161, OriginChange.RestoreKeptSteps.class, OriginChange.RestoreKeptSteps::read)
+          .with(162, OriginChange.FinishRestore.class, OriginChange.FinishRestore::read)
+          .with(163, OriginChange.NameCluster.class, OriginChange.NameCluster::read)
+          .with(164, FleetChange.RestoreRetirements.class, FleetChange.RestoreRetirements::read)
           .with(36, Expect.class, in -> new Expect(in.list(Member::read)))
           .with(37, StopExpecting.class, in -> new StopExpecting(in.texts()));
 

@@ -1,7 +1,5 @@
 package io.leeway.catalog.state;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.catalog.old.OldCatalog;
 import io.leeway.catalog.old.OldCluster;
 import io.leeway.catalog.old.OldEpisodes;
@@ -99,14 +97,7 @@ public final class Converter {
               new MaintenanceWindow(
                   window.name(), idsOf(window.sources()), window.untilUs(), window.owner())));
     }
-    old.fleet()
-        .unconfirmedRetirements()
-        .forEach(
-            (id, zone) ->
-                catalog
-                    .fleet()
-                    .retirements()
-                    .add(id, requireNonNull(catalog.rosters().zoneNamed(zone))));
+    old.fleet().unconfirmedRetirements().forEach(catalog.fleet().retirements()::add);
     // The empty roster that this catalog began with was never true.
     catalog.rosters().keepOnlyLatest();
   }

@@ -27,6 +27,8 @@ public record Edit(String thing, @Nullable String before, @Nullable String after
 
   public static final String SETTINGS = "settings";
 
+  private static final String RETIREMENTS = "retirements";
+
   /** Stands for the text of a thing that a client can only remove. */
   private static final String PRESENT = "present";
 
@@ -66,6 +68,9 @@ public record Edit(String thing, @Nullable String before, @Nullable String after
       return List.of(ofMetric(delete.name(), null, catalog));
     } else if (command instanceof Command.Configure next) {
       return List.of(new Edit(SETTINGS, textOf(catalog.settings()), textOf(next.settings())));
+    } else if (command instanceof OriginChange) {
+      // Nothing but a later restore writes this, and so ends an earlier one.
+      return touching(Stream.of("origin"));
     } else if (command instanceof Command.Drain drain) {
       return List.of(ofDrain(drain, catalog));
     } else if (command instanceof Command.Forget forget) {
@@ -95,9 +100,11 @@ public record Edit(String thing, @Nullable String before, @Nullable String after
       return List.of(ofWindow(end.name(), null, catalog));
     } else if (command instanceof FleetChange.RestoreMaintenance restore) {
       return touching(Stream.of("window " + restore.part().name()));
+    } else if (command instanceof FleetChange.RestoreRetirements) {
+      return touching(Stream.of(RETIREMENTS));
     } else if (command instanceof FleetChange.ConfirmRetirements) {
       boolean hasNone = catalog.fleet().retirements().unconfirmed().isEmpty();
-      return List.of(new Edit("retirements", hasNone ? null : PRESENT, null));
+      return List.of(new Edit(RETIREMENTS, hasNone ? null : PRESENT, null));
     } else if (command instanceof FleetChange.Expect
         || command instanceof FleetChange.RestoreRetired
         || command instanceof FleetChange.StopExpecting) {

@@ -271,7 +271,7 @@ public final class Fleet {
     if (permitted.isEmpty()) {
       return Outcome.failed(Kind.CONFLICT, "none of them may be retired automatically");
     }
-    permitted.forEach(id -> retirements.add(id, requireNonNull(rosters.zoneOf(id))));
+    permitted.forEach(id -> retirements.add(id, requireNonNull(rosters.zoneOf(id)).name()));
     return retire(permitted, Math.min(silentAtUs, effect.stampUs()), effect);
   }
 

@@ -107,6 +107,18 @@ public sealed interface FleetChange extends Command {
     public void write(WireWriter out) {}
   }
 
+  /** Brings back a zone's unconfirmed retirements, but for the sources that have returned. */
+  record RestoreRetirements(String zone, List<String> sources) implements FleetChange {
+    @Override
+    public void write(WireWriter out) {
+      out.text(zone).texts(sources);
+    }
+
+    static RestoreRetirements read(WireReader in) {
+      return new RestoreRetirements(in.text(), in.texts());
+    }
+  }
+
   /** Adds sources to the inventory. Their labels count while they are not enrolled. */
   record Expect(List<Member> sources) implements FleetChange {
 

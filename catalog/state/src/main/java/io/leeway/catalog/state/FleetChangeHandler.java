@@ -68,6 +68,10 @@ final class FleetChangeHandler {
       fleet.outliers().apply(marks.changes(), rosters);
     } else if (command instanceof RestoreOutliers restore) {
       fleet.outliers().restore(restore.marks(), rosters);
+    } else if (command instanceof FleetChange.RestoreRetirements saved) {
+      saved.sources().stream()
+          .filter(source -> rosters.member(source) == null)
+          .forEach(source -> fleet.retirements().add(source, saved.zone()));
     } else if (command instanceof ConfirmRetirements) {
       fleet.retirements().confirmAll();
     }

@@ -78,12 +78,21 @@ final class Queries {
     return changed.stream().map(StandingQuery::id).toList();
   }
 
-  /** Puts and removes hidden queries to suit their readers. Returns the ids of those changed. */
-  List<String> followReaders(long revision, long stampUs) {
+  /**
+   * Puts and removes hidden queries to suit their readers. Returns the ids of those changed.
+   *
+   * @param restored what a backup says of them, by id
+   */
+  List<String> followReaders(
+      long revision, long stampUs, Map<String, OriginChange.KeptSteps> restored) {
     List<String> changed = new ArrayList<>();
     for (String id : stepSources.takeTouched()) {
       StandingQuery old = byId.get(id);
       StandingQuery wanted = stepSources.wanted(id, old, revision, stampUs);
+      OriginChange.KeptSteps kept = restored.get(id);
+      if (wanted != null && kept != null) {
+        wanted = StepSources.withAnnotations(wanted, kept.annotations());
+      }
       if (wanted == null) {
         remove(id);
       } else if (!wanted.equals(old)) {

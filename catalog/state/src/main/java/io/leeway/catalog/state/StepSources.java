@@ -63,6 +63,27 @@ public final class StepSources {
     return stored == null ? hidden.sinceUs() : Math.min(Long.parseLong(stored), hidden.sinceUs());
   }
 
+  /** Throws unless they can be read as a hidden query's, since a backup may have been edited. */
+  static void checkAnnotations(Map<String, String> annotations) {
+    for (String name : List.of(FIRST_PUT, REACH)) {
+      if (!annotations.getOrDefault(name, "0").matches("-?\\d{1,17}")) {
+        throw new IllegalArgumentException("the " + name + " of some steps is no whole number");
+      }
+    }
+  }
+
+  static StandingQuery withAnnotations(StandingQuery hidden, Map<String, String> restored) {
+    Map<String, String> annotations = new HashMap<>(hidden.metadata().annotations());
+    annotations.putAll(restored);
+    return new StandingQuery(
+        hidden.id(),
+        hidden.query(),
+        hidden.revision(),
+        hidden.sinceUs(),
+        hidden.owner(),
+        Metadata.of(Map.of(), annotations));
+  }
+
   int count() {
     return readings.size();
   }

@@ -83,6 +83,10 @@ public final class RandomCommands {
     return command.build(random.nextBoolean());
   }
 
+  private OriginChange.BeginRestore beginRestore() {
+    return new OriginChange.BeginRestore(pick(0L, 1L), pick(1L, 2L), instantUs());
+  }
+
   private Profile profile() {
     NameList names = NameList.of(some(() -> name("m")));
     List<LabelValues> values =
@@ -125,6 +129,7 @@ public final class RandomCommands {
         () -> new FleetChange.RestoreSources(name("z"), some(this::member)),
         () -> new FleetChange.RestoreRetired(some(this::member)),
         () -> new FleetChange.StopExpecting(sources()),
+        () -> new FleetChange.RestoreRetirements(name("z"), sources()),
         FleetChange.ConfirmRetirements::new,
         Command.Refuse::new);
   }
@@ -133,6 +138,15 @@ public final class RandomCommands {
     return List.of(
         () -> new Command.Announce(name("c"), name("a"), name("h")),
         () -> new Command.Activate(name("c")),
+        this::beginRestore,
+        () ->
+            new OriginChange.RestoreKeptSteps(
+                some(
+                    () ->
+                        new OriginChange.KeptSteps(
+                            name("q"), new TreeMap<>(Map.of("first_put_us", "7"))))),
+        () -> new OriginChange.FinishRestore(beginRestore()),
+        () -> new OriginChange.NameCluster(pick(1L, 2L)),
         () -> new Command.Evict(name("c"), name("c"), revision(), random.nextBoolean()),
         () -> new Command.Drain(name("c"), random.nextBoolean()),
         () -> new Command.Forget(name("c")),

@@ -30,7 +30,7 @@ public interface StepDisk {
    */
   record Reading(List<StepRecord> records, long markUs) {}
 
-  /** Returns the name of a catalog's cluster, which a restore from a backup carries over. */
+  /** Returns the name that this coordinator's folder has for a catalog's cluster. */
   long clusterOf(HistoryId history);
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Origin;
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.StepSources;
@@ -286,10 +287,18 @@ public final class Steps {
         now.time().earliestUs(),
         now.monotonicUs(),
         timetable(),
-        host.disk.clusterOf(replica.history()),
+        cluster(),
         limit(),
         counted,
         counted.stream().filter(isInTouch).collect(Collectors.toUnmodifiableSet()));
+  }
+
+  /** A catalog that an earlier version restored has no name until a coordinator has brought it. */
+  private long cluster() {
+    Origin origin = replica.catalog().origin();
+    return origin.isNamed()
+        ? origin.clusterIn(replica.history())
+        : host.disk.clusterOf(replica.history());
   }
 
   /** Steps that are shorter than a beat share its answer. */

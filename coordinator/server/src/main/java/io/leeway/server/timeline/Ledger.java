@@ -16,8 +16,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * What a timeline knows about its entries: which cluster they belong to, and how far they have been
  * copied. The {@link Archive} stores it. Any thread may call.
  *
- * <p>A cluster is named by the founding of its first catalog. A backup carries that name to the
- * catalog that it is restored into, and the timelines tell each other.
+ * <p>A row names only its catalog, so the ledger keeps the cluster of each restored one. The
+ * present catalog says which its own is, and the timelines tell each other of the earlier ones.
  *
  * <pre>
  * ledger: | card | copied until | count | a peer's id, and its disk | ... |
@@ -39,8 +39,8 @@ final class Ledger {
     return clusterByFounding.getOrDefault(history.foundedAtMs(), history.foundedAtMs());
   }
 
-  void onRestored(HistoryId history, long cluster) {
-    clusterByFounding.putIfAbsent(history.foundedAtMs(), cluster);
+  void onNamed(HistoryId history, long cluster) {
+    clusterByFounding.put(history.foundedAtMs(), cluster);
   }
 
   /** Returns false if a row or a transition is known to be of another cluster than the present. */

@@ -154,7 +154,7 @@ public final class Timeline implements AutoCloseable {
         .thenCompose(exchanged -> mendAll());
   }
 
-  /** Returns the name of the present cluster, for a backup to carry. */
+  /** Returns the name that this coordinator has for the present cluster. */
   public long cluster() {
     return ledger.clusterOf(history.get());
   }
@@ -164,10 +164,9 @@ public final class Timeline implements AutoCloseable {
     return new StepHost(folder, ledger::clusterOf, troubles, clock);
   }
 
-  /** Makes a cluster's history that of the present catalog, into which its backup is restored. */
-  public void onRestored(long cluster) {
-    ledger.onRestored(history.get(), cluster);
-    exchangeCards(/* forgets= */ false);
+  /** Takes the present catalog's word for which cluster it is of, and so serves that history. */
+  public void onNamed(long cluster) {
+    ledger.onNamed(history.get(), cluster);
   }
 
   /**

@@ -1615,10 +1615,11 @@ components:
 
     SavedPage:
       type: object
-      required: [labels, fired_us, excused, members, servers, number]
+      required: [labels, fired_us, members, servers, number]
       properties:
         labels: {type: object, additionalProperties: {type: string}}
         fired_us: {type: integer, format: int64}
+        excused_list: {type: integer, description: Its place among the lists in the backup's `excused`.}
         excused: {type: array, items: {type: string}}
         members: {type: integer}
         servers: {type: array, items: {type: string}}
@@ -1633,6 +1634,7 @@ components:
         format: {type: integer}
         revision: {type: integer, format: int64}
         cluster: {type: integer, format: int64, description: Names the cluster whose history a restore takes over.}
+        saved_at_us: {type: integer, format: int64}
         settings: {$ref: "#/components/schemas/Settings"}
         metrics: {type: array, items: {$ref: "#/components/schemas/Metric"}}
         zones:
@@ -1662,6 +1664,28 @@ components:
                     enum: [above, below, was_above, was_below, unchecked_above, unchecked_below,
                            unheard_above, unheard_below]
         maintenance: {type: array, items: {$ref: "#/components/schemas/MaintenanceWindow"}}
+        retirements:
+          type: array
+          description: The automatic retirements that nobody has confirmed.
+          items:
+            type: object
+            required: [zone, sources]
+            properties:
+              zone: {type: string}
+              sources: {type: array, items: {type: string}}
+        steps:
+          type: array
+          description: Since when the steps of each window have been kept.
+          items:
+            type: object
+            required: [source, annotations]
+            properties:
+              source: {type: string}
+              annotations: {type: object, additionalProperties: {type: string}}
+        excused:
+          type: array
+          description: The distinct lists of servers that cannot be behind a page.
+          items: {type: array, items: {type: string}}
         profiles:
           type: object
           description: Which metrics the sources have. A backup restores without it.

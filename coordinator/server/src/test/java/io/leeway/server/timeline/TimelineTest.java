@@ -251,7 +251,7 @@ class TimelineTest {
     for (int restores = 0; restores < 2; restores++) {
       long cluster = all.get("c1").cluster();
       restartOnNewCatalog("c1", "c2");
-      all.get("c2").onRestored(cluster);
+      all.get("c2").onNamed(cluster);
       all.settle();
       all.settle();
     }

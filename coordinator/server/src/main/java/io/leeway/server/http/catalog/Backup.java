@@ -9,8 +9,13 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.HistoryId;
 import io.leeway.catalog.state.MaintenanceWindow;
+import io.leeway.catalog.state.OriginChange;
+import io.leeway.catalog.state.OriginChange.BeginRestore;
+import io.leeway.catalog.state.OriginChange.KeptSteps;
 import io.leeway.catalog.state.OutlierMarks;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.catalog.state.Page;
@@ -48,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It is not a record, since every field of a record must be in the JSON and some here need not.
  */
 final class Backup {
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   private static final int QUERIES_PER_COMMAND = 10;
   private static final List<Mark> UNHEARD =
@@ -174,6 +179,9 @@ final class Backup {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   long cluster;
 
+  /** It is 0 in a backup before format 4. */
+  @JsonProperty private long savedAtUs;
+
   @JsonProperty private final SettingsJson settings;
   @JsonProperty private final List<Metric> metrics;
   @JsonProperty List<SavedZone> zones;
@@ -205,6 +213,24 @@ final class Backup {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
   List<SavedPages> pages = List.of();
+
+  /** The distinct lists of the excused, to which pages refer by their places. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+  List<List<String>> excused = List.of();
+
+  /** By zone. Without these, a restore would confirm them, and let as many more go. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+  private List<FleetChange.RestoreRetirements> retirements = List.of();
+
+  /** Without these, a window would take steps that are lost for steps that never were. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+  private List<KeptSteps> steps = List.of();
 
   @JsonProperty
   @JsonSetter(nulls = Nulls.FAIL)
@@ -252,9 +278,15 @@ final class Backup {
     return backup;
   }
 
-  /** Copies only references at once. The rest can be done on another thread. */
-  static Supplier<Backup> of(Catalog catalog) {
+  /**
+   * Copies only references at once. The rest can be done on another thread.
+   *
+   * @param unnamed the cluster's name if the catalog has none
+   */
+  static Supplier<Backup> of(Catalog catalog, long unnamed, long nowUs) {
     long revision = catalog.revision();
+    long cluster = catalog.origin().clusterIn(new HistoryId(unnamed, 0));
+    Map<String, String> zoneByRetired = new TreeMap<>(catalog.fleet().retirements().unconfirmed());
     SettingsJson settings = SettingsJson.of(catalog.settings());
     Roster roster = catalog.rosters().latest();
     List<StandingQuery> queries = List.copyOf(catalog.queries().values());
@@ -264,10 +296,11 @@ final class Backup {
     Map<Zone, ZoneProfiles> profiles = new LinkedHashMap<>();
     roster.zones().forEach(zone -> profiles.put(zone, catalog.profiles().of(zone)));
     List<Supplier<SavedPages>> open = new ArrayList<>();
+    SavedPages.Lists lists = new SavedPages.Lists();
     for (StandingQuery query : queries) {
       List<Page> recorded = List.copyOf(catalog.pages().of(query.id()).values());
       String owner = catalog.pages().ownerOf(query);
-      open.add(() -> SavedPages.of(query.id(), owner, recorded));
+      open.add(() -> SavedPages.of(query.id(), owner, recorded, lists));
     }
     return () -> {
       Backup backup =
@@ -284,6 +317,14 @@ final class Backup {
                   .filter(query -> !query.isAlertRanking() && !query.isOfSteps())
                   .map(SavedQuery::of)
                   .toList());
+      backup.cluster = cluster;
+      backup.savedAtUs = nowUs;
+      backup.retirements = saveRetirements(zoneByRetired);
+      backup.steps =
+          queries.stream()
+              .filter(StandingQuery::isOfSteps)
+              .map(hidden -> new KeptSteps(hidden.id(), hidden.metadata().annotations()))
+              .toList();
       backup.inventory = expected.stream().map(SavedSource::new).toList();
       backup.retired = saveRetired(expected, roster);
       backup.maintenance = windows;
@@ -291,13 +332,19 @@ final class Backup {
       backup.profiles = SavedProfiles.of(profiles);
       backup.pages =
           open.stream().map(Supplier::get).filter(some -> !some.groups().isEmpty()).toList();
+      backup.excused = lists.saved();
       return backup;
     };
   }
 
-  Backup ofCluster(long name) {
-    cluster = name;
-    return this;
+  private static List<FleetChange.RestoreRetirements> saveRetirements(
+      Map<String, String> zoneBySource) {
+    SortedMap<String, List<String>> byZone = new TreeMap<>();
+    zoneBySource.forEach(
+        (source, zone) -> byZone.computeIfAbsent(zone, first -> new ArrayList<>()).add(source));
+    return byZone.entrySet().stream()
+        .map(zone -> new FleetChange.RestoreRetirements(zone.getKey(), zone.getValue()))
+        .toList();
   }
 
   private static List<SavedSource> saveRetired(List<Member> expected, Roster roster) {
@@ -310,6 +357,11 @@ final class Backup {
         .map(SavedSource::new)
         .filter(saved -> byId.containsKey(saved.id) && !saved.member().equals(byId.get(saved.id)))
         .toList();
+  }
+
+  /** Returns the first command of its restore, which names it. */
+  BeginRestore beginning() {
+    return new BeginRestore(cluster, revision, savedAtUs);
   }
 
   List<Metric> metrics() {
@@ -345,7 +397,9 @@ final class Backup {
   /** The queries come last, so that none is ever answered for a part of the fleet. */
   List<Command> commands() {
     List<Command> commands = new ArrayList<>();
+    commands.add(beginning());
     commands.add(new Command.Configure(settings.toSettings()));
+    int beforeSources = commands.size();
     for (SavedZone zone : zones) {
       commands.addAll(
           Batches.of(
@@ -362,7 +416,7 @@ final class Backup {
     }
     // A metric that is declared after the sources leaves the range of each of them unchecked.
     commands.addAll(
-        mayLackRecords ? commands.size() : 1,
+        mayLackRecords ? commands.size() : beforeSources,
         metrics.stream().map(Command.DeclareMetric::new).toList());
     if (!outliers.isEmpty()) {
       commands.addAll(
@@ -376,18 +430,29 @@ final class Backup {
               Batches.IDS_PER_COMMAND,
               some -> new FleetChange.RestoreMaintenance(window.withSources(some))));
     }
+    for (FleetChange.RestoreRetirements zone : retirements) {
+      commands.addAll(
+          Batches.of(
+              zone.sources(),
+              Batches.IDS_PER_COMMAND,
+              some -> new FleetChange.RestoreRetirements(zone.zone(), some)));
+    }
     commands.addAll(profiles.commands(zones));
+    commands.addAll(
+        Batches.of(steps, Batches.SOURCES_PER_COMMAND, OriginChange.RestoreKeptSteps::new));
+    List<Excused> lists = excused.stream().map(Excused::of).toList();
     List<StandingQuery> standing = queries.stream().map(SavedQuery::standing).toList();
     Map<String, List<SavedPages>> byQuery =
         pages.stream().collect(Collectors.groupingBy(SavedPages::query));
     for (StandingQuery query : standing) {
       byQuery
           .getOrDefault(query.id(), List.of())
-          .forEach(open -> commands.addAll(open.commands(query)));
+          .forEach(open -> commands.addAll(open.commands(query, lists)));
     }
     commands.addAll(
         Batches.of(
             standing, QUERIES_PER_COMMAND, some -> new Command.RestoreQueries(revision, some)));
+    commands.add(new OriginChange.FinishRestore(beginning()));
     return commands;
   }
 }

@@ -6,7 +6,9 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.BeginWrite;
+import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.protocol.time.Clock;
 import io.leeway.server.http.catalog.Backup.SavedQuery;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiException;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Saves the catalog, and restores it in a new cluster. A restore that broke off can be repeated.
@@ -46,8 +49,10 @@ public final class BackupEndpoints {
     static Present in(Catalog catalog, Backup backup) {
       return new Present(
           List.copyOf(catalog.queries().values()),
-          backup.zones().stream()
-              .map(zone -> catalog.fleet().problemWithRestoring(zone.name(), zone.ids()))
+          Stream.concat(
+                  Stream.of(backup.beginning()).map(catalog.origin()::problemWith),
+                  backup.zones().stream()
+                      .map(zone -> catalog.fleet().problemWithRestoring(zone.name(), zone.ids())))
               .filter(Objects::nonNull)
               .findFirst());
     }
@@ -78,11 +83,9 @@ public final class BackupEndpoints {
 
   private Future<Reply> save(ApiRequest request, Routes routes) {
     return gateway
-        .readCostly(request, Backup::of)
-        .compose(
-            copy ->
-                routes.offLoop(
-                    request, () -> Reply.json(copy.get().ofCluster(timeline.cluster()))));
+        .readCostly(
+            request, catalog -> Backup.of(catalog, timeline.cluster(), Clock.SYSTEM.wallUs()))
+        .compose(copy -> routes.offLoop(request, () -> Reply.json(copy.get())));
   }
 
   /** A restore is judged before it begins, so that one that is refused overtakes no other write. */
@@ -100,13 +103,16 @@ public final class BackupEndpoints {
               return gateway.begin(request, BeginWrite.Scope.EVERYTHING, request.sequenceSeen());
             })
         .compose(begun -> gateway.writeAll(request, begun, restoration.commands()))
-        .onSuccess(
-            written -> {
-              if (backup.cluster != 0) {
-                timeline.onRestored(backup.cluster);
-              }
-            })
+        .compose(written -> gateway.read(BackupEndpoints::effectIn))
+        .compose(gateway::awaitEffect)
         .map(Reply.json(new Restored(backup.metrics().size(), sources, backup.queries().size())));
+  }
+
+  /** Until the restored roster counts, a new query would be answered for a part of the fleet. */
+  private static Outcome effectIn(Catalog catalog) {
+    long soundUs = catalog.latestSoundStartUs(Clock.SYSTEM.wallUs());
+    long startUs = Math.min(catalog.rosters().latestStartUs(), soundUs);
+    return new Outcome(Outcome.Kind.DONE, catalog.revision(), startUs, "");
   }
 
   /** Restoring into a cluster that is in use would bring back old settings and retired sources. */

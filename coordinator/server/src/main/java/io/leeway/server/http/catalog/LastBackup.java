@@ -2,6 +2,7 @@ package io.leeway.server.http.catalog;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.protocol.seal.WholeFiles;
+import io.leeway.protocol.time.Clock;
 import io.leeway.server.http.request.Json;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,8 +22,7 @@ public final class LastBackup {
 
   /** Call it on the coordinator's thread. */
   public LastBackup(Catalog catalog, long cluster, Path folder) {
-    Supplier<Backup> copy = Backup.of(catalog);
-    this.backup = () -> copy.get().ofCluster(cluster);
+    this.backup = Backup.of(catalog, cluster, Clock.SYSTEM.wallUs());
     this.file =
         folder.resolve("leeway-backup-%s-%s.json".formatted(catalog.revision(), UUID.randomUUID()));
   }

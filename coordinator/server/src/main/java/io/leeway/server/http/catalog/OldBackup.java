@@ -40,14 +40,15 @@ final class OldBackup {
       String owner,
       @JsonSetter(contentNulls = Nulls.FAIL) List<Episode> groups,
       @JsonSetter(contentNulls = Nulls.FAIL) List<Overflow> overflows) {
-    SavedPages pages() {
+    SavedPages pages(SavedPages.Lists lists) {
       return SavedPages.of(
           query,
           owner,
           Stream.concat(
                   groups.stream().map(open -> open.pageOf(Converter.groupOf(open.labels()))),
                   overflows.stream().map(all -> all.episode().pageOf(Page.OVERFLOW)))
-              .toList());
+              .toList(),
+          lists);
     }
   }
 
@@ -61,13 +62,15 @@ final class OldBackup {
             .filter(saved -> !saved.owner().equals(StandingQuery.RANKING_OWNER))
             .map(OldBackup::queryOf)
             .toList();
+    SavedPages.Lists lists = new SavedPages.Lists();
     backup.pages =
         backup.mayLackRecords
             ? backup.queries.stream()
-                .map(OldBackup::presumedPagesOf)
+                .map(saved -> presumedPagesOf(saved, lists))
                 .filter(saved -> !saved.groups().isEmpty())
                 .toList()
-            : backup.episodes.stream().map(Episodes::pages).toList();
+            : backup.episodes.stream().map(open -> open.pages(lists)).toList();
+    backup.excused = lists.saved();
     backup.episodes = List.of();
     backup.zones =
         backup.zones.stream()
@@ -83,9 +86,9 @@ final class OldBackup {
             .toList();
   }
 
-  private static SavedPages presumedPagesOf(Backup.SavedQuery saved) {
+  private static SavedPages presumedPagesOf(Backup.SavedQuery saved, SavedPages.Lists lists) {
     return SavedPages.of(
-        saved.id(), saved.owner(), Converter.presumedPagesOf(saved.standing().query()));
+        saved.id(), saved.owner(), Converter.presumedPagesOf(saved.standing().query()), lists);
   }
 
   private static List<Backup.SavedSource> sourcesOf(List<Backup.SavedSource> sources) {

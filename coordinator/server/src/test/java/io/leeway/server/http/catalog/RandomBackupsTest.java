@@ -13,6 +13,7 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.LoneReplica;
+import io.leeway.catalog.state.OriginChange;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.OutlierMarks.Change;
 import io.leeway.catalog.state.OutlierMarks.Mark;
@@ -231,7 +232,8 @@ class RandomBackupsTest {
 
     LoneReplica restored = newCluster();
     for (Command command : commands) {
-      assertThat(restored.replica.catalog().queries()).isEmpty();
+      assertThat(restored.replica.catalog().queries().isEmpty())
+          .isEqualTo(!(command instanceof OriginChange.FinishRestore));
       assertThat(commit(restored, command, NOW_US).problem()).isEmpty();
     }
     assertThat(saved).hasSize(301);
@@ -326,7 +328,7 @@ class RandomBackupsTest {
   }
 
   private static byte[] save(LoneReplica cluster) {
-    return Json.write(Backup.of(cluster.replica.catalog()).get());
+    return Json.write(Backup.of(cluster.replica.catalog(), 1, NOW_US).get());
   }
 
   private static JsonNode withoutRevisionOrMarks(byte[] backup) {
