@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Hold.Scope;
@@ -17,10 +18,18 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Says which zones' witnesses each write must reach, by what it has changed in the catalog. */
+/**
+ * Says which zones' witnesses each write must reach, by what it has changed in the catalog. A
+ * client's write that no narrower rule covers must reach those of every zone.
+ */
 final class HoldRules {
-  /** What a command may be about to change. */
-  record Before(Roster roster, Settings settings, @Nullable StandingQuery query) {}
+  /**
+   * What a command may be about to change.
+   *
+   * @param resting the servers of the maintenance window that the command names
+   */
+  record Before(
+      Roster roster, Settings settings, @Nullable StandingQuery query, List<String> resting) {}
 
   private final Catalog catalog;
   private final PendingWrites pending;
@@ -38,7 +47,7 @@ final class HoldRules {
         command instanceof Command.PutQuery put
             ? put.id()
             : command instanceof Command.DeleteQuery delete ? delete.id() : "";
-    return new Before(catalog.rosters().latest(), catalog.settings(), catalog.queries().get(id));
+    return new Before(catalog.rosters().latest(), catalog.settings(), catalog.queries().get(id), restingBy(command));
   }
 
   /** Follows a command that has been applied, with whatever outcome. */
@@ -46,9 +55,18 @@ final class HoldRules {
   void after(Command command, Outcome outcome, Before before) {
     long revision = catalog.revision();
     Roster roster = catalog.rosters().latest();
-    List<String> resting = outcome.kind() == Outcome.Kind.DONE ? restingBy(command) : List.of();
+    boolean isDone = outcome.kind() == Outcome.Kind.DONE;
+    List<String> resting =
+        isDone
+            ? Stream.concat(before.resting().stream(), restingBy(command).stream()).toList()
+            : List.of();
     if (roster != before.roster() || !resting.isEmpty()) {
       holdRoster(command, before.roster(), roster, resting);
+    } else if (isDone && !hasNarrowerRule(command)) {
+      List<String> things = catalog.thingsOf(command);
+      if (!things.isEmpty()) {
+        pending.holdEverywhere(revision, things);
+      }
     }
     if (!catalog.settings().equals(before.settings())) {
       pending.holdEverywhere(revision, List.of(Edit.SETTINGS));
@@ -60,7 +78,7 @@ final class HoldRules {
         pending.holdQuery(revision, zonesAllowing(old, roster), Edit.ofQuery(old.id()));
       }
     }
-    if (outcome.kind() == Outcome.Kind.DONE) {
+    if (isDone) {
       followCluster(command, revision);
     }
     if (!hasChosenWitnesses) {
@@ -68,6 +86,24 @@ final class HoldRules {
       roster.zones().forEach(zone -> chooseWitnesses(zone.name()));
     }
     pending.onSettled(catalog.rosters().settledRevision(revision), revision);
+  }
+
+  /** Returns whether a command that has left the roster as it was need not reach every zone. */
+  private static boolean hasNarrowerRule(Command command) {
+    boolean isHeldByWhatItChanges =
+        command instanceof Command.PutQuery
+            || command instanceof Command.DeleteQuery
+            || command instanceof Command.Configure
+            || command instanceof Command.Forget
+            || command instanceof Command.ForgetRelay;
+    boolean hasChangedNothing =
+        command instanceof Command.DeclareMetric
+            || command instanceof Command.DeleteMetric
+            || command instanceof Command.Enrol
+            || command instanceof FleetChange.EndMaintenance;
+    boolean changesNoAnswer =
+        command instanceof Command.Drain || command instanceof FleetChange.ConfirmRetirements;
+    return isHeldByWhatItChanges || hasChangedNothing || changesNoAnswer;
   }
 
   private void followCluster(Command command, long revision) {
@@ -119,14 +155,20 @@ final class HoldRules {
   }
 
   /**
-   * Returns the servers of the window that a command starts or extends. The roster need not change
-   * for one that another window covers, though that window may be pending.
+   * Returns the servers of the window that a command names. The roster need not change for one that
+   * has no record, or that another window covers, though that window may be pending.
    */
   private List<String> restingBy(Command command) {
-    String name =
-        command instanceof FleetChange.StartMaintenance start
-            ? start.name()
-            : command instanceof FleetChange.ExtendMaintenance extend ? extend.name() : null;
+    String name = null;
+    if (command instanceof FleetChange.StartMaintenance start) {
+      name = start.name();
+    } else if (command instanceof FleetChange.ExtendMaintenance extend) {
+      name = extend.name();
+    } else if (command instanceof FleetChange.EndMaintenance end) {
+      name = end.name();
+    } else if (command instanceof FleetChange.RestoreMaintenance restore) {
+      name = restore.part().name();
+    }
     MaintenanceWindow window =
         name == null ? null : catalog.fleet().maintenance().windows().get(name);
     return window == null ? List.of() : window.sources();
@@ -140,9 +182,12 @@ final class HoldRules {
     BitSet ofResting = new BitSet();
     for (String id : resting) {
       Zone zone = catalog.rosters().zoneOf(id);
-      if (zone != null && zone.isOfUnenrolled()) {
+      if (zone == null) {
+        // A server with no record may return in any zone, whose owner then goes by the window.
+        scope = Scope.EVERY_ZONE;
+      } else if (zone.isOfUnenrolled()) {
         strays.add(requireNonNull(catalog.rosters().member(id)));
-      } else if (zone != null) {
+      } else {
         ofResting.set(zone.number());
       }
     }

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.model.roster.Member;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static java.util.Objects.requireNonNull;
@@ -129,6 +130,48 @@ class PendingWritesTest {
 
     Command extension = new FleetChange.ExtendMaintenance("brief-a1", 50 * BEAT_US, "");
     assertThat(outcomeOf(extension, 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+  }
+
+  /** Bug 5052. The roster stays as it is, but the inventory decides what a goodbye means. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeOfTheInventoryIsPendingThoughItsServersAreEnrolled(boolean removes) {
+    chooseWitnesses();
+    Command expect = new FleetChange.Expect(List.of(new Member("a1", new TreeMap<>())));
+    if (removes) {
+      assertThat(outcomeOf(expect, SECOND_US)).isEqualTo(Kind.DONE);
+    }
+    Runnable heal = cutOffSiteA();
+    Command change = removes ? new FleetChange.StopExpecting(List.of("a1")) : expect;
+
+    assertThat(outcomeOf(change, 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+    heal.run();
+    scene.run(8 * SECOND_US);
+    assertThat(outcomeOf(change, SECOND_US)).isEqualTo(Kind.DONE);
+  }
+
+  static Stream<Command> changesOfTheWindowOfA1() {
+    return Stream.of(
+        new FleetChange.EndMaintenance("a1", ""),
+        new FleetChange.ExtendMaintenance("a1", 200 * BEAT_US, ""),
+        new FleetChange.StartMaintenance("a1", List.of("b1"), null, 99 * BEAT_US, ""));
+  }
+
+  /** Bug 5060. */
+  @ParameterizedTest
+  @MethodSource("changesOfTheWindowOfA1")
+  void aChangeOfAWindowIsPendingThoughItsServerHasSaidGoodbye(Command change) {
+    chooseWitnesses();
+    assertThat(outcomeOf(rest("a1"), SECOND_US)).isEqualTo(Kind.DONE);
+    requireNonNull(scene.source("a1").run()).leave();
+    scene.run(4 * BEAT_US);
+    assertThat(scene.catalog().rosters().zoneOf("a1")).isNull();
+    Runnable heal = cutOffSiteA();
+
+    assertThat(outcomeOf(change, 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+    heal.run();
+    scene.run(8 * SECOND_US);
+    assertThat(outcomeOf(change, SECOND_US)).isEqualTo(Kind.DONE);
   }
 
   /** Bug 3983. */
