@@ -223,6 +223,7 @@ These explain today's design.
 | [datagram-seal](datagram-seal.md) | Nonces and challenges stop replays, with no clock or disk. |
 | [join-tokens](join-tokens.md) | A join token may state how many servers it admits, and is revoked alone by a number in its keys' salts. |
 | [relays-as-witnesses](relays-as-witnesses.md) | Relays keep a signed position of the catalog, and show a rollback of every disk. |
+| [positions-name-their-history](positions-name-their-history.md) | Peers compare fingerprints of entries, and a snapshot outlines the entries that it replaces. |
 | [untrusted-zones](untrusted-zones.md) | A zone that is marked untrusted gets exact rules, and no targets or probes. |
 | [safe-defaults](safe-defaults.md) | An instant query tolerates no missing server, a coordinator on a network must be told of its clock, and zones are pinned. |
 | [foretelling](foretelling.md) | A dry run fails as the real run would, and a command removes only what it is asked to. |

@@ -769,6 +769,11 @@ This reading compared each change with the manual, and ran nothing. **Four chang
 
 The recorder is kept outside the project, and its looser rule for a cut-off site was still in force for the last check.
 
+## Awaiting a second reader: a copy of the catalog at another address
+
+`RollbackTest.whatWasReadFromACopyElsewhereDoesNotStopTheCatalog` demanded that a witness be ignored at other addresses, which is [bug 5457](bugs/bug-5454-witnesses-were-not-believed.md). The two cases give a coordinator the same inputs.
+It is replaced by two tests: such a copy is refused until the loss is accepted, and another cluster's catalog stops nothing. Two planted bugs were reworded to fit the code that they patch.
+
 ## A test of the heap runs alone
 
 `CheckedFileTest` failed once with 226 MB of growth, though it writes only 64 MB. It measures the whole heap, and a test that had begun beside it was starting a cluster in the same process. It now runs alone, with the same limit. Nobody else has read that change.

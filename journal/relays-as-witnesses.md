@@ -1,5 +1,7 @@
 # Relays as witnesses of the catalog
 
+[A later entry](positions-name-their-history.md) makes peers witnesses too, and compares positions whose entries have been dropped.
+
 ## The problem
 
 If most catalog members came back on old disks, and every coordinator had an old or empty `state_dir`, acknowledged writes vanished with no warning (bugs [1601](bugs/bug-1601-lone-member-loses-its-tail.md) and [1602](bugs/bug-1602-most-disks-are-old.md)).

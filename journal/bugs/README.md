@@ -836,6 +836,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [4201](bug-4201-unread-exporter-widens-gauges.md) | An exporter that had never answered widened the queries of plain gauges. |
 | [4202](bug-4202-server-in-doubt-is-no-member.md) | A server in doubt can be missing and yet no member. |
 | [4240](bug-4240-faults-from-the-check-of-version-13.md) | A tolerance covered a group's last server for a few beats. The entry has 4242 too. *Open.* |
+| [5461](bug-5461-two-histories-are-spliced.md) | After a rollback, two coordinators spliced histories and disagreed for good. |
+| [5459](bug-5459-a-dropped-entry-showed-nothing.md) | A coordinator gave up the only copy of writes, once the old catalog had been compacted. |
+| [5454](bug-5454-witnesses-were-not-believed.md) | Old disks were served if they were from before a restore, or at a new address. The entry has 5457 too. |
+| [5052](bug-5052-writes-that-left-the-roster-alone.md) | A write that left the roster alone was not held for a cut-off region. The entry has 5060 too. |
 | [4241](bug-4241-a-region-revives-pages-beyond-its-cut.md) | A region that was cut off kept reviving pages that had ended beyond it. |
 | [4340](bug-4340-unlisted-series-that-equal-an-aggregate.md) | Most series of an overflowing list get no page if they equal the aggregate that they are held against. *Open.* |
 | [4380](bug-4380-a-new-lease-lost-partials.md) | A coordinator that heard last of a new lease lost its peers' partials for one beat. |

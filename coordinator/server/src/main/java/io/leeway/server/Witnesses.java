@@ -6,15 +6,19 @@ import io.leeway.catalog.zookeeper.ZooKeeperLog;
 import io.leeway.link.CatalogPosition;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
+import io.leeway.link.PeerHello;
+import io.leeway.link.RelayHello;
 import io.leeway.protocol.time.Clock;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.security.Signatures;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes the relays witnesses of the catalog, since they outlast a rollback of every disk. A relay
  * shows the {@link CatalogPosition} that it keeps. If the catalog has lost that, the log is told.
- * Otherwise the relay is sent later positions, in turn with the others.
+ * Otherwise the relay is sent later positions, in turn with the others. A coordinator shows its own
+ * position to each peer that dials it, since it may be unable to reach the catalog itself.
  *
  * <p>Frames come on the coordinator's thread. Positions are checked and signed on a thread of its
  * own, since that waits for the catalog.
@@ -53,11 +58,14 @@ final class Witnesses implements Link.Listener, AutoCloseable {
   /** The next to be told comes first. It belongs to the coordinator's thread. */
   private final Map<Link, Witness> inTurn = new LinkedHashMap<>();
 
+  /** The set is weak, since nobody is told of a link that the coordinator closes. */
+  private final Set<Link> ofRelays = Collections.newSetFromMap(new WeakHashMap<>());
+
   /** Whether some witness may lack the latest position. */
   private volatile boolean isAnyBehind;
 
-  // These belong to its own thread.
-  private CatalogPosition latest = CatalogPosition.NONE;
+  // Only its own thread writes these.
+  private volatile CatalogPosition latest = CatalogPosition.NONE;
   private Object signedUnder = "";
 
   Witnesses(
@@ -87,6 +95,10 @@ final class Witnesses implements Link.Listener, AutoCloseable {
     if (frame instanceof CatalogPosition shown) {
       unchecked.put(link, shown);
       return;
+    } else if (frame instanceof RelayHello) {
+      ofRelays.add(link);
+    } else if (frame instanceof PeerHello && !latest.position().isEmpty()) {
+      link.send(latest);
     }
     Witness witness = inTurn.get(link);
     if (witness != null) {
@@ -134,7 +146,7 @@ final class Witnesses implements Link.Listener, AutoCloseable {
         (link, position) -> {
           unchecked.remove(link, position);
           if (lost.contains(position.position()) && isAuthentic(position)) {
-            LOG.warn("A relay has seen a write that the catalog seems to lack");
+            LOG.warn("A relay or a peer has seen a write that the catalog seems to lack");
             log.demand(position.position());
           } else {
             coordinatorThread.execute(() -> add(link));
@@ -160,8 +172,10 @@ final class Witnesses implements Link.Listener, AutoCloseable {
   }
 
   private void add(Link link) {
-    inTurn.putIfAbsent(link, new Witness());
-    isAnyBehind = true;
+    if (ofRelays.contains(link)) {
+      inTurn.putIfAbsent(link, new Witness());
+      isAnyBehind = true;
+    }
   }
 
   private void tellNext(CatalogPosition position) {

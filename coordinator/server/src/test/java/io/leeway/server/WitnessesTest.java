@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -61,6 +62,36 @@ class WitnessesTest {
       await(
           cluster.client(cluster.forgetfulCoordinator(listen))::status,
           status -> status.problems().toString().contains("has lost acknowledged writes"));
+    }
+  }
+
+  /** Bug 5461. */
+  @Test
+  void aPeerThatCannotReachTheCatalogShowsThatItWasRolledBack() throws Exception {
+    try (Cluster cluster = new Cluster(dir.resolve("present"))) {
+      CoordinatorHost witness = cluster.coordinator("c0");
+      cluster.client(witness).putQuery("before", "sum(load) within 1");
+      InetSocketAddress listen = Cluster.freePorts(1);
+      CoordinatorHost first = cluster.forgetfulCoordinator(listen);
+      cluster.client(first).putQuery("also", "sum(load) within 1");
+      first.close();
+      cluster.catalog.close();
+      copy(
+          dir.resolve("present/version-2"),
+          Files.createDirectory(dir.resolve("old")).resolve("version-2"));
+      CatalogMember member = startMember(cluster, "present");
+      cluster.client(witness).putQuery("acknowledged", "sum(load) within 2");
+      member.close();
+
+      MemberConfig outOfReach =
+          new MemberConfig(
+              1, List.of(Cluster.freePorts(MemberConfig.PORTS)), dir.resolve("old"), false);
+      cluster.own(CatalogMember.start(outOfReach));
+
+      assertThat(cluster.coordinator("c1", outOfReach.connectString()).failure())
+          .succeedsWithin(Duration.ofSeconds(40))
+          .asString()
+          .contains("rolled back");
     }
   }
 

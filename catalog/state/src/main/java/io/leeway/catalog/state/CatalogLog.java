@@ -25,7 +25,10 @@ public interface CatalogLog {
    */
   void confirm(long token);
 
-  /** Offers the state as of an index, of any size, so that the entries up to it can be dropped. */
+  /**
+   * Offers the state as of an index that this log has delivered, so that the entries up to it can
+   * be dropped. It may have any size.
+   */
   void compact(long index, byte[] snapshot);
 
   /** The same for a state that is still to be encoded, which any thread may do. */
@@ -35,6 +38,14 @@ public interface CatalogLog {
 
   /** Another coordinator has read a history that supersedes this view's. */
   default void onLaterHistory(HistoryId later) {}
+
+  /** Returns how far this view has read, in a form that only another view of the log knows. */
+  default String position() {
+    return "";
+  }
+
+  /** The listener has copied entries from a peer whose view had this {@link #position}. */
+  default void onCopied(String position) {}
 
   /** The catalog has lost an entry that the listener was given by other means, so it must stop. */
   default void abandon() {
@@ -52,6 +63,11 @@ public interface CatalogLog {
     /** Does the part of {@link #onSnapshot} that any thread may do, and returns the rest. */
     default Runnable prepare(long index, byte[] snapshot) {
       return () -> onSnapshot(index, snapshot);
+    }
+
+    /** Does the same, given the {@linkplain Fingerprints fingerprint} of the entry at the index. */
+    default Runnable prepare(long index, long fingerprint, byte[] snapshot) {
+      return prepare(index, snapshot);
     }
 
     /** The next committed entry. */

@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Hold.Scope;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +47,11 @@ final class HoldRules {
         command instanceof Command.PutQuery put
             ? put.id()
             : command instanceof Command.DeleteQuery delete ? delete.id() : "";
-    return new Before(catalog.rosters().latest(), catalog.settings(), catalog.queries().get(id), restingBy(command));
+    return new Before(
+        catalog.rosters().latest(),
+        catalog.settings(),
+        catalog.queries().get(id),
+        restingBy(command));
   }
 
   /** Follows a command that has been applied, with whatever outcome. */

@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.toSet;
 import io.leeway.catalog.state.HistoryId;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,7 +19,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
@@ -51,6 +52,11 @@ final class HistoryCheck {
   /** The last position that somebody else has shown, and that the catalog seemed to lack. */
   private volatile Position witnessed = Position.NONE;
 
+  /** How far the peer had read from which entries were last copied. */
+  private volatile Position copied = Position.NONE;
+
+  private volatile Outline outline = new Outline();
+
   /** The members as they name themselves, which does not depend on how they were given. */
   private volatile Set<String> holders = Set.of();
 
@@ -78,14 +84,27 @@ final class HistoryCheck {
     return last.index();
   }
 
+  /** Returns the furthest that this coordinator has read, by itself or through a peer. */
   Position position() {
-    return new Position(holders, last);
+    Reading delivered = last;
+    Position ofPeer = copied;
+    return ofPeer.reading().binds(history()) && ofPeer.reading().index() > delivered.index()
+        ? ofPeer
+        : new Position(holders, delivered);
   }
 
-  /** Returns what a position says was read from this catalog, which may be nothing. */
-  Reading readingAt(Position position) {
-    Reading reading = position.readingFrom(holders);
-    return reading.binds(history()) ? reading : Reading.NONE;
+  /** Returns the outline of all that has been delivered. */
+  Outline outline() {
+    return outline;
+  }
+
+  boolean isOfSuccessor(Position position) {
+    return position.isOfSuccessor(history(), holders);
+  }
+
+  /** Has every later check demand the entries that were copied from a peer at a position. */
+  void onCopied(Position position) {
+    copied = position;
   }
 
   /** Has every later check demand what was read at a position. */
@@ -98,16 +117,18 @@ final class HistoryCheck {
   }
 
   void onEntry(long index, Stat entry) {
+    outline.add(index, entry.getCzxid(), entry.getCtime());
     onRead(new Reading(history(), index, entry.getCzxid(), entry.getCtime()));
   }
 
-  void onSnapshot(long index) {
-    onRead(new Reading(history(), index, 0, 0));
+  void onSnapshot(Manifest manifest) {
+    outline = Outline.parse(manifest.outline());
+    onRead(new Reading(history(), manifest.index(), manifest.zxid(), manifest.madeAtMs()));
   }
 
   private void onRead(Reading reading) {
     last = reading;
-    Reading remembered = memory.recall(reading.history(), holders);
+    Reading remembered = memory.recall(reading.history());
     if (reading.index() > remembered.index() || !remembered.binds(reading.history())) {
       memory.saveLater(reading, holders);
     }
@@ -122,7 +143,11 @@ final class HistoryCheck {
    */
   OptionalLong lastIndexIfUnchanged(String name, ZooKeeper member, Watcher onMark)
       throws KeeperException, InterruptedException, IOException {
+    // These are taken before the member is asked, or they could be later than its reply.
     Reading delivered = last;
+    List<Position> others = new ArrayList<>(memory.recallAll());
+    others.add(witnessed);
+    others.add(copied);
     CompletableFuture<Set<String>> ensemble = Request.ensemble().sendTo(member);
     // A write, so that a member that only lags is not taken for one that has lost writes. The read
     // is handled after it.
@@ -130,7 +155,9 @@ final class HistoryCheck {
     CompletableFuture<Stat> log = Request.stat(Nodes.LOG).sendTo(member);
     CompletableFuture<Stat> root = Request.stat(Nodes.ROOT).sendTo(member);
     CompletableFuture<Optional<Stat>> mark = Request.find(Nodes.ROLLED_BACK, onMark).sendTo(member);
-    Stat now = Request.await(entryAt(delivered).sendTo(member)).orElse(null);
+    CompletableFuture<Optional<Stat>> entry =
+        Request.find(Nodes.entry(Math.max(1, delivered.index())), null).sendTo(member);
+    boolean isContradicted = Request.await(Request.contradiction(delivered).sendTo(member));
     long lastIndex = Request.await(written);
     long zxid = Request.await(root).getMzxid();
     HistoryId shown = new HistoryId(Request.await(log).getCtime(), RollbackMark.lossesAt(zxid));
@@ -140,22 +167,24 @@ final class HistoryCheck {
       return OptionalLong.empty();
     }
     Set<String> shownHolders = servers.isEmpty() ? members : servers;
-    Reading remembered = memory.recall(shown, shownHolders);
-    boolean hasLost = delivered.isLostFrom(shown, lastIndex, now);
-    // Once as much has been delivered again, that shows as much, and a round trip is saved.
-    if (remembered.binds(shown) && remembered.index() > delivered.index()) {
-      Stat earlier = Request.await(entryAt(remembered).sendTo(member)).orElse(null);
-      hasLost |= remembered.isLostFrom(shown, lastIndex, earlier);
+    boolean hasLost = delivered.isLostFrom(shown, lastIndex, isContradicted);
+    for (Position other : others) {
+      Reading reading = other.reading();
+      // Once as much has been delivered again, that shows as much, and a round trip is saved.
+      boolean isShown =
+          reading.equals(memory.recall(shown)) && reading.index() <= delivered.index();
+      if (reading.binds(shown) && !isShown) {
+        boolean differs = Request.await(Request.contradiction(reading).sendTo(member));
+        hasLost |= reading.isLostFrom(shown, lastIndex, differs);
+      }
     }
-    Reading ofWitness = witnessed.readingFrom(shownHolders);
-    if (ofWitness.binds(shown)) {
-      Stat seen = Request.await(entryAt(ofWitness).sendTo(member)).orElse(null);
-      hasLost |= ofWitness.isLostFrom(shown, lastIndex, seen);
-    }
+    others.add(new Position(holders, delivered));
+    Set<HistoryId> successors = successorsOf(shown, shownHolders, others, member);
+    hasLost |= !successors.isEmpty();
     boolean isMarked =
         Request.await(mark).filter(set -> RollbackMark.stands(set.getMzxid(), zxid)).isPresent();
     if (isMostlyRolledBack(name, hasLost) && !isMarked) {
-      RollbackMark.set(member, mostLossesOf(shown, delivered, remembered, ofWitness));
+      RollbackMark.set(member, mostLossesOf(shown, others), successors);
     }
     if (hasLost || isMarked) {
       // A coordinator that has taken no history yet has nothing to give up, and waits.
@@ -165,12 +194,12 @@ final class HistoryCheck {
       throw new RollbackMark.Found();
     }
     awaitHistory(name, servers, shown);
-    // Once the entry has been dropped it cannot be compared. That is harmless, unless there has
-    // been a loss, or the member is shunned already.
+    // An entry that has been dropped may have no outline. That is harmless, unless there has been
+    // a loss, or the member is shunned already.
     boolean sameEntry =
-        delivered.zxid() == 0 || now == null
-            ? !shown.supersedes(history()) && !delivered.equals(shunned.get(name))
-            : !delivered.differsFrom(now);
+        !isContradicted
+            && ((delivered.zxid() != 0 && Request.await(entry).isPresent())
+                || (!shown.supersedes(history()) && !delivered.equals(shunned.get(name))));
     boolean unchanged =
         shown.foundedAtMs() == history().foundedAtMs()
             && lastIndex >= delivered.index()
@@ -185,16 +214,28 @@ final class HistoryCheck {
     return OptionalLong.of(lastIndex);
   }
 
-  private static long mostLossesOf(HistoryId shown, Reading... readings) {
-    return Stream.of(readings)
+  /** Returns the later catalogs that these members have held, unless their loss was accepted. */
+  private static Set<HistoryId> successorsOf(
+      HistoryId shown, Set<String> holders, List<Position> positions, ZooKeeper member)
+      throws KeeperException, InterruptedException {
+    Set<HistoryId> successors = new HashSet<>();
+    for (Position position : positions) {
+      HistoryId other = position.reading().history();
+      if (position.isOfSuccessor(shown, holders)
+          && !Request.await(RollbackMark.hasGivenUp(shown, other).sendTo(member))) {
+        successors.add(other);
+      }
+    }
+    return successors;
+  }
+
+  private static long mostLossesOf(HistoryId shown, List<Position> positions) {
+    return positions.stream()
+        .map(Position::reading)
         .filter(reading -> reading.binds(shown))
         .mapToLong(reading -> reading.history().losses())
         .max()
         .orElse(0);
-  }
-
-  static Request<Optional<Stat>> entryAt(Reading reading) {
-    return Request.find(Nodes.entry(Math.max(1, reading.index())), null);
   }
 
   /**

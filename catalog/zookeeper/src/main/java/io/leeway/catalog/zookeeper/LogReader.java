@@ -3,7 +3,6 @@ package io.leeway.catalog.zookeeper;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.leeway.catalog.state.CatalogLog.Listener;
-import io.leeway.catalog.zookeeper.Snapshots.Snapshot;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -38,7 +37,7 @@ final class LogReader {
   private static final long RETRY_MS = 50;
 
   /** A snapshot, and what is left to do with it on the listener's thread. */
-  private record Prepared(long index, Runnable rest) {}
+  private record Prepared(Manifest manifest, Runnable rest) {}
 
   private final Ensemble ensemble;
   private final Snapshots snapshots;
@@ -148,12 +147,14 @@ final class LogReader {
   }
 
   /** A snapshot that cannot be read must stop the listener, and not be fetched again. */
-  private Prepared prepare(Snapshot snapshot) {
+  private Prepared prepare(Snapshots.Fetched snapshot) {
+    Manifest manifest = snapshot.manifest();
     try {
-      return new Prepared(snapshot.index(), listener.prepare(snapshot.index(), snapshot.state()));
+      return new Prepared(
+          manifest, listener.prepare(manifest.index(), manifest.fingerprint(), snapshot.state()));
     } catch (RuntimeException e) {
       return new Prepared(
-          snapshot.index(),
+          manifest,
           () -> {
             throw e;
           });
@@ -166,9 +167,9 @@ final class LogReader {
       loop.schedule(this::resume, RETRY_MS, MILLISECONDS);
       return;
     }
-    deliveredIndex = snapshot.index();
+    deliveredIndex = snapshot.manifest().index();
     hasCaughtUp = false;
-    historyCheck.onSnapshot(deliveredIndex);
+    historyCheck.onSnapshot(snapshot.manifest());
     deliver(to -> snapshot.rest().run());
     resume();
   }

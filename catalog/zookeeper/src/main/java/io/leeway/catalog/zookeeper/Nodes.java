@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.catalog.state.HistoryId;
 import java.util.List;
 import java.util.Locale;
 import org.apache.zookeeper.data.Stat;
@@ -14,6 +15,7 @@ import org.apache.zookeeper.data.Stat;
  * /leeway/snapshot                  names the snapshot in force
  * /leeway/snapshot/40_AUTHOR_0      the first chunk of a snapshot as of entry 40
  * /leeway/rolled-back               see {@link RollbackMark}
+ * /leeway/given-up-FOUNDING         set with a mark, if that is for a later catalog's writes
  * </pre>
  *
  * <p>ZooKeeper numbers the children of a node in 31 bits, so the log is cut into volumes of a fixed
@@ -72,6 +74,10 @@ final class Nodes {
   }
 
   private Nodes() {}
+
+  static String givenUp(HistoryId successor) {
+    return ROOT + "/given-up-" + successor.foundedAtMs();
+  }
 
   static String entry(long index) {
     Volume volume = Volume.of(index);

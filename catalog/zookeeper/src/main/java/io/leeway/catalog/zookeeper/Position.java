@@ -10,8 +10,7 @@ import java.util.stream.Stream;
 /**
  * A reading, as it is kept outside the process that made it.
  *
- * @param ensemble the members that held the catalog. What was read from wholly other members may be
- *     of a copy, and binds nobody here
+ * @param ensemble the members that held the catalog
  */
 record Position(Set<String> ensemble, Reading reading) {
   static final Position NONE = new Position(Set.of(), Reading.NONE);
@@ -43,8 +42,16 @@ record Position(Set<String> ensemble, Reading reading) {
             String.join("\n", new TreeSet<>(ensemble)));
   }
 
-  /** Returns what was read, unless it was from none of these members. */
-  Reading readingFrom(Set<String> members) {
-    return Collections.disjoint(ensemble, members) ? Reading.NONE : reading;
+  /**
+   * Returns whether these members had gone over to another catalog since the shown one was founded,
+   * so that they are now on disks from before a restore. Other members' catalog is another
+   * cluster's.
+   */
+  boolean isOfSuccessor(HistoryId shown, Set<String> members) {
+    long foundedAtMs = reading.history().foundedAtMs();
+    return reading.index() > 0
+        && foundedAtMs != shown.foundedAtMs()
+        && Math.max(foundedAtMs, reading.madeAtMs()) > shown.foundedAtMs()
+        && !Collections.disjoint(ensemble, members);
   }
 }

@@ -2,12 +2,11 @@ package io.leeway.catalog.zookeeper;
 
 import io.leeway.catalog.state.HistoryId;
 import org.apache.zookeeper.data.Stat;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How far a coordinator has read a history.
  *
- * @param zxid the transaction that made the entry at the index, or zero if it came in a snapshot
+ * @param zxid the transaction that made the entry at the index, or zero if that is not known
  * @param madeAtMs that transaction's time, since old disks give out the same zxids again
  */
 record Reading(HistoryId history, long index, long zxid, long madeAtMs) {
@@ -18,13 +17,12 @@ record Reading(HistoryId history, long index, long zxid, long madeAtMs) {
     return index > 0 && shown.foundedAtMs() == history.foundedAtMs() && !shown.supersedes(history);
   }
 
-  /** Whether a log has another entry at the index. One that was dropped is null, and shows none. */
-  boolean differsFrom(@Nullable Stat entry) {
-    return zxid != 0 && entry != null && (entry.getCzxid() != zxid || entry.getCtime() != madeAtMs);
+  boolean differsFrom(Stat entry) {
+    return entry.getCzxid() != zxid || entry.getCtime() != madeAtMs;
   }
 
-  /** Whether a log with that last index, and that entry at this index, has lost what was read. */
-  boolean isLostFrom(HistoryId shown, long lastIndex, @Nullable Stat entry) {
-    return binds(shown) && (history.supersedes(shown) || lastIndex < index || differsFrom(entry));
+  /** Whether a log with that last index has lost what was read, given if it has another entry. */
+  boolean isLostFrom(HistoryId shown, long lastIndex, boolean isContradicted) {
+    return binds(shown) && (history.supersedes(shown) || lastIndex < index || isContradicted);
   }
 }

@@ -3,12 +3,15 @@ package io.leeway.catalog.zookeeper;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.protocol.seal.WholeFiles;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -23,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReadingFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReadingFile.class);
+  private static final String PREFIX = "catalog-position-";
   private static final int LAST_SAVE_S = 5;
 
   /** A busy log has many entries in this time, and each save takes about a millisecond's work. */
@@ -31,7 +35,7 @@ final class ReadingFile implements AutoCloseable {
   private final @Nullable Path folder;
 
   /** What each file held before this process first wrote it, by its catalog's founding. */
-  private final Map<Long, Optional<Position>> atStart = new ConcurrentHashMap<>();
+  private final Map<Long, Position> atStart = new HashMap<>();
 
   private final ScheduledExecutorService writer = Threads.loop("catalog-reading");
   private final AtomicReference<@Nullable Position> unsaved = new AtomicReference<>();
@@ -41,14 +45,23 @@ final class ReadingFile implements AutoCloseable {
   /** With no folder, nothing is kept. */
   ReadingFile(@Nullable Path folder) {
     this.folder = folder;
+    if (folder != null && Files.isDirectory(folder)) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, PREFIX + "*[0-9]")) {
+        files.forEach(this::read);
+      } catch (IOException | DirectoryIteratorException e) {
+        warn(e);
+      }
+    }
   }
 
-  /** What earlier runs had read of a catalog from any of these members. */
-  Reading recall(HistoryId history, Set<String> ensemble) {
-    return atStart
-        .computeIfAbsent(history.foundedAtMs(), this::read)
-        .map(position -> position.readingFrom(ensemble))
-        .orElse(Reading.NONE);
+  /** What earlier runs had read of a catalog. */
+  Reading recall(HistoryId history) {
+    return atStart.getOrDefault(history.foundedAtMs(), Position.NONE).reading();
+  }
+
+  /** What earlier runs had read of every catalog. */
+  Collection<Position> recallAll() {
+    return atStart.values();
   }
 
   /** At most one reading waits, and a later one takes its place. */
@@ -69,17 +82,16 @@ final class ReadingFile implements AutoCloseable {
   }
 
   private Path fileOf(long foundedAtMs) {
-    return Objects.requireNonNull(folder).resolve("catalog-position-" + foundedAtMs);
+    return Objects.requireNonNull(folder).resolve(PREFIX + foundedAtMs);
   }
 
-  private Optional<Position> read(long foundedAtMs) {
+  private void read(Path file) {
     try {
-      return folder == null
-          ? Optional.empty()
-          : Checksummed.read(fileOf(foundedAtMs)).map(Position::parse);
+      Checksummed.read(file)
+          .map(Position::parse)
+          .ifPresent(position -> atStart.put(position.reading().history().foundedAtMs(), position));
     } catch (IOException e) {
       warn(e);
-      return Optional.empty();
     }
   }
 
@@ -99,7 +111,7 @@ final class ReadingFile implements AutoCloseable {
     }
   }
 
-  private void warn(IOException cause) {
+  private void warn(Exception cause) {
     LOG.warn("Cannot use {}, so old catalog disks may go unnoticed: {}", folder, cause.toString());
   }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
@@ -172,6 +173,44 @@ interface Request<T> {
                     lastIndex(volume.next()).send(session, reply);
                   } else {
                     reply.complete(volume.lastIndex(stat));
+                  }
+                });
+  }
+
+  /**
+   * Finds out whether the log has, or had, another entry than the one that was read at an index. An
+   * entry is dropped only once the snapshot in force outlines it.
+   */
+  static Request<Boolean> contradiction(Reading reading) {
+    if (reading.zxid() == 0) {
+      return (session, reply) -> reply.complete(false);
+    }
+    Request<Boolean> ofOutline =
+        read(Nodes.SNAPSHOT)
+            .map(
+                node -> Outline.parse(Manifest.decode(node.data()).outline()).contradicts(reading));
+    return find(Nodes.entry(reading.index()), null)
+        .then(
+            entry ->
+                entry.isEmpty()
+                    ? ofOutline
+                    : (session, reply) -> reply.complete(reading.differsFrom(entry.get())));
+  }
+
+  default <U> Request<U> map(Function<T, U> change) {
+    return then(value -> (session, reply) -> reply.complete(change.apply(value)));
+  }
+
+  /** Follows this request, in the same session, with one that depends on its reply. */
+  private <U> Request<U> then(Function<T, Request<U>> next) {
+    return (session, reply) ->
+        sendTo(session)
+            .whenComplete(
+                (value, failure) -> {
+                  if (failure == null) {
+                    next.apply(value).send(session, reply);
+                  } else {
+                    reply.completeExceptionally(failure);
                   }
                 });
   }

@@ -1,7 +1,9 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.catalog.state.HistoryId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
@@ -25,14 +27,32 @@ final class RollbackMark {
 
   private RollbackMark() {}
 
-  /** Marks a catalog, and records the most losses of any history in which a write was read. */
-  static void set(ZooKeeper member, long lossesRead) throws KeeperException, InterruptedException {
-    byte[] data = ByteBuffer.allocate(Long.BYTES).putLong(lossesRead).array();
+  /**
+   * Marks a catalog.
+   *
+   * @param lossesRead the most losses of any history of this catalog in which a write was read
+   * @param successors the later catalogs that are given up if the loss is accepted
+   */
+  static void set(ZooKeeper member, long lossesRead, Collection<HistoryId> successors)
+      throws KeeperException, InterruptedException {
+    for (HistoryId successor : successors) {
+      put(member, Nodes.givenUp(successor), new byte[0]);
+    }
+    put(member, Nodes.ROLLED_BACK, ByteBuffer.allocate(Long.BYTES).putLong(lossesRead).array());
+  }
+
+  /** Finds out whether a history has gone on at the loss of a later catalog's writes. */
+  static Request<Boolean> hasGivenUp(HistoryId shown, HistoryId successor) {
+    return Request.find(Nodes.givenUp(successor), null)
+        .map(node -> node.filter(set -> lossesAt(set.getMzxid()) < shown.losses()).isPresent());
+  }
+
+  private static void put(ZooKeeper member, String path, byte[] data)
+      throws KeeperException, InterruptedException {
     try {
-      member.create(
-          Nodes.ROLLED_BACK, data, member.getACL(Nodes.ROOT, null), CreateMode.PERSISTENT);
+      member.create(path, data, member.getACL(Nodes.ROOT, null), CreateMode.PERSISTENT);
     } catch (KeeperException.NodeExistsException e) {
-      member.setData(Nodes.ROLLED_BACK, data, Nodes.ANY_VERSION);
+      member.setData(path, data, Nodes.ANY_VERSION);
     }
   }
 

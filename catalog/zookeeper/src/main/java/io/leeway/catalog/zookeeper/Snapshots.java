@@ -1,8 +1,8 @@
 package io.leeway.catalog.zookeeper;
 
 import static io.leeway.catalog.zookeeper.Request.await;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.leeway.catalog.state.Fingerprints;
 import io.leeway.catalog.zookeeper.Nodes.Volume;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -47,6 +47,8 @@ final class Snapshots {
 
   record Snapshot(long index, byte[] state) {}
 
+  record Fetched(Manifest manifest, byte[] state) {}
+
   private static final class QuickGzip extends GZIPOutputStream {
     QuickGzip(OutputStream out) throws IOException {
       super(out, CHUNK_BYTES);
@@ -61,7 +63,7 @@ final class Snapshots {
   }
 
   /** Fetches the snapshot in force at a member that has reached the given entry. */
-  Snapshot fetch(long index) throws KeeperException, InterruptedException, IOException {
+  Fetched fetch(long index) throws KeeperException, InterruptedException, IOException {
     Manifest manifest =
         Manifest.decode(await(ensemble.callMemberWith(index, Request.read(Nodes.SNAPSHOT))).data());
     if (manifest.index() < index) {
@@ -78,13 +80,15 @@ final class Snapshots {
     }
     try (InputStream in =
         new GZIPInputStream(new ByteArrayInputStream(packed.toByteArray()), CHUNK_BYTES)) {
-      return new Snapshot(manifest.index(), in.readAllBytes());
+      return new Fetched(manifest, in.readAllBytes());
     }
   }
 
-  void store(Snapshot snapshot) throws KeeperException, InterruptedException, IOException {
+  /** Takes an outline that reaches the snapshot's index. */
+  void store(Snapshot snapshot, Outline outline)
+      throws KeeperException, InterruptedException, IOException {
     if (manifestInForce().index() < snapshot.index()) {
-      publish(writeChunks(snapshot));
+      publish(writeChunks(snapshot, outline));
     }
     Manifest inForce = manifestInForce();
     try {
@@ -99,11 +103,11 @@ final class Snapshots {
     return Manifest.decode(await(ensemble.call(Request.read(Nodes.SNAPSHOT))).data());
   }
 
-  private Manifest writeChunks(Snapshot snapshot)
+  private Manifest writeChunks(Snapshot snapshot, Outline outline)
       throws KeeperException, InterruptedException, IOException {
     byte[] packed = pack(snapshot.state());
     int chunks = (packed.length + CHUNK_BYTES - 1) / CHUNK_BYTES;
-    Manifest manifest = new Manifest(snapshot.index(), UUID.randomUUID().toString(), chunks);
+    Manifest manifest = describe(snapshot.index(), chunks, outline);
     Deque<CompletableFuture<String>> writes = new ArrayDeque<>();
     for (int chunk = 0; chunk < chunks; chunk++) {
       int from = chunk * CHUNK_BYTES;
@@ -114,6 +118,27 @@ final class Snapshots {
     }
     awaitAllBut(0, writes);
     return manifest;
+  }
+
+  private Manifest describe(long index, int chunks, Outline outline)
+      throws KeeperException, InterruptedException {
+    String author = UUID.randomUUID().toString();
+    try {
+      Request.Content last =
+          await(ensemble.callMemberWith(index, Request.read(Nodes.entry(index))));
+      Stat made = last.stat();
+      return new Manifest(
+          index,
+          author,
+          chunks,
+          made.getCzxid(),
+          made.getCtime(),
+          Fingerprints.of(last.data()),
+          outline.text());
+    } catch (KeeperException.NoNodeException e) {
+      // Another coordinator has dropped the entry, so its later snapshot stays in force.
+      return new Manifest(index, author, chunks, 0, 0, Fingerprints.UNKNOWN, outline.text());
+    }
   }
 
   private static void awaitAllBut(int left, Deque<CompletableFuture<String>> writes)
@@ -196,33 +221,6 @@ final class Snapshots {
       if (inForce.replaces(chunk)) {
         await(ensemble.call(Request.delete(List.of(Nodes.SNAPSHOT + "/" + chunk))));
       }
-    }
-  }
-
-  /**
-   * Names a snapshot. It is stored as the text INDEX_AUTHOR_CHUNKS, or nothing before the first.
-   */
-  private record Manifest(long index, String author, int chunks) {
-    static Manifest decode(byte[] data) {
-      if (data.length == 0) {
-        return new Manifest(0, "", 0);
-      }
-      String[] fields = new String(data, US_ASCII).split("_");
-      return new Manifest(Long.parseLong(fields[0]), fields[1], Integer.parseInt(fields[2]));
-    }
-
-    byte[] encode() {
-      return (index + "_" + author + "_" + chunks).getBytes(US_ASCII);
-    }
-
-    String chunkPath(int chunk) {
-      return Nodes.SNAPSHOT + "/" + index + "_" + author + "_" + chunk;
-    }
-
-    /** Whether the chunk belongs to a snapshot that can no longer come into force. */
-    boolean replaces(String chunkName) {
-      String[] fields = chunkName.split("_");
-      return Long.parseLong(fields[0]) <= index && !fields[1].equals(author);
     }
   }
 }

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -26,7 +25,6 @@ import java.util.function.Supplier;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.client.ConnectStringParser;
-import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,9 +123,15 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   }
 
   /** Returns how far the log has been read, for somebody else to keep, or nothing if not at all. */
+  @Override
   public String position() {
     Position position = historyCheck.position();
     return position.reading().index() == 0 ? "" : position.text();
+  }
+
+  @Override
+  public void onCopied(String position) {
+    historyCheck.onCopied(Position.parse(position));
   }
 
   /**
@@ -143,14 +147,15 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
       Set<String> lost = new HashSet<>();
       long lastIndex = historyCheck.deliveredIndex();
       boolean isCurrent = false;
-      for (String position : positions) {
-        Reading reading = historyCheck.readingAt(Position.parse(position));
-        if (reading.index() > lastIndex && !isCurrent) {
+      for (String text : positions) {
+        Position position = Position.parse(text);
+        Reading reading = position.reading();
+        if (reading.binds(history()) && reading.index() > lastIndex && !isCurrent) {
           lastIndex = Request.await(ensemble.call(Request.confirmation(lastIndex)));
           isCurrent = true;
         }
-        if (reading.index() > 0 && isLost(reading, lastIndex)) {
-          lost.add(position);
+        if (isLost(position, lastIndex)) {
+          lost.add(text);
         }
       }
       return lost;
@@ -159,14 +164,18 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     }
   }
 
-  private boolean isLost(Reading reading, long lastIndex)
+  private boolean isLost(Position position, long lastIndex)
       throws KeeperException, InterruptedException {
-    Optional<Stat> entry =
-        reading.index() > lastIndex
-            ? Optional.empty()
-            : Request.await(
-                ensemble.callMemberWith(reading.index(), HistoryCheck.entryAt(reading)));
-    return reading.isLostFrom(historyCheck.history(), lastIndex, entry.orElse(null));
+    Reading reading = position.reading();
+    if (historyCheck.isOfSuccessor(position)) {
+      return !Request.await(ensemble.call(RollbackMark.hasGivenUp(history(), reading.history())));
+    }
+    boolean isContradicted =
+        reading.binds(history())
+            && reading.index() <= lastIndex
+            && Request.await(
+                ensemble.callMemberWith(reading.index(), Request.contradiction(reading)));
+    return reading.isLostFrom(history(), lastIndex, isContradicted);
   }
 
   /**
@@ -273,7 +282,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   private void storeOfferedSnapshot() {
     Snapshot snapshot = Objects.requireNonNull(offeredSnapshot.getAndSet(null)).get();
     try {
-      new Snapshots(ensemble).store(snapshot);
+      new Snapshots(ensemble).store(snapshot, historyCheck.outline());
     } catch (KeeperException | IOException e) {
       LOG.warn("The catalog's log stays long until the next snapshot: {}", e.getMessage());
     } catch (InterruptedException e) {

@@ -40,7 +40,7 @@ class ReadingFileTest {
         "598287723\n1799579005857 0 25 4294967362 1799579027369\n127.0.0.1:17631");
 
     try (ReadingFile file = new ReadingFile(folder)) {
-      assertThat(file.recall(history, Set.of("127.0.0.1:17631")))
+      assertThat(file.recall(history))
           .isEqualTo(new Reading(history, 25, 4_294_967_362L, 1_799_579_027_369L));
     }
   }
@@ -53,7 +53,7 @@ class ReadingFileTest {
 
   private Reading recalledByNextRun() {
     try (ReadingFile next = new ReadingFile(folder)) {
-      return next.recall(HISTORY, MEMBERS);
+      return next.recall(HISTORY);
     }
   }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.zookeeper.KeeperException;
@@ -204,18 +205,123 @@ class RollbackTest {
     }
   }
 
+  /** Nothing tells an old disk at a new address from a copy that was made on purpose (bug 5457). */
   @Test
-  void whatWasReadFromACopyElsewhereDoesNotStopTheCatalog() throws Exception {
+  void anOldDiskAtAnotherAddressServesOnlyOnceTheLossIsAccepted() throws Exception {
     try (LocalMembers members = new LocalMembers(dir, 1);
-        LocalMembers copy = new LocalMembers(Files.createDirectory(dir.resolve("staging")), 1)) {
-      Files.move(foundAndCopy(members).get(0), copy.folder(1));
-      copy.start(1);
-      try (Client witness = witnessOf(copy)) {
-        witness.write("only in the copy");
+        LocalMembers moved = new LocalMembers(Files.createDirectory(dir.resolve("moved")), 1)) {
+      Files.move(foundAndCopy(members).get(0), moved.folder(1));
+      try (Client witness = witnessOf(members)) {
+        witness.write("acknowledged");
+      }
+      moved.start(1);
+
+      try (Client witness = witnessOf(moved)) {
+        awaitMark(moved);
+        assertThat(witness.delivered()).isEmpty();
+
+        Files.createFile(moved.folder(1).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+
+        assertThat(witness.read()).containsOnly("first");
+      }
+    }
+  }
+
+  /** Bug 5454. */
+  @Test
+  void disksFromBeforeARestoreServeOnlyOnceTheLossIsAccepted() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 1)) {
+      List<Path> former = foundAndCopy(members);
+      members.close();
+      members.wipe(1);
+      members.start(1);
+      String position;
+      try (Client witness = witnessOf(members)) {
+        witness.write("after the restore");
+        position = witness.log().position();
+      }
+      restartOn(former, members);
+      try (Client unaware = members.clientOf(1)) {
+        unaware.read();
+        assertThat(unaware.log().findLost(Set.of(position))).containsOnly(position);
+      }
+
+      try (Client witness = witnessOf(members)) {
+        awaitMark(members);
+        assertThat(witness.delivered()).isEmpty();
+
+        Files.createFile(members.folder(1).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+
+        assertThat(witness.read()).containsOnly("first");
+        assertThat(witness.log().findLost(Set.of(position))).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void whatWasReadFromAnotherClustersCatalogDoesNotStopThisOne() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 1);
+        LocalMembers other = new LocalMembers(Files.createDirectory(dir.resolve("other")), 1)) {
+      foundAndCopy(members);
+      other.start(1);
+      try (Client witness = witnessOf(other)) {
+        witness.write("elsewhere");
       }
 
       try (Client witness = witnessOf(members)) {
         assertThat(witness.read()).containsOnly("first");
+      }
+    }
+  }
+
+  /** Bug 5459. */
+  @Test
+  void aLossIsFoundThoughTheOldCatalogHasSinceDroppedTheEntryAtItsIndex() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 1)) {
+      List<Path> old = foundAndCopy(members);
+      String kept;
+      String lost;
+      try (Client witness = witnessOf(members)) {
+        witness.read();
+        kept = witness.log().position();
+        witness.write("acknowledged");
+        lost = witness.log().position();
+      }
+      restartOn(old, members);
+      try (Client unaware = members.clientOf(1)) {
+        IntStream.range(0, 2 * Outline.MOST_SPANS).forEach(i -> unaware.write("other" + i));
+        unaware.compact();
+        awaitNode(members, Nodes.entry(Snapshots.SPARE_ENTRIES), false);
+
+        assertThat(unaware.log().findLost(Set.of(kept, lost))).containsOnly(lost);
+      }
+
+      try (Client witness = witnessOf(members)) {
+        awaitMark(members);
+        assertThat(witness.delivered()).isEmpty();
+      }
+    }
+  }
+
+  /** Bug 5461. */
+  @Test
+  void whatWasCopiedFromAPeerIsDemandedOfTheCatalog() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 1)) {
+      List<Path> old = foundAndCopy(members);
+      String ofPeer;
+      try (Client peer = members.clientOf(1)) {
+        peer.write("acknowledged");
+        ofPeer = peer.log().position();
+      }
+      restartOn(old, members);
+
+      try (Client copier = members.clientOf(1)) {
+        copier.read();
+        copier.log().onCopied(ofPeer);
+        members.stop(1);
+        members.start(1);
+
+        assertThat(copier.log().abandoned()).succeedsWithin(Client.PATIENCE);
       }
     }
   }
@@ -287,18 +393,23 @@ class RollbackTest {
   }
 
   private static void awaitMark(LocalMembers members) {
+    awaitNode(members, Nodes.ROLLED_BACK, true);
+  }
+
+  private static void awaitNode(LocalMembers members, String path, boolean exists) {
     assertTimeoutPreemptively(
         Client.PATIENCE,
         () -> {
-          while (!isMarked(members)) {
+          while (!isSeen(members, path, exists)) {
             Thread.sleep(100);
           }
         });
   }
 
-  private static boolean isMarked(LocalMembers members) throws Exception {
+  private static boolean isSeen(LocalMembers members, String path, boolean exists)
+      throws Exception {
     try (ZooKeeper session = new ZooKeeper(members.config(1).connectString(), 30_000, any -> {})) {
-      return session.exists(Nodes.ROLLED_BACK, false) != null;
+      return exists == (session.exists(path, false) != null);
     } catch (KeeperException.ConnectionLossException e) {
       return false;
     }

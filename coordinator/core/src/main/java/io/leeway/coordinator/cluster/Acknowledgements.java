@@ -28,6 +28,7 @@ import java.util.function.Consumer;
  */
 public final class Acknowledgements {
   private static final int MOST_SEEN = 1_000;
+  private static final int MOST_AHEAD = 256;
 
   private record Wait(List<String> things, long revision, long untilUs, Consumer<Boolean> done) {}
 
@@ -42,6 +43,9 @@ public final class Acknowledgements {
 
   /** By peer, the latest revision that it has told in {@link #history}. */
   private final Map<String, Long> revisions = new HashMap<>();
+
+  /** By peer, the positions that may be of another history until this copy has reached them. */
+  private final Map<String, Deque<LogPosition>> ahead = new HashMap<>();
 
   /** Those that some coordinator may lack, oldest first. */
   private final Deque<Seen> seen = new ArrayDeque<>();
@@ -147,9 +151,29 @@ public final class Acknowledgements {
   public void onPosition(String peer, LogPosition position) {
     followHistory();
     if (position.history().equals(history)) {
-      revisions.merge(peer, position.revision(), Math::max);
+      Deque<LogPosition> waiting = ahead.computeIfAbsent(peer, first -> new ArrayDeque<>());
+      // A peer goes back only if it has restarted, and what it told before may never be reached.
+      while (!waiting.isEmpty()
+          && (waiting.size() >= MOST_AHEAD || waiting.getLast().index() > position.index())) {
+        waiting.removeLast();
+      }
+      waiting.add(position);
       hasNews = true;
     }
+  }
+
+  /** A peer's revision counts once its position is known to be in this copy's history. */
+  private void takeReachedPositions() {
+    ahead.forEach(
+        (peer, waiting) -> {
+          while (!waiting.isEmpty() && peerLog.hasReached(waiting.getFirst())) {
+            LogPosition position = waiting.removeFirst();
+            if (peerLog.includes(position)) {
+              revisions.merge(peer, position.revision(), Math::max);
+            }
+          }
+        });
+    ahead.values().removeIf(Deque::isEmpty);
   }
 
   /** Does what is due, and returns when to be called again. */
@@ -160,6 +184,7 @@ public final class Acknowledgements {
       hasNews = false;
       reviewedRevision = revision;
       tellPeers(nowUs);
+      takeReachedPositions();
       raiseFloor();
       endWaits(nowUs);
       if (pending().earliestRevision() <= floor
@@ -208,6 +233,7 @@ public final class Acknowledgements {
     if (!history.equals(replica.history())) {
       history = replica.history();
       revisions.clear();
+      ahead.clear();
       floor = 0;
     }
   }

@@ -3,9 +3,9 @@ package io.leeway.coordinator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.CatalogLog;
+import io.leeway.catalog.state.Fingerprints;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
@@ -22,10 +22,16 @@ final class LogCopy {
   /** An entry takes about this much memory besides its own bytes. */
   private static final int BYTES_PER_ENTRY = 80;
 
+  /** A peer that is further behind cannot be told from one that has read another history. */
+  private static final int MAX_FINGERPRINTS = 16_384;
+
   private final NavigableMap<Long, byte[]> kept = new TreeMap<>();
 
-  /** The hashes of the entries that came from peers, and that the log has yet to deliver. */
-  private final Deque<Integer> unchecked = new ArrayDeque<>();
+  /** The latest entries' fingerprints, by index. */
+  private final NavigableMap<Long, Long> fingerprints = new TreeMap<>();
+
+  /** The fingerprints of the entries that came from peers, and that the log has yet to deliver. */
+  private final Deque<Long> unchecked = new ArrayDeque<>();
 
   private long keptBytes;
   private long index;
@@ -40,19 +46,44 @@ final class LogCopy {
     return !unchecked.isEmpty();
   }
 
+  /** Returns the index of the last entry that the log itself has delivered. */
+  long checkedIndex() {
+    return index - unchecked.size();
+  }
+
+  long fingerprintAt(long entryIndex) {
+    return fingerprints.getOrDefault(entryIndex, Fingerprints.UNKNOWN);
+  }
+
+  /** Returns whether this copy is sure to have all of another that ends with this entry. */
+  boolean includes(long entryIndex, long fingerprint) {
+    return entryIndex == 0
+        || (fingerprint != Fingerprints.UNKNOWN && fingerprint == fingerprintAt(entryIndex));
+  }
+
+  /** Returns whether this copy is sure to have another entry at an index. */
+  boolean contradicts(long entryIndex, long fingerprint) {
+    long own =
+        entryIndex > checkedIndex() && entryIndex <= index
+            ? unchecked.stream().skip(entryIndex - checkedIndex() - 1).findFirst().orElseThrow()
+            : fingerprintAt(entryIndex);
+    return own != Fingerprints.UNKNOWN && fingerprint != Fingerprints.UNKNOWN && own != fingerprint;
+  }
+
   /** Takes an entry that a peer has sent, and returns whether it is to be applied. */
   boolean takeFromPeer(long entryIndex, byte[] entry) {
     if (entryIndex != index + 1) {
       return false;
     }
-    unchecked.add(Arrays.hashCode(entry));
     append(entry);
+    unchecked.add(fingerprintAt(index));
     return true;
   }
 
   /** Takes the log's next entry, which must not have been applied. */
   void append(byte[] entry) {
     kept.put(++index, entry);
+    remember(Fingerprints.of(entry));
     keptBytes += entry.length + BYTES_PER_ENTRY;
     while (keptBytes > MAX_KEPT_BYTES) {
       forgetUpTo(kept.firstKey());
@@ -61,11 +92,11 @@ final class LogCopy {
 
   /** Takes the log's next entry, and returns whether it is the one that a peer has sent. */
   boolean check(byte[] entry) {
-    return unchecked.remove() == Arrays.hashCode(entry);
+    return unchecked.remove() == Fingerprints.of(entry);
   }
 
   /** Takes the index of the log's snapshot, and returns whether that is to be applied. */
-  boolean takeSnapshot(long snapshotIndex) {
+  boolean takeSnapshot(long snapshotIndex, long fingerprint) {
     while (unchecked.size() > Math.max(0, index - snapshotIndex)) {
       unchecked.remove();
     }
@@ -74,7 +105,15 @@ final class LogCopy {
     }
     forgetUpTo(index);
     index = snapshotIndex;
+    remember(fingerprint);
     return true;
+  }
+
+  private void remember(long fingerprintOfLast) {
+    fingerprints.put(index, fingerprintOfLast);
+    if (fingerprints.size() > MAX_FINGERPRINTS) {
+      fingerprints.pollFirstEntry();
+    }
   }
 
   /** Returns some of the entries that follow an index, or none if the first is not kept. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
+import io.leeway.catalog.state.Fingerprints;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.coordinator.frame.LogEntries;
 import io.leeway.coordinator.frame.LogPosition;
@@ -27,8 +28,13 @@ import org.jspecify.annotations.Nullable;
  * other at every beat, and are asked whenever a confirmation is late. Entries that only a peer has
  * are copied from it. A coordinator takes no part until the log itself has confirmed its copy once,
  * since it may have acknowledged more before it was restarted.
+ *
+ * <p>A catalog on old disks gives out the same indexes again. So an index is always told with its
+ * entry's {@linkplain Fingerprints fingerprint}, and counts only if this copy has that entry.
  */
 public final class PeerLog implements CatalogLog, CatalogLog.Listener {
+  private record Offer(long index, Supplier<byte[]> snapshot) {}
+
   private final String self;
   private final CatalogLog log;
   private final Peers peers;
@@ -44,6 +50,7 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
   private final long tokenOffset;
 
   private @Nullable Listener listener;
+  private @Nullable Offer offer;
   private HistoryId history = HistoryId.UNKNOWN;
   private boolean isLoaded;
   private boolean isAbandoned;
@@ -90,8 +97,23 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
 
   /** Returns the frame that tells a peer between beats how far this copy has got. */
   LogPosition position(long revision) {
+    return position(isAbandoned ? 0 : revision, 0, 0, 0);
+  }
+
+  private LogPosition position(long revision, long beatUs, long asks, long answers) {
+    long index = isLoaded ? copy.index() : 0;
     return new LogPosition(
-        history, isLoaded ? copy.index() : 0, isAbandoned ? 0 : revision, 0, 0, 0);
+        history, index, copy.fingerprintAt(index), revision, beatUs, asks, answers);
+  }
+
+  /** Returns whether this copy has come far enough to be compared with a peer's position. */
+  boolean hasReached(LogPosition position) {
+    return position.index() <= copy.index();
+  }
+
+  /** Returns whether this copy is sure to have all that a peer had at a position. */
+  boolean includes(LogPosition position) {
+    return copy.includes(position.index(), position.fingerprint());
   }
 
   /** Returns whether this copy may vouch for anything, by the rules that agreement follows. */
@@ -124,14 +146,7 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
         afterBeats.clear();
       }
       toldBeatUs = beatUs;
-      peers.broadcast(
-          new LogPosition(
-              history,
-              copy.index(),
-              catalog.revision(),
-              beatUs,
-              asks ? tokenOffset + lastToken : 0,
-              0));
+      peers.broadcast(position(catalog.revision(), beatUs, asks ? tokenOffset + lastToken : 0, 0));
       hasNews = true;
     }
     if (hasNews) {
@@ -169,8 +184,8 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
     // A copy that does not list this coordinator may be from before there was any.
     if (catalog.placement().coordinator(self) != null) {
       agreedBeatUs =
-          toldBeatUs == 0 ? NEVER : afterBeats.latestReached(peers.ids(), toldBeatUs, copy.index());
-      long token = afterTokens.latestReached(peers.ids(), askedToken, copy.index());
+          toldBeatUs == 0 ? NEVER : afterBeats.latestReached(peers.ids(), toldBeatUs, copy);
+      long token = afterTokens.latestReached(peers.ids(), askedToken, copy);
       if (token > agreedToken) {
         agreedToken = token;
         listener().onAgreed(token);
@@ -189,7 +204,12 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
   }
 
   private void askForEntries(String peer) {
-    peers.send(peer, new LogEntries(history, copy.index(), List.of()));
+    peers.send(peer, entriesAfter(copy.index(), List.of()));
+  }
+
+  private LogEntries entriesAfter(long index, List<byte[]> entries) {
+    String position = entries.isEmpty() ? "" : log.position();
+    return new LogEntries(history, index, copy.fingerprintAt(index), position, entries);
   }
 
   /** Takes a peer's position, and answers it if it asks. */
@@ -201,38 +221,43 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
     indexes.put(peer, position.index());
     // A beat that has not come yet shows a wrong clock, and would vouch for all those before it.
     if (toldBeatUs != 0 && position.beatUs() != 0 && position.beatUs() <= now.time().latestUs()) {
-      afterBeats.add(peer, position.beatUs(), position.index());
+      afterBeats.add(peer, position.beatUs(), position);
     }
     long token = position.answers() - tokenOffset;
     if (token > 0 && token <= askedToken) {
-      afterTokens.add(peer, token, position.index());
+      afterTokens.add(peer, token, position);
     }
     if (position.asks() != 0) {
-      peers.send(peer, new LogPosition(history, copy.index(), 0, 0, 0, position.asks()));
+      peers.send(peer, position(0, 0, 0, position.asks()));
     }
   }
 
   /** Takes the entries that a peer sends, or sends those that it asks for. */
   public void onEntries(String peer, LogEntries frame) {
-    if (!takesPartIn(frame.history())) {
+    if (!takesPartIn(frame.history()) || !copy.includes(frame.afterIndex(), frame.fingerprint())) {
       return;
     } else if (frame.entries().isEmpty()) {
       List<byte[]> entries = copy.after(frame.afterIndex());
       if (!entries.isEmpty()) {
-        peers.send(peer, new LogEntries(history, frame.afterIndex(), entries));
+        peers.send(peer, entriesAfter(frame.afterIndex(), entries));
       }
       return;
     }
     long indexBefore = copy.index();
     long index = frame.afterIndex();
     for (byte[] entry : frame.entries()) {
-      if (copy.takeFromPeer(++index, entry)) {
+      if (++index <= copy.index() && !copy.includes(index, Fingerprints.of(entry))) {
+        return;
+      } else if (copy.takeFromPeer(index, entry)) {
         hasNews = true;
         listener().onEntry(index, entry);
       }
     }
-    if (copy.index() > indexBefore && copy.index() < awaitedIndex) {
-      askForEntries(peer);
+    if (copy.index() > indexBefore) {
+      log.onCopied(frame.position());
+      if (copy.index() < awaitedIndex) {
+        askForEntries(peer);
+      }
     }
   }
 
@@ -257,12 +282,22 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
 
   @Override
   public void compact(long index, byte[] snapshot) {
-    log.compact(index, snapshot);
+    compactLater(index, () -> snapshot);
   }
 
   @Override
   public void compactLater(long index, Supplier<byte[]> snapshot) {
-    log.compactLater(index, snapshot);
+    offer = new Offer(index, snapshot);
+    passOnOffer();
+  }
+
+  /** A snapshot of entries that only a peer has given could put another history in the log. */
+  private void passOnOffer() {
+    if (offer != null && offer.index() <= copy.checkedIndex()) {
+      Offer checked = offer;
+      offer = null;
+      log.compactLater(checked.index(), checked.snapshot());
+    }
   }
 
   @Override
@@ -295,9 +330,18 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
 
   @Override
   public Runnable prepare(long index, byte[] snapshot) {
+    return prepare(index, Fingerprints.UNKNOWN, snapshot);
+  }
+
+  @Override
+  public Runnable prepare(long index, long fingerprint, byte[] snapshot) {
     Runnable rest = listener().prepare(index, snapshot);
     return () -> {
-      if (!isAbandoned && copy.takeSnapshot(index)) {
+      if (isAbandoned) {
+        return;
+      } else if (copy.contradicts(index, fingerprint)) {
+        abandon();
+      } else if (copy.takeSnapshot(index, fingerprint)) {
         hasNews = true;
         rest.run();
       }
@@ -313,7 +357,9 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
       copy.append(entry);
       hasNews = true;
       listener().onEntry(index, entry);
-    } else if (!copy.check(entry)) {
+    } else if (copy.check(entry)) {
+      passOnOffer();
+    } else {
       abandon();
     }
   }

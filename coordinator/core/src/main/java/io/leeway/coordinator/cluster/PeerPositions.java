@@ -1,5 +1,6 @@
 package io.leeway.coordinator.cluster;
 
+import io.leeway.coordinator.frame.LogPosition;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,34 +18,35 @@ final class PeerPositions {
   /** A copy that is further behind than this many positions waits for the later ones. */
   private static final int KEPT_PER_PEER = 16;
 
-  /** By peer, the index that it told after each moment. */
-  private final Map<String, NavigableMap<Long, Long>> byPeer = new HashMap<>();
+  /** By peer, the position that it told after each moment. */
+  private final Map<String, NavigableMap<Long, LogPosition>> byPeer = new HashMap<>();
 
-  void add(String peer, long moment, long index) {
-    NavigableMap<Long, Long> told = byPeer.computeIfAbsent(peer, first -> new TreeMap<>());
-    told.putIfAbsent(moment, index);
+  void add(String peer, long moment, LogPosition position) {
+    NavigableMap<Long, LogPosition> told = byPeer.computeIfAbsent(peer, first -> new TreeMap<>());
+    told.putIfAbsent(moment, position);
     if (told.size() > KEPT_PER_PEER) {
       told.pollFirstEntry();
     }
   }
 
   /**
-   * Returns the last moment, up to a limit, after which every one of some peers has told an index
-   * that a copy has reached.
+   * Returns the last moment, up to a limit, after which every one of some peers has told a position
+   * that a copy includes.
    */
-  long latestReached(Collection<String> peers, long limit, long index) {
+  long latestReached(Collection<String> peers, long limit, LogCopy copy) {
     long latest = limit;
     for (String peer : peers) {
-      latest = Math.min(latest, latestReached(byPeer.get(peer), index));
+      latest = Math.min(latest, latestReached(byPeer.get(peer), copy));
     }
     return latest;
   }
 
-  private static long latestReached(@Nullable NavigableMap<Long, Long> told, long index) {
+  private static long latestReached(@Nullable NavigableMap<Long, LogPosition> told, LogCopy copy) {
     if (told != null) {
-      for (Map.Entry<Long, Long> position : told.descendingMap().entrySet()) {
-        if (position.getValue() <= index) {
-          return position.getKey();
+      for (Map.Entry<Long, LogPosition> after : told.descendingMap().entrySet()) {
+        LogPosition position = after.getValue();
+        if (copy.includes(position.index(), position.fingerprint())) {
+          return after.getKey();
         }
       }
     }
@@ -52,7 +54,7 @@ final class PeerPositions {
   }
 
   boolean hasToldSince(String peer, long moment) {
-    NavigableMap<Long, Long> told = byPeer.get(peer);
+    NavigableMap<Long, LogPosition> told = byPeer.get(peer);
     return told != null && told.lastKey() >= moment;
   }
 

@@ -3,6 +3,7 @@ package io.leeway.coordinator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.CatalogLog;
+import io.leeway.catalog.state.Fingerprints;
 import org.junit.jupiter.api.Test;
 
 class LogCopyTest {
@@ -33,10 +34,10 @@ class LogCopyTest {
       copy.takeFromPeer(index, entry(index));
     }
 
-    assertThat(copy.takeSnapshot(2)).isFalse();
+    assertThat(copy.takeSnapshot(2, Fingerprints.of(entry(2)))).isFalse();
     assertThat(copy.check(entry(3))).isTrue();
     assertThat(copy.isAheadOfTheLog()).isFalse();
-    assertThat(copy.takeSnapshot(9)).isTrue();
+    assertThat(copy.takeSnapshot(9, Fingerprints.of(entry(9)))).isTrue();
     assertThat(copy.index()).isEqualTo(9);
     assertThat(copy.after(3)).isEmpty();
   }

@@ -2,6 +2,7 @@ package io.leeway.simulation.world;
 
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Fingerprints;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -157,7 +158,8 @@ public final class SimulatedLog {
     private void deliverUpTo(int index) {
       if (delivered < Math.min(index, snapshotIndex)) {
         delivered = snapshotIndex;
-        listener.get().onSnapshot(delivered, snapshot);
+        long fingerprint = Fingerprints.of(entries.get(delivered - 1));
+        listener.get().prepare(delivered, fingerprint, snapshot).run();
       }
       while (delivered < index) {
         delivered++;

@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.model.roster.Member;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static java.util.Objects.requireNonNull;
@@ -19,6 +18,7 @@ import io.leeway.link.RunRecords;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Conditions;

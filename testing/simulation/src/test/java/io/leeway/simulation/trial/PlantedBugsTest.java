@@ -451,11 +451,14 @@ layout.apply(
         "CurrentRevision",
         new Patch(
             "coordinator.cluster.PeerLog",
-            "afterBeats.latestReached(peers.ids(), toldBeatUs, copy.index())",
-            "afterBeats.latestReached(peers.ids().stream().filter(id -> peers.isInTouch(id, nowUs)).toList(), toldBeatUs, copy.index())")),
+            "afterBeats.latestReached(peers.ids(), toldBeatUs, copy)",
+            "afterBeats.latestReached(peers.ids().stream().filter(id -> peers.isInTouch(id, nowUs)).toList(), toldBeatUs, copy)")),
     A_COPY_AGREES_WITH_A_PEER_THAT_HAS_READ_FURTHER(
         "CurrentRevision|Membership",
-        new Patch("coordinator.cluster.PeerPositions", "position.getValue() <= index", "true")),
+        new Patch(
+            "coordinator.cluster.PeerPositions",
+            "copy.includes(position.index(), position.fingerprint())",
+            "true")),
     A_RESTARTED_COORDINATOR_AGREES_WITHOUT_THE_CATALOG(
         "CurrentRevision",
         new Patch(
