@@ -40,8 +40,8 @@ final class AlertDecider {
   /** The latest instant at which the condition held. */
   private long heldAtUs = NEVER;
 
-  /** The members that it then held without, if the group had no page. */
-  private Set<String> missingWhenHeld = Set.of();
+  /** The members that it then held without, while its wait runs. They can excuse no failure. */
+  private MissingMembers missingWhenHeld = MissingMembers.NONE;
 
   AlertDecider() {
     this.overAll = new AlertHistory();
@@ -92,14 +92,14 @@ final class AlertDecider {
     }
     if (value.holds()) {
       heldAtUs = instantUs;
-      missingWhenHeld =
-          forUs == 0 || hasPage(row) ? Set.of() : value.result().coverage().missing().sources();
+      missingWhenHeld = value.result().coverage().missing();
     }
     overTolerated.follow(row);
     // A wait that has run out of pauses has not been seen to fail.
     boolean isWaiting =
-        overTolerated.waited().heldUs() > 0
-            || (heldAtUs > overTolerated.restartedUs() && heldAtUs > instantUs - forUs);
+        forUs > 0
+            && (overTolerated.isWaiting()
+                || (heldAtUs > overTolerated.restartedUs() && heldAtUs > instantUs - forUs));
     AlertState certain =
         overAll.observe(forUs, AlertState.of(condition.overAll()), instantUs, timetable);
     AlertState tolerant =
@@ -108,6 +108,9 @@ final class AlertDecider {
             verdictOn(query, value, condition, row, silence, isWaiting),
             instantUs,
             timetable);
+    if (forUs == 0 || (!isWaiting && !value.holds())) {
+      missingWhenHeld = MissingMembers.NONE;
+    }
     if (value.condition() == null) {
       return AlertDecision.UNKNOWN;
     }
@@ -150,10 +153,19 @@ final class AlertDecider {
       @Nullable Silence silence,
       boolean isWaiting) {
     Coverage coverage = value.result().coverage();
-    boolean lacksEvidence =
+    boolean isInDoubt =
         condition.overAll() == Truth.UNKNOWN
+            && condition.overTolerated() != Truth.TRUE
             && !coverage.isComplete()
-            && (row == null || !coverage.missing().areAllAmong(row.excused()))
+            && (row == null || !coverage.missing().areAllAmong(row.excused()));
+    if (isInDoubt
+        && isWaiting
+        && !lacksItsOwnServer(query, value)
+        && hasLostAZone(coverage.missing(), silence)) {
+      return AlertHistory.Verdict.PAUSED;
+    }
+    boolean lacksEvidence =
+        isInDoubt
             && switch (condition.overTolerated()) {
               case TRUE -> false;
               case FALSE -> isWaiting && lacksItsOwnServer(query, value);
@@ -180,9 +192,20 @@ final class AlertDecider {
     }
     return isWaiting
             && lacksOnlySamples(query, value)
-            && !failsAsLastReported(query, value, row, silence)
+            && !failsAsLastReported(query, value, silence)
         ? AlertHistory.Verdict.UNSAMPLED
         : AlertHistory.Verdict.PAUSED;
+  }
+
+  /**
+   * Returns whether a zone is unheard that was heard when the condition last held. It is unheard if
+   * it is silent, or if all of its members are awaited, as when its coordinator is late.
+   */
+  private boolean hasLostAZone(MissingMembers missing, @Nullable Silence silence) {
+    return Stream.concat(
+            missing.parts().stream().filter(part -> part.reason() == Reason.ZONE_SILENT),
+            silence == null ? Stream.empty() : silence.awaitedZones())
+        .anyMatch(zone -> !zone.ids().allMatch(missingWhenHeld.sources()::contains));
   }
 
   /**
@@ -202,7 +225,7 @@ final class AlertDecider {
         || !isReplayed(query)) {
       return false;
     }
-    Set<String> excused = new HashSet<>(missingWhenHeld);
+    Set<String> excused = new HashSet<>(missingWhenHeld.sources());
     value.result().coverage().missing().living().stream()
         .flatMap(MissingMembers.Part::ids)
         .forEach(excused::add);
@@ -234,12 +257,10 @@ final class AlertDecider {
    * Returns whether an aggregate has stopped holding through the members that reported. The samples
    * that the others lack then excuse nothing, or one server's spikes would add up to a wait.
    */
-  private static boolean failsAsLastReported(
-      Query query, Value value, @Nullable Page row, @Nullable Silence silence) {
+  private boolean failsAsLastReported(Query query, Value value, @Nullable Silence silence) {
     return silence != null
         && !lacksItsOwnServer(query, value)
-        && silence.asLastReported(row == null ? Excused.NOBODY : row.excused()).of(value.labels())
-            == Truth.FALSE;
+        && silence.byKnownReportsWithout(missingWhenHeld).of(value.labels()) == Truth.FALSE;
   }
 
   /** A short wait leaves out no beat, and no agent knows whether it was heard. */

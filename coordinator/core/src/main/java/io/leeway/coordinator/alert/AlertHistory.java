@@ -174,6 +174,11 @@ final class AlertHistory {
     row = current != null && current.phase() != Page.Phase.CLOSING ? current : null;
   }
 
+  /** Returns whether a wait is running, here or in the row that a new history will take up. */
+  boolean isWaiting() {
+    return firstRecent == NEVER ? row != null : latest.held > 0;
+  }
+
   Page.Waited waited() {
     return new Page.Waited(
         latest.held * timetable.beatUs(),

@@ -324,8 +324,7 @@ public final class Replay {
     }
     Function<Labels, Truth> asRead =
         isTolerated ? replayer.conditionAt(beat.atUs, heard, read) : series -> Truth.UNKNOWN;
-    // Some server is always missing, so a query without a tolerance cannot wait for all.
-    boolean isEnough = isTolerated || replayer.query().tolerance().isNone();
+    // The condition has held again without those that are still missing, however many they are.
     Predicate<Labels> needsNoOther =
         mayBreak ? series -> true : holdsAgainByThoseThatTold(heard, assumed);
     Function<Labels, Truth> asSampled =
@@ -339,7 +338,7 @@ public final class Replay {
             ? Outcome.BROKEN
             : switch (asAssumed.apply(series)) {
               case TRUE -> asRead.apply(series) == Truth.TRUE ? Outcome.HELD : heldAsAssumed;
-              case FALSE -> isEnough && needsNoOther.test(series) ? Outcome.BROKEN : untold;
+              case FALSE -> needsNoOther.test(series) ? Outcome.BROKEN : untold;
               case UNKNOWN -> untold;
             };
   }

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.answer;
 
+import java.util.stream.Stream;
+import io.leeway.model.roster.MemberSet;
+import static java.util.Objects.requireNonNullElse;
 import io.leeway.catalog.state.Excused;
 import io.leeway.link.evidence.LastValue;
 import io.leeway.model.formula.Formula;
@@ -95,6 +98,7 @@ public final class Silence {
   private final Supplier<List<Witnesses>> witnesses;
   private final Supplier<List<List<Witnesses>>> withLenders;
   private final Map<Excused, Outcome> outcomes = new HashMap<>(0);
+  private final Map<MissingMembers, Outcome> byKnownReports = new HashMap<>(0);
 
   /**
    * Takes each term's result, and where each term's missing members come from.
@@ -183,6 +187,34 @@ public final class Silence {
   public Outcome asLastReported(Excused excused) {
     return outcomes.computeIfAbsent(
         excused, first -> asLastReported(excused, Silence::lastValueOf));
+  }
+
+  /**
+   * Returns what the condition comes to by the last reports that are known, without some members.
+   * A lost report may hold a page open, but must not help to start one, so it counts as nothing.
+   */
+  public Outcome byKnownReportsWithout(MissingMembers leftOut) {
+    Memory known =
+        (server, origin) ->
+            leftOut.includes(server)
+                ? LastValue.NOTHING
+                : requireNonNullElse(lastValueOf(server, origin), LastValue.NOTHING);
+    return byKnownReports.computeIfAbsent(leftOut, first -> asLastReported(Excused.NOBODY, known));
+  }
+
+  /** Returns the missing members of each zone in which a term awaits all that it has. */
+  public Stream<MissingMembers.Part> awaitedZones() {
+    return IntStream.range(0, terms.size())
+        .boxed()
+        .flatMap(
+            term ->
+                terms.get(term).missingMembers().parts().stream()
+                    .filter(part -> part.awaited() && isWholeZone(term, part)));
+  }
+
+  private boolean isWholeZone(int term, MissingMembers.Part part) {
+    MemberSet.Slice all = withLenders.get().get(term).get(0).members().slice(part.zone().number());
+    return all != null && all.positions().size() == part.sources().size();
   }
 
   private static @Nullable LastValue lastValueOf(String server, Origin origin) {

@@ -149,6 +149,92 @@ class AggregateWaitsAcrossGapsTest {
     assertThat(states()).containsOnly(AlertState.CLEAR);
   }
 
+  /** Bug 5201. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSilentZoneOnlyPausesAWaitThatToleratesIt(boolean holds) {
+    fleet.put("q", "max(steady) > 80 for 27s tolerate 2 missing");
+    fleet.runBeats(WINDOW_BEATS + 3);
+    IntStream.range(0, WINDOW_BEATS).forEach(hot -> beat(true));
+    beat(false);
+    IntStream.range(0, 12).forEach(hot -> beat(true));
+    Runnable mend = fault(0);
+    beat(holds);
+    beat(true);
+    mend.run();
+    IntStream.range(0, 2).forEach(hot -> beat(true));
+
+    holdUntilItMustFire();
+  }
+
+  @Test
+  void spikesAddUpToNothingWhileAToleratedZoneStaysSilent() {
+    fleet.put("q", "max(steady) > 80 for 27s tolerate 1 missing");
+    fleet.runBeats(3);
+    fleet.world.relaysOf("fra").forEach(Host::kill);
+    fleet.runBeats(3);
+
+    IntStream.range(0, 3 * WINDOW_BEATS).forEach(number -> beat(number % 15 != 14));
+
+    assertThat(states()).containsOnly(AlertState.CLEAR);
+  }
+
+  /** Bug 5205. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void serversThatJoinHideNoDip(int beatsEarlier) {
+    fleet.put("q", "max(steady) > 80 for 27s tolerate 1 missing");
+    fleet.runBeats(3);
+    IntStream.range(0, 12 - beatsEarlier).forEach(hot -> beat(true));
+    for (int joining = 0; joining < 3; joining++) {
+      servers.add(
+          fleet.addServer(
+              "new" + joining, "fra", config -> config.label("pool", "web").gauges("load")));
+    }
+    IntStream.range(0, beatsEarlier).forEach(hot -> beat(true));
+    beat(false);
+
+    holdUntilItMustFire();
+  }
+
+  @Test
+  void moreDeadServersThanAreToleratedHideNoDip() {
+    List<SourceHost> dead = List.of(fleet.addServer("d0", "fra"), fleet.addServer("d1", "fra"));
+    dead.forEach(server -> fleet.show(server, "steady", "part", Map.of("cpu", 1.0)));
+    fleet.put("q", "max(steady) > 80 for 27s tolerate 1 missing");
+    fleet.runBeats(3);
+    dead.forEach(Host::kill);
+    fleet.runBeats(3);
+
+    IntStream.range(0, 3 * WINDOW_BEATS).forEach(number -> beat(number % 15 != 14));
+
+    assertThat(fleet.activePages("q")).isEmpty();
+  }
+
+  /** Bug 5653. The two either have no last report, or were last at fault. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void spikesAddUpToNothingBesideServersWithNoValue(boolean wereAtFault) {
+    List<SourceHost> blank = new ArrayList<>();
+    for (String id : List.of("b0", "b1")) {
+      blank.add(fleet.addServer(id, "fra", config -> config.gauges("load")));
+    }
+    blank.forEach(server -> server.set(0, 95));
+    fleet.runBeats(3);
+    blank.forEach(server -> server.set(0, wereAtFault ? 95 : Double.NaN));
+    fleet.runBeats(3);
+    fleet.put("q", "max(load) > 80 for 27s tolerate 1 missing");
+    fleet.runBeats(3);
+    blank.forEach(server -> server.set(0, Double.NaN));
+    fleet.runBeats(WINDOW_BEATS + 3);
+
+    IntStream.range(0, 3 * WINDOW_BEATS).forEach(number -> beat(number % 2 == 0));
+    assertThat(fleet.activePages("q")).isEmpty();
+
+    IntStream.range(0, WINDOW_BEATS + 1).forEach(hot -> beat(true));
+    assertThat(fleet.activePages("q")).hasSize(1);
+  }
+
   private void loseTheReportOfTheServerAtFault(boolean holds) {
     Runnable mend =
         fleet.world.network().impair((from, to) -> from == servers.get(0), Conditions.CUT);
