@@ -30,7 +30,7 @@ public final class Streaks {
 
   private static final class OfSeries {
     final long id;
-    final long failedAtUs;
+    long failedAtUs;
     long heldFromUs;
     long heldAtUs = NEVER;
     long listedAtUs;
@@ -86,6 +86,9 @@ public final class Streaks {
         boolean goesOn = series.heldAtUs == beatUs - timetable.beatUs();
         series.heldFromUs = goesOn ? series.heldFromUs : beatUs;
         series.heldAtUs = beatUs;
+      } else {
+        // A reading that is too wide to decide breaks a wait, as it does for a coordinator.
+        series.failedAtUs = beatUs;
       }
     }
     if (byKey.size() > rows.size(row)) {

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  * The reply to a {@link StreakRequest}: what an agent saw at the beats up to that of the request,
  * whether or not its reports arrived.
  *
- * @param failedAtUs the latest beat at which the condition certainly failed, or the least long
+ * @param failedAtUs the latest beat that was read and did not certainly hold, or the least long
  * @param heldFromUs the beat from which it certainly held at every one, or the greatest long
  */
 public record Streak(StreakRequest request, long incarnation, long failedAtUs, long heldFromUs)
