@@ -55,6 +55,9 @@ public record LivenessTimes(long roundTripUs) {
   /** A coordinator counts as overloaded for this long after it was a whole heartbeat late. */
   public static final long OVERLOAD_US = 2_000_000;
 
+  /** A peer's report of its load stands for as long as that load could explain its silence. */
+  public static final long LOAD_REPORT_US = LONGEST_TURN_US + OVERLOAD_US;
+
   /**
    * A coordinator measures its load up to this long before each beat, so that its peers hear of it.
    */

@@ -51,6 +51,7 @@ final class Peer {
   private long inTouchAtUs;
   private long steppedAtUs = Long.MIN_VALUE;
   private boolean everInTouch;
+  private boolean hasLoadExpired;
 
   /** Until the link has carried a greeting, frames are dropped as if there were no link. */
   private boolean isGreeted;
@@ -114,7 +115,12 @@ final class Peer {
   }
 
   LoadReport load() {
-    return heartbeat == null ? LoadReport.IDLE : heartbeat.load();
+    return heartbeat == null || hasLoadExpired ? LoadReport.IDLE : heartbeat.load();
+  }
+
+  /** A link stays open for hours after its site has lost power, and its last report must not. */
+  void expireLoad(long listenedUntilUs) {
+    hasLoadExpired = listenedUntilUs - heardAtUs > LivenessTimes.LOAD_REPORT_US;
   }
 
   /** Whether its last heartbeat said that it has lost touch with a third coordinator. */
@@ -205,6 +211,7 @@ final class Peer {
     long nowUs = now.monotonicUs();
     heartbeat = next;
     heardAtUs = nowUs;
+    hasLoadExpired = false;
     Echo echo = next.echo();
     if (echo == null) {
       return;

@@ -358,6 +358,7 @@ public final class Peers {
     int greetedFrames = 0;
     for (String id : peers.keySet()) {
       Peer peer = peer(id);
+      peer.expireLoad(listenedUntil(nowUs));
       peer.maybeDial(dialer, self, nowUs, listenedUntil(nowUs));
       boolean greets = peer.awaitsGreeting() && greetedFrames < GREETING_FRAMES_PER_POLL;
       if (greets) {

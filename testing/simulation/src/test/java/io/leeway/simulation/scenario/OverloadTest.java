@@ -146,6 +146,20 @@ class OverloadTest {
     assertThat(loaded.run(3)).allMatch(beat -> beat.usable("sum") == SUMS / 2);
   }
 
+  /** Bug 5203. Nobody can evict it, and its links stay open. */
+  @Test
+  void sheddingEndsWhenTheSlowCoordinatorIsLostWithTheCatalog() {
+    CoordinatorHost slow = starveOneOfThreeThatAreHalfIdle();
+    CoordinatorHost other = cluster.world.coordinators().get(1);
+    assertThat(other.coordinatorApi().overview().load().shedByRank()).isNotEmpty();
+
+    cluster.world.log().impair((host, way) -> true, Conditions.CUT);
+    slow.pause();
+    loaded.run(BEATS_TO_SETTLE);
+
+    assertThat(other.coordinatorApi().overview().load().shedByRank()).isEmpty();
+  }
+
   @Test
   void drainingASlowCoordinatorEndsTheShedding() {
     CoordinatorHost slow = starveOneOfThreeThatAreHalfIdle();
