@@ -153,7 +153,7 @@ final class FleetChangeHandler {
     }
     maintenance.expired().onEnded(end.name(), end.owner());
     return fleet.renew(
-        maintenance.replace(window -> window.name().equals(end.name()), List.of()), effect);
+        maintenance.replace(List.of(end.name()), List.of()), effect);
   }
 
   /**
@@ -165,9 +165,9 @@ final class FleetChangeHandler {
         maintenance.windows().values().stream().filter(window -> window.untilUs() <= byUs).toList();
     maintenance.expired().onExpired(due, rosters.sources());
     long endUs = due.stream().mapToLong(MaintenanceWindow::untilUs).max().orElse(effect.beatUs());
-    long fromUs = endUs;
+    List<String> names = due.stream().map(MaintenanceWindow::name).toList();
     return fleet.renew(
-        maintenance.replace(window -> window.untilUs() <= byUs, List.of()), effect.from(fromUs));
+        maintenance.replace(names, List.of()), effect.from(endUs));
   }
 
   private Outcome restore(MaintenanceWindow part, Effect effect) {
@@ -182,7 +182,7 @@ final class FleetChangeHandler {
   private Outcome put(MaintenanceWindow window, Effect effect) {
     maintenance.noteZones(window, rosters);
     maintenance.expired().onStarted(window.name(), startUs(effect));
-    return fleet.renew(maintenance.replace(other -> false, List.of(window)), effect);
+    return fleet.renew(maintenance.replace(List.of(), List.of(window)), effect);
   }
 
   /** The beat from which a change will count: never before that of an earlier change. */

@@ -1,5 +1,10 @@
 package io.leeway.catalog.state;
 
+import java.util.Collection;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import static java.util.Objects.requireNonNull;
+import static java.util.Comparator.comparingLong;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.WireReader;
@@ -35,9 +40,14 @@ public final class Maintenance {
   private final SortedMap<String, String> zoneBySource = new TreeMap<>();
 
   private final ExpiredWindows expired = new ExpiredWindows();
-  private Map<String, Long> untilUsBySource = Map.of();
-  private Map<String, List<MaintenanceWindow>> windowsBySource = Map.of();
-  private long firstEndUs = Long.MAX_VALUE;
+
+  // These follow from the windows. A change of one window looks only at its own sources.
+  private final Map<String, Long> untilUsBySource = new HashMap<>();
+  private final Map<String, List<MaintenanceWindow>> windowsBySource = new HashMap<>();
+  private final Map<String, MaintenanceWindow> deploysByName = new HashMap<>();
+  private final NavigableSet<MaintenanceWindow> byEnd =
+      new TreeSet<>(
+          comparingLong(MaintenanceWindow::untilUs).thenComparing(MaintenanceWindow::name));
 
   /** By name. */
   public SortedMap<String, MaintenanceWindow> windows() {
@@ -46,7 +56,7 @@ public final class Maintenance {
 
   /** Of any window, or the largest long if there is none. */
   public long firstEndUs() {
-    return firstEndUs;
+    return byEnd.isEmpty() ? Long.MAX_VALUE : byEnd.first().untilUs();
   }
 
   ExpiredWindows expired() {
@@ -90,12 +100,15 @@ public final class Maintenance {
 
   private @Nullable String problemWithDeploy(MaintenanceWindow window, RosterHistory rosters) {
     List<String> out = new ArrayList<>(window.sources());
-    byName.values().stream()
-        .filter(other -> !other.owner().isEmpty() && !other.name().equals(window.name()))
-        .forEach(other -> out.addAll(other.sources()));
+    for (MaintenanceWindow other : deploysByName.values()) {
+      if (!other.name().equals(window.name())) {
+        out.addAll(other.sources());
+      }
+    }
     if (out.size() > DEPLOYS_OF_THE_FLEET.of(rosters.sources())) {
       return tooMany(out.size(), "the fleet", DEPLOYS_OF_THE_FLEET.of(rosters.sources()));
     }
+
     Map<Zone, List<String>> outByZone = rosters.groupByZone(out);
     Map<String, Long> retiredByZone = countRetiredByZone(out, rosters);
     for (Zone zone : rosters.groupByZone(window.sources()).keySet()) {
@@ -112,7 +125,7 @@ public final class Maintenance {
   /** A server that retires as it stops is still in maintenance when it comes back to its zone. */
   private Map<String, Long> countRetiredByZone(List<String> out, RosterHistory rosters) {
     return out.stream()
-        .filter(id -> zoneBySource.containsKey(id) && !rosters.isEnrolled(id))
+        .filter(id -> !rosters.isEnrolled(id) && zoneBySource.containsKey(id))
         .collect(Collectors.groupingBy(zoneBySource::get, Collectors.counting()));
   }
 
@@ -137,8 +150,7 @@ public final class Maintenance {
     if (held.isEmpty()) {
       return;
     }
-    List<MaintenanceWindow> deploys =
-        byName.values().stream().filter(window -> !window.owner().isEmpty()).toList();
+    Collection<MaintenanceWindow> deploys = deploysByName.values();
     Set<String> out = new HashSet<>();
     deploys.forEach(window -> out.addAll(window.sources()));
     List<String> counted = out.stream().filter(id -> zone.equals(zoneBySource.get(id))).toList();
@@ -156,7 +168,12 @@ public final class Maintenance {
         released.add(id);
       }
     }
-    replace(window -> false, deploys.stream().map(window -> window.without(released)).toList());
+    replace(
+        List.of(),
+        deploys.stream()
+            .filter(window -> window.sources().stream().anyMatch(released::contains))
+            .map(window -> window.without(released))
+            .toList());
   }
 
   private static String tooMany(int count, String where, int allowed) {
@@ -174,33 +191,64 @@ public final class Maintenance {
       if (problemWith(window, rosters) == null) {
         expired.onStarted(window.name(), beatUs);
         noteZones(window, rosters);
-        byName.put(window.name(), window);
+        replace(List.of(), List.of(window));
         sources.addAll(window.sources());
       }
     }
-    replace(window -> false, List.of());
     return sources;
   }
 
-  /** Removes some windows and then adds others. Returns the sources whose maintenance changed. */
-  Set<String> replace(Predicate<MaintenanceWindow> removed, List<MaintenanceWindow> added) {
-    byName.values().removeIf(removed);
-    added.forEach(window -> byName.put(window.name(), window));
-    Map<String, Long> before = untilUsBySource;
-    untilUsBySource = new HashMap<>();
-    windowsBySource = new HashMap<>();
-    firstEndUs = Long.MAX_VALUE;
-    for (MaintenanceWindow window : byName.values()) {
-      for (String id : window.sources()) {
-        untilUsBySource.merge(id, window.untilUs(), Math::max);
-        windowsBySource.computeIfAbsent(id, first -> new ArrayList<>(1)).add(window);
-      }
-      firstEndUs = Math.min(firstEndUs, window.untilUs());
+  /**
+   * Removes the windows of some names, and then adds or replaces others. Returns the sources whose
+   * maintenance changed.
+   */
+  Set<String> replace(List<String> removed, List<MaintenanceWindow> added) {
+    Set<String> touched = new HashSet<>();
+    removed.forEach(name -> touched.addAll(remove(name)));
+    for (MaintenanceWindow window : added) {
+      touched.addAll(remove(window.name()));
+      touched.addAll(window.sources());
+      add(window);
     }
-    zoneBySource.keySet().retainAll(untilUsBySource.keySet());
-    return Stream.concat(before.keySet().stream(), untilUsBySource.keySet().stream())
-        .filter(id -> !Objects.equals(before.get(id), untilUsBySource.get(id)))
-        .collect(Collectors.toSet());
+    touched.removeIf(id -> !updateEndOf(id));
+    return touched;
+  }
+
+  /** Returns the sources that the window had. */
+  private List<String> remove(String name) {
+    MaintenanceWindow window = byName.remove(name);
+    if (window == null) {
+      return List.of();
+    }
+    deploysByName.remove(name);
+    byEnd.remove(window);
+    for (String id : window.sources()) {
+      requireNonNull(windowsBySource.get(id)).removeIf(other -> other.name().equals(name));
+    }
+    return window.sources();
+  }
+
+  private void add(MaintenanceWindow window) {
+    byName.put(window.name(), window);
+    byEnd.add(window);
+    if (!window.owner().isEmpty()) {
+      deploysByName.put(window.name(), window);
+    }
+    for (String id : window.sources()) {
+      windowsBySource.computeIfAbsent(id, first -> new ArrayList<>(1)).add(window);
+    }
+  }
+
+  /** Returns whether the source's end has changed. */
+  private boolean updateEndOf(String id) {
+    List<MaintenanceWindow> windows = requireNonNull(windowsBySource.get(id));
+    if (windows.isEmpty()) {
+      windowsBySource.remove(id);
+      zoneBySource.remove(id);
+      return untilUsBySource.remove(id) != null;
+    }
+    Long untilUs = windows.stream().mapToLong(MaintenanceWindow::untilUs).max().orElseThrow();
+    return !untilUs.equals(untilUsBySource.put(id, untilUs));
   }
 
   void write(WireWriter out) {
@@ -210,7 +258,7 @@ public final class Maintenance {
   }
 
   void read(WireReader in) {
-    replace(window -> true, in.list(MaintenanceWindow::read));
+    replace(List.copyOf(byName.keySet()), in.list(MaintenanceWindow::read));
     for (int left = in.length(); left > 0; left--) {
       zoneBySource.put(in.text(), in.text());
     }

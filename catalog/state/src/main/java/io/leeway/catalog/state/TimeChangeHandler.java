@@ -42,7 +42,7 @@ record TimeChangeHandler(RosterHistory rosters, Fleet fleet, Queries queries) {
     }
     rosters.reschedule(effect);
     moved.forEach(window -> maintenance.expired().onStarted(window.name(), effect.beatUs()));
-    Set<String> changed = new HashSet<>(maintenance.replace(window -> false, moved));
+    Set<String> changed = new HashSet<>(maintenance.replace(List.of(), moved));
     changed.addAll(maintenance.putBackExpired(effect.beatUs(), rosters));
     fleet.renew(changed, effect);
   }

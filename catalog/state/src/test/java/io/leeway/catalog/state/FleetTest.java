@@ -1,5 +1,7 @@
 package io.leeway.catalog.state;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -508,6 +510,28 @@ class FleetTest {
 
   private Roster rosterAt(long instantUs) {
     return requireNonNull(catalog.rosters().at(instantUs));
+  }
+
+  /** Bug 5502. Garbage stands for work, since it does not depend on how busy the machine is. */
+  @Test
+  void aSmallWindowCostsTheSameBesideALargeOne() {
+    apply(new Enrol("large", ids("large", 0, 10_000).stream().map(id -> agent(id, "l")).toList()));
+    garbageOfADeploy();
+    long alone = garbageOfADeploy();
+
+    apply(start("region", ADMIN, ids("large", 0, 10_000)));
+
+    assertThat(garbageOfADeploy()).isLessThan(2 * alone);
+  }
+
+  private long garbageOfADeploy() {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    for (String id : ids("z0", 0, 20)) {
+      assertThat(apply(start(id, "deployer", id)).kind()).isEqualTo(Outcome.Kind.DONE);
+    }
+    ids("z0", 0, 20).forEach(id -> apply(new EndMaintenance(id, "deployer")));
+    return threads.getCurrentThreadAllocatedBytes() - before;
   }
 
   private static StartMaintenance start(String name, String owner, String... sources) {

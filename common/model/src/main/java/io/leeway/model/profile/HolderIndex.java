@@ -1,5 +1,7 @@
 package io.leeway.model.profile;
 
+import java.util.LinkedHashMap;
+import static java.util.Objects.requireNonNullElse;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Zone;
@@ -49,6 +51,9 @@ final class HolderIndex {
     }
   }
 
+  /** Servers in maintenance that no search can tell apart, but for their labels. */
+  record RestingKind(ProfileRecord record, MemberMetrics gauges) {}
+
   private final Zone zone;
   private final Map<Kind, BitSet> byKind = new HashMap<>();
   private final Set<String> labels = new HashSet<>();
@@ -59,6 +64,8 @@ final class HolderIndex {
 
   /** Values of labels make many more kinds, so this is made only once a search needs them. */
   private @Nullable Map<Profile, BitSet> byListed;
+
+  private @Nullable Map<RestingKind, BitSet> resting;
 
   HolderIndex(Zone zone, ZoneProfiles profiles, @Nullable Earlier earlier) {
     this.zone = zone;
@@ -80,6 +87,22 @@ final class HolderIndex {
           .flatMap(it -> it.jobs().stream())
           .forEach(job -> labels.addAll(job.labels().keySet()));
     }
+  }
+
+  /** Returns the positions of the servers in maintenance, which are not to be changed. */
+  Map<RestingKind, BitSet> resting() {
+    if (resting == null) {
+      resting = new LinkedHashMap<>();
+      for (String id : zone.maintenance().keySet()) {
+        int position = zone.positionOf(id);
+        RestingKind kind =
+            new RestingKind(
+                requireNonNullElse(profiles.of(id), ProfileRecord.of(Profile.EMPTY)),
+                zone.member(position).metrics());
+        resting.computeIfAbsent(kind, first -> new BitSet()).set(position);
+      }
+    }
+    return resting;
   }
 
   Earlier asEarlier() {

@@ -1,5 +1,10 @@
 package io.leeway.model.profile;
 
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.MemberSet;
+import java.util.Set;
+import java.util.LinkedHashSet;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.profile.ProfileRecord.Rest;
@@ -26,7 +31,7 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
   private static final Rest JUST_BEGUN = new Rest(ProfileRecord.NEVER, false);
 
   /**
-   * One of those servers.
+   * Stands for all of those servers that are alike in these.
    *
    * @param rest how its maintenance began, which is never if that is yet to be recorded
    * @param listedUntilUs when it stopped listing the metrics, which may be never
@@ -38,25 +43,36 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
     }
   }
 
-  /** It looks at the servers in service only if some holder is in maintenance. */
+  /**
+   * Tests each kind of server in maintenance once, however many there are of it. It looks at the
+   * servers in service only if some holder is in maintenance.
+   */
   public static RestingHolders of(Term term, SoughtSeries sought, Roster roster, ProfileView view) {
-    List<Holder> holders = new ArrayList<>(0);
+    Set<Holder> holders = new LinkedHashSet<>(0);
     for (Zone zone : roster.zonesWithMaintenance()) {
-      for (String id : zone.maintenance().keySet()) {
-        Member member = zone.member(zone.positionOf(id));
-        if (member.isMemberOf(term)) {
-          ProfileRecord record = view.of(zone).of(id);
-          long untilUs = listedUntilUs(sought, member, record);
-          if (untilUs != Long.MIN_VALUE) {
-            Rest rest = record == null ? null : record.rest();
-            holders.add(new Holder(rest == null ? JUST_BEGUN : rest, untilUs));
-          }
-        }
+      BitSet selected = zone.findSelected(term.selector());
+      if (selected.isEmpty()) {
+        continue;
       }
+      view.of(zone)
+          .indexOf(zone)
+          .resting()
+          .forEach(
+              (kind, positions) -> {
+                long untilUs =
+                    positions.intersects(selected)
+                            && kind.gauges().mayHave(MemberSet.metricOf(term))
+                        ? listedUntilUs(sought, kind.gauges(), kind.record())
+                        : Long.MIN_VALUE;
+                if (untilUs != Long.MIN_VALUE) {
+                  Rest rest = requireNonNullElse(kind.record().rest(), JUST_BEGUN);
+                  holders.add(new Holder(rest, untilUs));
+                }
+              });
     }
     return holders.isEmpty()
         ? NONE
-        : new RestingHolders(holders, listedInServiceUntilUs(term, sought, roster, view));
+        : new RestingHolders(List.copyOf(holders), listedInServiceUntilUs(term, sought, roster, view));
   }
 
   /**
@@ -81,7 +97,7 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
         Member member =
             Member.unheard(gone.getKey(), requireNonNull(gone.getValue().labelsIfRetired()));
         if (member.isSelectedBy(term.selector())) {
-          latestUs = Math.max(latestUs, listedUntilUs(sought, member, gone.getValue()));
+          latestUs = Math.max(latestUs, listedUntilUs(sought, member.metrics(), gone.getValue()));
         }
       }
       Holding holding = profiles.holdersOf(sought, zone);
@@ -93,7 +109,7 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
       candidates.or(holding.former());
       members.and(candidates);
       for (Member member : members.stream().mapToObj(zone::member).toList()) {
-        latestUs = Math.max(latestUs, listedUntilUs(sought, member, profiles.of(member.id())));
+        latestUs = Math.max(latestUs, listedUntilUs(sought, member.metrics(), profiles.of(member.id())));
         if (latestUs == ProfileRecord.NEVER) {
           return latestUs;
         }
@@ -103,8 +119,8 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
   }
 
   private static long listedUntilUs(
-      SoughtSeries sought, Member member, @Nullable ProfileRecord record) {
-    List<String> gauges = member.metrics().names();
+      SoughtSeries sought, MemberMetrics metrics, @Nullable ProfileRecord record) {
+    List<String> gauges = metrics.names();
     return (record == null ? ProfileRecord.of(Profile.EMPTY) : record)
         .listedUntilUs(profile -> sought.mayBeAmongValuesOf(profile, gauges::contains));
   }

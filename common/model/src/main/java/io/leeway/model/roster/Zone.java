@@ -183,6 +183,13 @@ public final class Zone {
     return found;
   }
 
+  /** Returns the positions that a selector picks, in maintenance or not, as a new set. */
+  public BitSet findSelected(Selector selector) {
+    BitSet found = new BitSet();
+    requireNonNullElse(select(selector), Positions.NONE).addTo(found);
+    return found;
+  }
+
   /** Returns a zone as it is before it is opened. */
   public static Zone empty(int number, String name) {
     return new Zone(number, name, 0, List.of(), Map.of());

@@ -1,0 +1,65 @@
+package io.leeway.model.profile;
+
+import io.leeway.protocol.profile.NameList;
+import io.leeway.protocol.profile.Job;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.profile.Profile;
+import java.lang.management.ManagementFactory;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class RestingHoldersTest {
+  private static final Profile WITH_ERRORS =
+      Profile.of(List.of(new Job(new TreeMap<>(), NameList.of(List.of("errors")), false)));
+
+  /** Bug 5501. Garbage stands for work, since it does not depend on how busy the machine is. */
+  @Test
+  void aSearchTestsEachKindOfServerInMaintenanceOnce() {
+    Supplier<RestingHolders> amongFew = searchAmong(300);
+    Supplier<RestingHolders> amongMany = searchAmong(3_000);
+
+    assertThat(amongFew.get().holders()).isNotEmpty();
+    assertThat(amongMany.get()).isEqualTo(amongFew.get());
+    assertThat(garbageOf(amongMany) - garbageOf(amongFew))
+        .as("a bit for each server, and no object")
+        .isLessThan(3_000);
+  }
+
+  private static Supplier<RestingHolders> searchAmong(int resting) {
+    SortedMap<String, Member> members = new TreeMap<>();
+    Map<String, Long> untilUs = new HashMap<>();
+    Map<String, ProfileRecord> records = new HashMap<>();
+    for (int number = 0; number < resting; number++) {
+      String id = "s" + number;
+      members.put(id, new Member(id, new TreeMap<>(Map.of("region", "eu"))));
+      untilUs.put(id, Long.MAX_VALUE);
+      records.put(id, ProfileRecord.of(WITH_ERRORS));
+    }
+    Zone zone = Zone.empty(0, "z").next(1, members, new BitSet(), untilUs);
+    Roster roster = Roster.EMPTY.withZones(1, List.of(zone));
+    ZoneProfiles profiles = ZoneProfiles.none().with(records);
+    Term term = Query.parse("max(rate(errors{region='eu'}[10s])) > 1").expression().terms().get(0);
+    SoughtSeries sought = SoughtSeries.of(term);
+    return () -> RestingHolders.of(term, sought, roster, any -> profiles);
+  }
+
+  private static long garbageOf(Supplier<RestingHolders> search) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    search.get();
+    return threads.getCurrentThreadAllocatedBytes() - before;
+  }
+}
