@@ -782,3 +782,9 @@ It is replaced by two tests: such a copy is refused until the loss is accepted, 
 
 `JoinServerTest` demanded that an expired token make no more missing members than its `--max-servers`. That demand was [bug 5409](bugs/bug-5409-beyond-max-servers.md), since a real server beyond the limit sends the same request as a thief.
 The test keeps its workload and its assertion about the ids that get a place. It now also demands that the other 597 are told of as refused, and that none is once the token is revoked.
+
+## Awaiting a second reader: a rule of leases with a job is not clear
+
+`leases-by-label.test` expected `leeway_source_up{job="node"} == 0` to be clear beside a dead server of that job, which is [bug 5558](bugs/bug-5558-a-dead-host-rule-with-a-job.md). It now expects `unknown`, and nothing else in the script changed.
+
+`LoopSharesTest` modelled a pause as work that took 5 s. Tokens are now charged processor time, so its pause passes 5 s on the clock and uses none. Its assertions are the same.

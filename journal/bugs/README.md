@@ -853,3 +853,19 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5357](bug-5357-a-delayed-hello-enrolled-again.md) | One delayed hello enrolled a server again after its goodbye. |
 | [5252](bug-5252-keep-hid-a-failure.md) | `keep` or `drop` hid an exporter's failure, so a sum was bounded without its server. |
 | [5354](bug-5354-a-value-outside-was-told-once.md) | A late digest or a takeover lost a value outside its range. The entry has 5355 too. |
+| [5201](bug-5201-an-unheard-zone-restarts-a-wait.md) | A moment without a tolerated zone started a `for` again, and the alert was clear. |
+| [5202](bug-5202-overload-clears-alerts.md) | After an overload, alerts that had always held were bounded and clear. |
+| [5205](bug-5205-joining-servers-hide-a-dip.md) | Servers that were joining, or long dead, let a `for` skip a beat that had failed. |
+| [5653](bug-5653-spikes-beside-servers-with-no-value.md) | Spikes added up to a page beside servers that had no value. |
+| [5204](bug-5204-a-wide-reading-hid-a-dip.md) | An alert on each series paged across a dip that its agent could not decide. |
+| [5203](bug-5203-a-lost-coordinator-sheds-for-ever.md) | A coordinator that was lost while it shed kept the idle others shedding. |
+| [5501](bug-5501-a-region-in-maintenance-hangs.md) | Putting a region in maintenance hung every coordinator. |
+| [5502](bug-5502-a-deploy-beside-a-large-window.md) | A deploy beside a large maintenance window stopped all answers. |
+| [5401](bug-5401-watches-stall-the-api.md) | One read token's watches stopped the API for everyone. |
+| [5403](bug-5403-a-backlog-blocks-large-watches.md) | One token's backlog kept others from opening a large watch. |
+| [5411](bug-5411-an-instant-query-waits-for-the-disk.md) | An instant query with `time` waited for the history's disk. |
+| [5251](bug-5251-a-recorded-name-lacks-server-labels.md) | A recorded name lost its servers' labels in Prometheus's API. The entry has 6350 too, which is *open.* |
+| [5258](bug-5258-a-missing-series-is-an-empty-success.md) | An instant query of a recorded name left out missing servers unasked. |
+| [5254](bug-5254-a-renamed-metric-counts-samples.md) | `sum_over_time` of a renamed metric counted the agent's samples, and not the rule's. |
+| [5257](bug-5257-a-dead-host-under-a-window.md) | A dead host was clear under a window over `up`. |
+| [5558](bug-5558-a-dead-host-rule-with-a-job.md) | The dead-host rule was clear for ever if it tested a label that no server has. |

@@ -11,7 +11,6 @@ import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
 import io.leeway.model.query.RecordedRules;
 import io.leeway.model.query.ResultForm;
-import io.leeway.model.query.Schema;
 import io.leeway.model.query.Syntax;
 import io.leeway.model.template.Template;
 import java.time.Duration;
@@ -228,7 +227,7 @@ final class RuleTranslator {
 
   private static boolean isMetByOneServer(Query alert, Syntax syntax) {
     return alert.isMetByOneMember()
-        || ResultForm.keepsServerLabel(alert.expression(), Schema.INSTANCE)
+        || ResultForm.keepsInstance(alert.expression())
         || syntax
             .partsAtAnyTime()
             .anyMatch(part -> part instanceof Syntax.Reduce it && it.aggregate() == Aggregate.MIN);

@@ -81,6 +81,10 @@ class ApplyRulesTest {
   @CsvSource({
     "min by (job) (up) == 0, false",
     "avg_over_time(up[5m]) < 0.5, false",
+    "max_over_time(up[5m:10s]) == 0, false",
+    "avg_over_time((up == bool 1)[5m:10s]) < 0.5, false",
+    "avg_over_time(avg(up)[5m:10s]) < 0.5, true",
+    "avg(avg_over_time(up[5m:10s])) < 0.5, true",
     "count(up == 0) > 0, false",
     "sum by (instance) (up) == 0, false",
     "up == 0 or mysql_up == 0, false",

@@ -152,8 +152,7 @@ final class FleetChangeHandler {
       return belongsToAnother(end.name());
     }
     maintenance.expired().onEnded(end.name(), end.owner());
-    return fleet.renew(
-        maintenance.replace(List.of(end.name()), List.of()), effect);
+    return fleet.renew(maintenance.replace(List.of(end.name()), List.of()), effect);
   }
 
   /**
@@ -166,8 +165,7 @@ final class FleetChangeHandler {
     maintenance.expired().onExpired(due, rosters.sources());
     long endUs = due.stream().mapToLong(MaintenanceWindow::untilUs).max().orElse(effect.beatUs());
     List<String> names = due.stream().map(MaintenanceWindow::name).toList();
-    return fleet.renew(
-        maintenance.replace(names, List.of()), effect.from(endUs));
+    return fleet.renew(maintenance.replace(names, List.of()), effect.from(endUs));
   }
 
   private Outcome restore(MaintenanceWindow part, Effect effect) {

@@ -1,10 +1,8 @@
 package io.leeway.catalog.state;
 
-import java.util.Collection;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import static java.util.Objects.requireNonNull;
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.WireReader;
@@ -12,18 +10,18 @@ import io.leeway.protocol.wire.WireWriter;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The maintenance windows, and the limits on who may start which. */

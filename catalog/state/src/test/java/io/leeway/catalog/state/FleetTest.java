@@ -1,10 +1,9 @@
 package io.leeway.catalog.state;
 
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.leeway.catalog.state.Command.DeclareMetric;
 import io.leeway.catalog.state.Command.Enrol;
 import io.leeway.catalog.state.Command.Retire;
@@ -31,6 +30,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

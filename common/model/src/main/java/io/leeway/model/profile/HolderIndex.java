@@ -1,7 +1,7 @@
 package io.leeway.model.profile;
 
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Zone;
@@ -9,6 +9,7 @@ import io.leeway.protocol.profile.Profile;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,22 +1,21 @@
 package io.leeway.model.profile;
 
-import io.leeway.model.roster.MemberMetrics;
-import io.leeway.model.roster.MemberSet;
-import java.util.Set;
-import java.util.LinkedHashSet;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.model.profile.ProfileRecord.Rest;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.profile.Profile;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +71,8 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
     }
     return holders.isEmpty()
         ? NONE
-        : new RestingHolders(List.copyOf(holders), listedInServiceUntilUs(term, sought, roster, view));
+        : new RestingHolders(
+            List.copyOf(holders), listedInServiceUntilUs(term, sought, roster, view));
   }
 
   /**
@@ -109,7 +109,8 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
       candidates.or(holding.former());
       members.and(candidates);
       for (Member member : members.stream().mapToObj(zone::member).toList()) {
-        latestUs = Math.max(latestUs, listedUntilUs(sought, member.metrics(), profiles.of(member.id())));
+        latestUs =
+            Math.max(latestUs, listedUntilUs(sought, member.metrics(), profiles.of(member.id())));
         if (latestUs == ProfileRecord.NEVER) {
           return latestUs;
         }

@@ -13,6 +13,7 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The two ways in which a query can ask whether servers are alive. */
@@ -42,6 +43,23 @@ public final class Liveness {
     return query.alert() != null
         && (query.alert().countsSilence()
             || query.expression().terms().stream().anyMatch(Liveness::isOfLeases));
+  }
+
+  /**
+   * Returns whether an alert picks leases by a label that no server has, such as {@code job}. It
+   * watches nobody by mistake, so it is never clear.
+   */
+  public static boolean needsALabelOfNoServer(Query query, Predicate<String> isLacking) {
+    if (query.alert() != null) {
+      for (Term term : query.expression().terms()) {
+        for (Matcher test : term.selector().matchers()) {
+          if (!test.acceptsAbsent(true) && isLacking.test(test.label()) && isOfLeases(term)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns whether an expression looks for a step in a metric that only a reboot makes. */

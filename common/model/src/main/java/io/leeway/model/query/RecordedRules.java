@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ public final class RecordedRules {
   private static final int MAX_PARTS = 2_000;
 
   private static final Set<String> ABSENCES = Set.of("absent", "absent_over_time");
+  private static final Set<String> COUNTING = Set.of("sum_over_time", "count_over_time");
 
   private record Rule(String expression, SortedMap<String, String> labels, Duration interval) {}
 
@@ -164,11 +166,12 @@ public final class RecordedRules {
 
   private Syntax writtenOut(Syntax syntax, Duration interval) {
     IdentityHashMap<Syntax, Syntax> readers = new IdentityHashMap<>();
+    Set<Syntax> counted = countedReadersIn(syntax);
+    Predicate<Syntax> readsSteps = part -> counted.contains(part) || readsSteps(part);
     return syntax
         .rewritten(
             part ->
-                part instanceof Infix infix
-                        && infix.left().operands().stream().anyMatch(this::readsSteps)
+                part instanceof Infix infix && infix.left().operands().stream().anyMatch(readsSteps)
                     ? Subqueries.asMean(infix)
                     : part)
         .rewritten(
@@ -177,11 +180,11 @@ public final class RecordedRules {
                 return writtenOut(past, interval);
               } else if (part instanceof Apply call) {
                 Syntax window =
-                    call.operands().stream().filter(this::readsSteps).findFirst().orElse(null);
+                    call.operands().stream().filter(readsSteps).findFirst().orElse(null);
                 return window == null ? fitted(part, readers) : overSteps(call, (Series) window);
               } else if (!(part instanceof Series reader)
                   || !byName.containsKey(reader.metric())
-                  || readsSteps(reader)) {
+                  || readsSteps.test(reader)) {
                 return fitted(part, readers);
               } else {
                 Syntax written = inRulesOf(reader, () -> standIn(reader));
@@ -308,7 +311,18 @@ public final class RecordedRules {
     }
   }
 
-  /** A window over a name that only stands for a selector is left to the agents. */
+  /** A name has one sample for each interval, so its sums and counts are never the agents'. */
+  private Set<Syntax> countedReadersIn(Syntax syntax) {
+    return syntax
+        .parts()
+        .filter(part -> part instanceof Apply call && COUNTING.contains(call.function()))
+        .flatMap(call -> call.operands().stream())
+        .filter(part -> part instanceof Series it && byName.containsKey(it.metric()))
+        .filter(part -> !((Series) part).window().isZero())
+        .collect(Collectors.toSet());
+  }
+
+  /** Any other window over a name that only stands for a selector is left to the agents. */
   private boolean readsSteps(Syntax part) {
     if (!(part instanceof Series reader) || reader.window().isZero()) {
       return false;

@@ -36,6 +36,13 @@ public final class ResultForm {
     return syntax instanceof Infix infix ? nameOfResult(infix) : null;
   }
 
+  /** Returns whether each series of a result is one server's, if only through a window's past. */
+  public static boolean keepsInstance(Expression expression) {
+    return keepsServerLabel(expression, Schema.INSTANCE)
+        || (!expression.lookups().isEmpty()
+            && Shapes.keepsServerLabel(expression.syntax(), Schema.INSTANCE));
+  }
+
   /** Returns whether each series of the result is one server's, and has this label of it. */
   public static boolean keepsServerLabel(Expression expression, String label) {
     Syntax listed =

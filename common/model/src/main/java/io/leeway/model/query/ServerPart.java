@@ -130,7 +130,11 @@ final class ServerPart {
       try {
         ServerExpression expression = QuerySyntaxException.at(syntax.column(), build);
         QuerySyntaxException.at(syntax.column(), () -> ServerExpressionCodec.encode(expression));
-        return new Term(reduction, expression, Selector.of(members, Matcher.IfAbsent.PASSES));
+        // Leases have only their servers' labels, so no test is left to series.
+        boolean isOfLeases =
+            gaugeLabels == null && expression.metrics().contains(Liveness.SOURCE_UP);
+        Matcher.IfAbsent ifAbsent = isOfLeases ? Matcher.IfAbsent.EMPTY : Matcher.IfAbsent.PASSES;
+        return new Term(reduction, expression, Selector.of(members, ifAbsent));
       } catch (QuerySyntaxException refusal) {
         if (!worstFirst.hasNext()) {
           throw refusal;

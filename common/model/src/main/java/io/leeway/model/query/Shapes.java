@@ -146,6 +146,8 @@ final class Shapes {
     } else if (syntax instanceof Infix infix && infix.operator() != Operator.OR) {
       Syntax origin = originOf(label, infix);
       return origin != null && keepsServerLabel(origin, label);
+    } else if (syntax instanceof Syntax.Subquery past) {
+      return keepsServerLabel(past.inner(), label);
     }
     return !replaces(syntax, label)
         && !(isCallOf(syntax, "histogram_quantile") && label.equals(HistogramQuantile.EDGE))

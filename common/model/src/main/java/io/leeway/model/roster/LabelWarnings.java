@@ -2,6 +2,7 @@ package io.leeway.model.roster;
 
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.Term;
@@ -56,7 +57,7 @@ public final class LabelWarnings {
         counts.moveTo(roster);
         for (Term term : expression.terms()) {
           for (Matcher matcher : term.selector().matchers()) {
-            if (isMeantOfServers(matcher.label(), expression)) {
+            if (Liveness.isOfLeases(term) || isMeantOfServers(matcher.label(), expression)) {
               warnings.addAll(byMatcher.computeIfAbsent(matcher, this::ofMatcher));
             }
           }

@@ -1,7 +1,5 @@
 package io.leeway.model.profile;
 
-import io.leeway.protocol.profile.NameList;
-import io.leeway.protocol.profile.Job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -10,6 +8,8 @@ import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.profile.Job;
+import io.leeway.protocol.profile.NameList;
 import io.leeway.protocol.profile.Profile;
 import java.lang.management.ManagementFactory;
 import java.util.BitSet;
@@ -34,8 +34,8 @@ class RestingHoldersTest {
     assertThat(amongFew.get().holders()).isNotEmpty();
     assertThat(amongMany.get()).isEqualTo(amongFew.get());
     assertThat(garbageOf(amongMany) - garbageOf(amongFew))
-        .as("a bit for each server, and no object")
-        .isLessThan(3_000);
+        .as("a position for each server, and no object")
+        .isLessThan(3_000 * Long.BYTES);
   }
 
   private static Supplier<RestingHolders> searchAmong(int resting) {

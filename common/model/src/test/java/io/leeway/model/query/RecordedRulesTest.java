@@ -122,6 +122,8 @@ class RecordedRulesTest {
           """
           sum by (k) (a)            ; max_over_time(r{k="x"}[1h] offset 1h) ; max_over_time(sum by (k) (a){k="x"}[1h:1m] offset 1h as "r")
           sum(a)                    ; max_over_time(r[1h:5m])               ; max_over_time(sum(a)[1h:5m])
+          a                         ; sum_over_time(r[1h])                  ; sum_over_time(a[1h:1m] as "r")
+          a                         ; count_over_time(r[1h]) - max_over_time(r[1h]) ; count_over_time(a[1h:1m] as "r") - max_over_time(a[1h])
           sum(a)                    ; absent_over_time(r[1h])               ; absent(present_over_time(sum(a)[1h:1m] as "r"))
           sum(a)                    ; sum_over_time(r[1h]) / count_over_time(r[1h]) ; avg_over_time(sum(a)[1h:1m] as "r") / present_over_time(sum(a)[1h:1m] as "r")
           sum_over_time(ALERTS[1h]) ; r{alertname="x"}                      ; sum_over_time(ALERTS{alertname="x"}[1h:1m])

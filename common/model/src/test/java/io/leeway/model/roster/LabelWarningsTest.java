@@ -26,6 +26,7 @@ class LabelWarningsTest {
       sum(m{region!="eu-wset"})          => no source has region="eu-wset"; did you mean eu-west?
       sum(m{region=~"eu-west|asia"})     => no source has region="asia"
       sum(m{region=~"us-.*"})            => no source's region matches the pattern in region=~"us-.*"
+      leeway_source_up{job="web"} == 0   => no source has the label job
       sum(m) / sum(m{id="s9"})           => no source has id="s9"
       """)
   void namesWhatNoSourceHas(String expression, String warning) {

@@ -1,8 +1,7 @@
 package io.leeway.coordinator.answer;
 
-import java.util.stream.Stream;
-import io.leeway.model.roster.MemberSet;
 import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.catalog.state.Excused;
 import io.leeway.link.evidence.LastValue;
 import io.leeway.model.formula.Formula;
@@ -23,6 +22,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.TopK;
+import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.ServerExpression;
@@ -42,6 +42,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,8 +191,8 @@ public final class Silence {
   }
 
   /**
-   * Returns what the condition comes to by the last reports that are known, without some members.
-   * A lost report may hold a page open, but must not help to start one, so it counts as nothing.
+   * Returns what the condition comes to by the last reports that are known, without some members. A
+   * lost report may hold a page open, but must not help to start one, so it counts as nothing.
    */
   public Outcome byKnownReportsWithout(MissingMembers leftOut) {
     Memory known =

@@ -24,6 +24,7 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.profile.ProfileView;
 import io.leeway.model.profile.SoughtSeries;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Pick;
@@ -379,6 +380,10 @@ public final class Certifier {
       if (all == null || undescribed.mayHaveUnnamedIn(expression)) {
         return Assessment.of(
             standing, Answer.unavailable(standing, instantUs, expiresUs(), Reason.NOT_ENROLLED));
+      } else if (confirmed
+          && Liveness.needsALabelOfNoServer(standing.query(), answeredBy::lacksLabel)) {
+        return Assessment.of(
+            standing, Answer.unavailable(standing, instantUs, expiresUs(), Reason.NO_MEMBERS));
       }
       Guards guards = new Guards(expression, all, this::resultOf);
       Result unguarded = guards.failure();

@@ -10,8 +10,6 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Liveness;
-import io.leeway.model.query.Matcher;
-import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Member;
@@ -55,21 +53,12 @@ final class LeaseSeries {
   private final Combination combination;
   private final Combiner combiner;
 
-  /** The tests that a member without their label has not yet passed. */
-  private final Selector ofSeries;
-
   private @Nullable Range unnamed;
 
   private LeaseSeries(Term term) {
     this.term = term;
     this.combination = term.reduction().combination();
     this.combiner = new Combiner(combination);
-    this.ofSeries =
-        new Selector(
-            term.selector().matchers().stream()
-                .filter(Matcher::passesAbsent)
-                .map(Matcher::asWritten)
-                .toList());
   }
 
   /** Takes the members in the zones of which there is evidence. */
@@ -123,12 +112,10 @@ final class LeaseSeries {
 
   private void add(int value, List<Slice> slices) {
     Stream<Member> servers =
-        slices.stream()
-            .flatMap(slice -> slice.positions().stream().mapToObj(slice.zone()::member))
-            .filter(server -> server.isSelectedBy(ofSeries));
+        slices.stream().flatMap(slice -> slice.positions().stream().mapToObj(slice.zone()::member));
     if (term.reduction() instanceof TopK) {
       name(value, servers.limit(mostNamed()).toList());
-    } else if (term.hasKeys() || !ofSeries.matchers().isEmpty()) {
+    } else if (term.hasKeys()) {
       servers
           .collect(groupingBy(this::keyOf, summingInt(server -> 1)))
           .forEach((key, count) -> add(value, key, count));

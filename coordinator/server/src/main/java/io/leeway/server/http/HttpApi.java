@@ -213,7 +213,9 @@ public final class HttpApi implements AutoCloseable {
             new FairQueue(WORKERS, loop, Clock.SYSTEM),
             clock,
             coordinatorApi::writeSequence);
-    new WatchEndpoints(gateway, streams, new FairQueue(1, loop, Clock.SYSTEM), clock).addTo(table);
+    // A large watch waits for its own token's turn, so it holds no slot that another token needs.
+    new WatchEndpoints(gateway, streams, FairQueue.ofEachToken(loop, Clock.SYSTEM), clock)
+        .addTo(table);
     QueryWarnings warnings = new QueryWarnings(gateway, table);
     new CatalogEndpoints(gateway, warnings).addTo(table);
     new ExplainEndpoints(gateway, warnings, new FairQueue(WORKERS, loop, Clock.SYSTEM))

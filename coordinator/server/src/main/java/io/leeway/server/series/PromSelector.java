@@ -56,11 +56,17 @@ public final class PromSelector {
     private static final long serialVersionUID = 1;
 
     NoUsableInterval(String query) {
-      super(
-          "the query %s has no such interval to act on; its answer says why".formatted(query),
-          null,
-          false,
-          false);
+      this(query, "has no such interval to act on; its answer says why");
+    }
+
+    static NoUsableInterval forMissingServers(String query) {
+      return new NoUsableInterval(
+          query,
+          "lacks servers that may be selected; to do without some, give the parameter tolerate");
+    }
+
+    private NoUsableInterval(String query, String problem) {
+      super("the query %s %s".formatted(query, problem), null, false, false);
     }
   }
 

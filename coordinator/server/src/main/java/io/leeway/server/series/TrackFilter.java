@@ -29,7 +29,11 @@ public record TrackFilter(
     } else if (tests.isEmpty()) {
       return true;
     }
-    Map<String, String> labels = isPlain ? name.plainLabels() : name.labelsIn(query);
+    if (isPlain) {
+      // A label that a track lacks may be its server's, which only the reader looks up.
+      return mayPass(name.plainLabels(), meter);
+    }
+    Map<String, String> labels = name.labelsIn(query);
     return tests.stream()
         .allMatch(test -> test.accepts(labels.getOrDefault(test.label(), ""), meter));
   }

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -183,6 +184,15 @@ public final class Timeline implements AutoCloseable {
   /** Reads only the last answers that this coordinator gave, and waits for no disk or peer. */
   public CompletableFuture<Recall> readPresent(Read read) {
     return inMemory(read).thenApply(found -> recallOf(found, List.of()));
+  }
+
+  /** Gives nothing unless memory has all that a read needs. It waits for no disk or peer. */
+  public CompletableFuture<Optional<Recall>> readIfInMemory(Read read) {
+    return inMemory(read)
+        .thenApply(
+            found ->
+                Optional.of(recallOf(found, List.of()))
+                    .filter(whole -> read.forPeers(found.rows(), clock.wallUs()).isSatisfied()));
   }
 
   /** Reads what this coordinator has, and asks all the others for what that lacks. */

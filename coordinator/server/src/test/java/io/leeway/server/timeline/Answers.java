@@ -41,11 +41,20 @@ final class Answers {
 
   /** Returns a widened result that may be acted on. */
   static Result tolerated(double value) {
+    return tolerated(value, MissingMembers.NONE);
+  }
+
+  /** Returns the same, without one of its members. */
+  static Result lackingOne(double value) {
+    return tolerated(value, new MissingMembers(1, List.of()));
+  }
+
+  private static Result tolerated(double value, MissingMembers missing) {
     return new Result(
         Status.WIDENED,
         Range.ALL,
         2,
-        new Coverage(9, MissingMembers.NONE, true, 0),
+        new Coverage(9, missing, true, 0),
         Reason.SOURCE_SILENT,
         new Range(value - 1, value + 1),
         true,

@@ -23,7 +23,10 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.query.Tolerance;
+import io.leeway.model.roster.Roster;
 import io.leeway.model.work.WorkMeter;
+import io.leeway.server.http.question.ServerLabels;
 import io.leeway.server.series.Point;
 import io.leeway.server.series.PromSelector;
 import io.leeway.server.series.Recall;
@@ -352,12 +355,13 @@ class TimelineTest {
     beats("c1", 0, MINUTE, at -> answer("r", at, bounded(at < START + 9 * SECOND ? 1 : 2)));
     Steps steps = new Steps(START, START + 20 * SECOND, 10 * SECOND);
     RecordedSelection labelled =
-        recorded(Map.of("r", new Rule(Map.of("app", "b"), START + 9 * SECOND)));
-    RecordedSelection plain = recorded(Map.of("r", new Rule(Map.of(), START + 9 * SECOND)));
+        recorded(Map.of("r", ofFleet(Map.of("app", "b"), START + 9 * SECOND)));
+    RecordedSelection plain = recorded(Map.of("r", ofFleet(Map.of(), START + 9 * SECOND)));
 
     assertThat(valuesOf(labelled, steps)).containsExactly(2.0, 2.0);
     assertThat(valuesOf(plain, steps)).containsExactly(1.0, 2.0, 2.0);
-    assertThatThrownBy(() -> labelled.evaluateAt(recall(labelled, Steps.only(START)), START))
+    assertThatThrownBy(
+            () -> labelled.evaluateAt(recall(labelled, Steps.only(START)), START, Tolerance.NONE))
         .isInstanceOf(PromSelector.NoUsableInterval.class);
   }
 
@@ -366,7 +370,7 @@ class TimelineTest {
   void aRuleThatKeepsItsLabelsThroughAnEditKeepsItsValues() {
     beats("c1", 0, MINUTE, at -> answer("r", at, bounded(at < START + 9 * SECOND ? 1 : 2)));
     RecordedSelection edited =
-        recorded(Map.of("r", new Rule(Map.of("app", "a"), START + 9 * SECOND)));
+        recorded(Map.of("r", ofFleet(Map.of("app", "a"), START + 9 * SECOND)));
 
     assertThat(valuesOf(edited, new Steps(START, START + 20 * SECOND, 10 * SECOND)))
         .containsExactly(1.0, 2.0, 2.0);
@@ -376,7 +380,7 @@ class TimelineTest {
   void aSeriesThatPassesBetweenRulesOfOneNameKeepsAllItsValues() {
     beats("c1", 0, 9 * SECOND, at -> answer("r-2", at, bounded(1)));
     beats("c1", 18 * SECOND, MINUTE, at -> answer("r", at, bounded(2)));
-    Rule rule = new Rule(Map.of(), 0);
+    Rule rule = ofFleet(Map.of(), 0);
 
     assertThat(
             valuesOf(
@@ -601,7 +605,12 @@ class TimelineTest {
   }
 
   private static RecordedSelection recorded(Map<String, Rule> rules) {
-    return new RecordedSelection(PromSelector.parse("r", WorkMeter.unlimited()), rules);
+    return new RecordedSelection(
+        PromSelector.parse("r", WorkMeter.unlimited()), rules, new ServerLabels(Roster.EMPTY));
+  }
+
+  private static Rule ofFleet(Map<String, String> labels, long sinceUs) {
+    return new Rule(labels, sinceUs, label -> false);
   }
 
   private Recall recall(RecordedSelection selection, Steps steps) {

@@ -109,7 +109,8 @@ public final class PrometheusEndpoints {
         .compose(
             name ->
                 name.isPresent()
-                    ? recorded.instant(request, name.get(), steps, nowUs)
+                    ? recorded.instant(
+                        request, name.get(), steps, nowUs, form.toleranceOr(Tolerance.NONE))
                     : ask(request, text, form.toleranceOr(Tolerance.NONE), false)
                         .compose(
                             series ->

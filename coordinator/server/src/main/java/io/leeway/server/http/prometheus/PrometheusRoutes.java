@@ -60,8 +60,19 @@ record PrometheusRoutes(Routes routes, CoordinatorGateway gateway, TimelineGatew
             answered ->
                 read.firstUs() >= nowUs
                     ? timeline.readPresent(request, all -> all.readPresent(read))
-                    : timeline.read(request, all -> all.read(read)))
+                    : readRecent(request, read))
         .compose(recall -> offLoop(request, () -> use.apply(recall)));
+  }
+
+  /** A client's own "now" is always past, and must not wait behind reads of the disk. */
+  private Future<Recall> readRecent(ApiRequest request, Read read) {
+    return timeline
+        .readPresent(request, all -> all.readIfInMemory(read))
+        .compose(
+            found ->
+                found
+                    .map(Future::succeededFuture)
+                    .orElseGet(() -> timeline.read(request, all -> all.read(read))));
   }
 
   /** Reads what the coordinators have recorded, and has no query answered for the purpose. */

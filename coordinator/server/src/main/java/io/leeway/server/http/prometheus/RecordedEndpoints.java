@@ -3,9 +3,13 @@ package io.leeway.server.http.prometheus;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Metadata;
+import io.leeway.model.query.ResultForm;
+import io.leeway.model.query.Tolerance;
+import io.leeway.model.roster.Roster;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.server.http.prometheus.Envelope.Line;
 import io.leeway.server.http.question.Asker;
+import io.leeway.server.http.question.ServerLabels;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Json;
@@ -17,10 +21,12 @@ import io.leeway.server.series.RecordedSelection.Values;
 import io.leeway.server.series.Steps;
 import io.leeway.server.timeline.Read;
 import io.vertx.core.Future;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Reads a plain selector of a name that rules record from those rules' history. */
@@ -41,13 +47,14 @@ record RecordedEndpoints(PrometheusRoutes routes, Asker asker) {
                         .compose(rules -> bind(request, selector.get(), rules)));
   }
 
-  Future<Reply> instant(ApiRequest request, RecordedSelection selection, Steps at, long nowUs) {
+  Future<Reply> instant(
+      ApiRequest request, RecordedSelection selection, Steps at, long nowUs, Tolerance tolerance) {
     return routes.atInstant(
         request,
         Read.at(selection.queries(), selection.filter(), at),
         nowUs,
         recall -> {
-          Values values = selection.evaluateAt(recall, at.startUs());
+          Values values = selection.evaluateAt(recall, at.startUs(), tolerance);
           return Envelope.of(Envelope.vector(linesOf(values)), values.warnings());
         });
   }
@@ -81,13 +88,25 @@ record RecordedEndpoints(PrometheusRoutes routes, Asker asker) {
             .toList();
     return rules.isEmpty()
         ? Future.succeededFuture(Optional.empty())
-        : routes.offLoop(
-            request,
-            () -> {
-              Map<String, Rule> byId = new TreeMap<>();
-              rules.forEach(rule -> byId.put(rule.id(), new Rule(labelsOf(rule), rule.sinceUs())));
-              return Optional.of(new RecordedSelection(selector, byId));
-            });
+        : asker
+            .rosterAt(routes.gateway().nowUs())
+            .compose(
+                roster ->
+                    routes.offLoop(request, () -> Optional.of(select(selector, rules, roster))));
+  }
+
+  private static RecordedSelection select(
+      PromSelector selector, List<StandingQuery> rules, Roster roster) {
+    Map<String, Rule> byId = new TreeMap<>();
+    for (StandingQuery rule : rules) {
+      Map<String, Boolean> isKept = new HashMap<>();
+      Predicate<String> keeps =
+          label ->
+              isKept.computeIfAbsent(
+                  label, first -> ResultForm.keepsServerLabel(rule.query().expression(), label));
+      byId.put(rule.id(), new Rule(labelsOf(rule), rule.sinceUs(), keeps));
+    }
+    return new RecordedSelection(selector, byId, new ServerLabels(roster));
   }
 
   /** Any other text is a question, whose parser says best what is wrong with it. */

@@ -53,6 +53,11 @@ public final class FairQueue {
     this.clock = clock;
   }
 
+  /** Returns a queue in which no token waits for another. */
+  public static FairQueue ofEachToken(Executor loop, Clock clock) {
+    return new FairQueue(Integer.MAX_VALUE, loop, clock);
+  }
+
   public <T> Future<T> submit(ApiRequest request, Supplier<Future<T>> work) {
     return submit(request.owner(), request.bodyBytes(), work);
   }

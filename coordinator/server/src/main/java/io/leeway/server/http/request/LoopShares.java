@@ -4,6 +4,7 @@ import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -17,8 +18,8 @@ final class LoopShares {
   /** How much a token that has rested may take at once. */
   private static final long BURST_US = 200_000;
 
-  /** One piece of work that takes longer has probably met a pause, or cold code. */
-  private static final long MOST_CHARGED_US = BURST_US / 2;
+  /** The loop's first work runs code that has yet to be compiled, which is no token's doing. */
+  private static final long COLD_US = 500_000;
 
   /** Sending is limited by its bytes. This is twice what the most watches of plain queries need. */
   private static final int STREAMED_BYTES_PER_SECOND = 128 << 20;
@@ -29,7 +30,12 @@ final class LoopShares {
   private final Clock clock;
   private final Map<String, TokenBucket> loopTimeUs = new HashMap<>();
 
-  LoopShares(Clock clock) {
+  private final LongSupplier threadTimeUs;
+  private long coldLeftUs = COLD_US;
+
+  /** Charges the loop's processor time, so that a pause costs no token anything. */
+  LoopShares(Clock clock, LongSupplier threadTimeUs) {
+    this.threadTimeUs = threadTimeUs;
     this.clock = clock;
   }
 
@@ -52,11 +58,14 @@ final class LoopShares {
   <T> T spend(String owner, Supplier<T> work) {
     check(owner);
     long beganAtUs = clock.monotonicUs();
+    long usedBeforeUs = threadTimeUs.getAsLong();
     try {
       return work.get();
     } finally {
-      long tookUs = Math.min(clock.monotonicUs() - beganAtUs, MOST_CHARGED_US);
-      loopTimeOf(owner).take(tookUs, beganAtUs);
+      long tookUs = threadTimeUs.getAsLong() - usedBeforeUs;
+      long freeUs = Math.min(coldLeftUs, tookUs);
+      coldLeftUs -= freeUs;
+      loopTimeOf(owner).take(tookUs - freeUs, beganAtUs);
     }
   }
 

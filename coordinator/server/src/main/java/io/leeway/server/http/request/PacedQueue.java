@@ -27,10 +27,9 @@ public final class PacedQueue {
   /** A result, and the processor time that it took. A pause of the thread is no token's doing. */
   public record Timed<T>(T value, long tookUs) {
     public static <T> Timed<T> of(Supplier<T> work) {
-      long beganNs = THREADS.getCurrentThreadCpuTime();
+      long beganUs = threadTimeUs();
       T value = work.get();
-      return new Timed<>(
-          value, TimeUnit.NANOSECONDS.toMicros(THREADS.getCurrentThreadCpuTime() - beganNs));
+      return new Timed<>(value, threadTimeUs() - beganUs);
     }
 
     /** Returns the number of some pieces of work, as one piece that earns the rests of them all. */
@@ -46,9 +45,14 @@ public final class PacedQueue {
 
   /** The timer takes milliseconds. */
   public PacedQueue(Executor loop, Clock clock, LongFunction<Future<?>> timer) {
-    this.tokens = new FairQueue(Integer.MAX_VALUE, loop, clock);
+    this.tokens = FairQueue.ofEachToken(loop, clock);
     this.thread = new FairQueue(1, loop, clock);
     this.timer = timer;
+  }
+
+  /** Returns the processor time that the calling thread has had. */
+  static long threadTimeUs() {
+    return TimeUnit.NANOSECONDS.toMicros(THREADS.getCurrentThreadCpuTime());
   }
 
   /** The result does not wait for the rest that follows it. */

@@ -80,7 +80,7 @@ public final class Routes {
   private final LongSupplier sequence;
   private final List<String> endpoints = new ArrayList<>();
   private final FairQueue workers;
-  private final LoopShares loopShares = new LoopShares(Clock.SYSTEM);
+  private final LoopShares loopShares = new LoopShares(Clock.SYSTEM, PacedQueue::threadTimeUs);
   private final RequestRates rates = new RequestRates(Clock.SYSTEM);
   private final Rewrites rewrites = new Rewrites(Clock.SYSTEM);
   private @Nullable LoopbackSites sites;

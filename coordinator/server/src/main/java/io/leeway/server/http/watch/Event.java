@@ -10,15 +10,14 @@ import io.leeway.server.http.answers.AnswerJson;
 import io.leeway.server.http.request.Json;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A server-sent event, encoded once for all the streams that will carry it.
- *
- * @param timestampUs an answer's, or else {@link #UNORDERED}
- * @param expiresUs from when it must not be written
+ * A server-sent event. It is encoded once for all the streams that carry it, when the first has
+ * room for it. Use it on the API's loop.
  */
-record Event(byte[] bytes, long timestampUs, long expiresUs) {
+final class Event {
   static final long UNORDERED = Long.MIN_VALUE;
 
   record Heartbeat(long nowUs, boolean healthy) {}
@@ -39,9 +38,39 @@ record Event(byte[] bytes, long timestampUs, long expiresUs) {
   record EstimateJson(
       String query, @Nullable Map<String, String> labels, long atUs, long answerUs, double value) {}
 
+  private final String name;
+  private final Supplier<Object> data;
+  private final long timestampUs;
+  private final long expiresUs;
+  private byte @Nullable [] bytes;
+
+  private Event(String name, Supplier<Object> data, long timestampUs, long expiresUs) {
+    this.name = name;
+    this.data = data;
+    this.timestampUs = timestampUs;
+    this.expiresUs = expiresUs;
+  }
+
+  byte[] bytes() {
+    if (bytes == null) {
+      bytes = encode(name, data.get());
+    }
+    return bytes;
+  }
+
+  /** Returns an answer's, or else {@link #UNORDERED}. */
+  long timestampUs() {
+    return timestampUs;
+  }
+
+  /** Returns from when it must not be written. */
+  long expiresUs() {
+    return expiresUs;
+  }
+
   static Event answer(Answer answer) {
     return new Event(
-        encode("answer", AnswerJson.of(answer)), answer.timestampUs(), answer.expiresUs());
+        "answer", () -> AnswerJson.of(answer), answer.timestampUs(), answer.expiresUs());
   }
 
   static Event notice(Notice notice) {
@@ -67,7 +96,7 @@ record Event(byte[] bytes, long timestampUs, long expiresUs) {
             estimate.atUs(),
             estimate.answerUs(),
             estimate.value());
-    return new Event(encode("estimate", json), UNORDERED, estimate.expiresUs());
+    return new Event("estimate", () -> json, UNORDERED, estimate.expiresUs());
   }
 
   static Event deleted(String query) {
@@ -79,7 +108,7 @@ record Event(byte[] bytes, long timestampUs, long expiresUs) {
   }
 
   private static Event lasting(String name, Object data) {
-    return new Event(encode(name, data), UNORDERED, Long.MAX_VALUE);
+    return new Event(name, () -> data, UNORDERED, Long.MAX_VALUE);
   }
 
   private static byte[] encode(String name, Object data) {

@@ -127,7 +127,7 @@ public final class WatchEndpoints {
     stream.offerHeartbeat(Event.heartbeat(clock.nowUs(), snapshot.problem() == null));
     for (Answer answer : snapshot.answers()) {
       if (Snapshot.wasPublished(answer)) {
-        stream.offerState(answer.query(), Event.answer(answer));
+        stream.offerState(answer.query(), streams.eventOf(answer));
       }
     }
     stream.flush();

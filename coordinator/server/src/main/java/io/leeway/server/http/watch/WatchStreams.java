@@ -29,6 +29,8 @@ public final class WatchStreams implements AnswerListener {
 
   private record Subscription(String owner, Set<String> queries) {}
 
+  private record Shared(Answer answer, Event event) {}
+
   /** Oldest first. */
   private final Map<WatchStream, Subscription> subscriptions = new LinkedHashMap<>();
 
@@ -42,6 +44,9 @@ public final class WatchStreams implements AnswerListener {
    * exist are left out.
    */
   private final Set<String> answered = ConcurrentHashMap.newKeySet();
+
+  /** The latest answer of each watched query, so that a stream that opens encodes none again. */
+  private final Map<String, Shared> latest = new HashMap<>();
 
   private final Set<WatchStream> unflushed = new HashSet<>();
   private int namedQueries;
@@ -81,6 +86,9 @@ public final class WatchStreams implements AnswerListener {
         answered.remove(query);
       }
     }
+    if (subscriptions.isEmpty()) {
+      latest.clear();
+    }
   }
 
   /** A watch of all queries grows with their number, so not every watch may still fit. */
@@ -89,6 +97,17 @@ public final class WatchStreams implements AnswerListener {
     while (watched() > MAX_SUBSCRIPTIONS) {
       closeNewestOf(largestOf(sharesBy(this::sizeOf)).getKey());
     }
+  }
+
+  /** Returns the event that all streams share for an answer of a query that is watched. */
+  @SuppressWarnings("ReferenceEquality")
+  Event eventOf(Answer answer) {
+    Shared shared = latest.get(answer.query());
+    if (shared == null || shared.answer() != answer) {
+      shared = new Shared(answer, Event.answer(answer));
+      latest.put(answer.query(), shared);
+    }
+    return shared.event();
   }
 
   public int count() {
@@ -122,7 +141,9 @@ public final class WatchStreams implements AnswerListener {
     for (Answer answer : answers) {
       List<WatchStream> watchers = watchersOf(answer.query());
       if (!watchers.isEmpty()) {
-        offerState(watchers, answer.query(), Event.answer(answer));
+        offerState(watchers, answer.query(), eventOf(answer));
+      } else {
+        latest.remove(answer.query());
       }
       if (byQuery.containsKey(answer.query())) {
         answered.add(answer.query());
@@ -158,6 +179,7 @@ public final class WatchStreams implements AnswerListener {
 
   @Override
   public void onDeleted(String query) {
+    latest.remove(query);
     answered.remove(query);
     List<WatchStream> watchers = watchersOf(query);
     if (!watchers.isEmpty()) {

@@ -4,11 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.time.ManualClock;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LoopSharesTest {
   private final ManualClock clock = new ManualClock();
-  private final LoopShares shares = new LoopShares(clock);
+  private long threadTimeUs;
+  private final LoopShares shares = new LoopShares(clock, () -> threadTimeUs);
+
+  @BeforeEach
+  void warmUp() {
+    spend("first", 500_000);
+    assertThat(spend("first", 1)).as("cold code is not charged").isTrue();
+  }
+
+  /** Bug 5401. */
+  @Test
+  void longWorkIsChargedInFull() {
+    assertThat(spend("greedy", 500_000)).isTrue();
+
+    assertThat(spend("greedy", 500_000)).isFalse();
+  }
 
   @Test
   void aTokenThatHasHadItsShareIsRefusedUntilItHasRested() {
@@ -22,7 +38,12 @@ class LoopSharesTest {
 
   @Test
   void neitherAPauseNorAnAdministratorIsRefused() {
-    spend("paused", 5_000_000);
+    shares.spend(
+        "paused",
+        () -> {
+          clock.pass(5_000_000);
+          return true;
+        });
 
     assertThat(spend("paused", 10_000)).isTrue();
     assertThat(IntStream.range(0, 100)).allMatch(n -> spend("", 10_000));
@@ -46,6 +67,7 @@ class LoopSharesTest {
           owner,
           () -> {
             clock.pass(workUs);
+            threadTimeUs += workUs;
             return true;
           });
     } catch (ApiException refused) {

@@ -52,6 +52,17 @@ class WatchStreamsTest {
             """);
   }
 
+  /** Bug 5401. */
+  @Test
+  void aStreamThatOpensSharesTheBytesOfTheLatestAnswer() {
+    new Client(0);
+    Answer answer = bounded("a", 10);
+    streams.onAnswers(List.of(answer));
+
+    assertThat(streams.eventOf(answer).bytes()).isSameAs(streams.eventOf(answer).bytes());
+    assertThat(streams.eventOf(bounded("a", 11)).timestampUs()).isEqualTo(11);
+  }
+
   @Test
   void aSlowClientGetsOnlyTheNewestAndDelaysNobody() {
     Client slow = new Client(0).stall();
