@@ -840,6 +840,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5459](bug-5459-a-dropped-entry-showed-nothing.md) | A coordinator gave up the only copy of writes, once the old catalog had been compacted. |
 | [5454](bug-5454-witnesses-were-not-believed.md) | Old disks were served if they were from before a restore, or at a new address. The entry has 5457 too. |
 | [5052](bug-5052-writes-that-left-the-roster-alone.md) | A write that left the roster alone was not held for a cut-off region. The entry has 5060 too. |
+| [5057](bug-5057-a-namesake-acknowledges.md) | A replacement with the same id acknowledged for a process that was only cut off. |
+| [5059](bug-5059-a-read-goes-back-across-a-cut.md) | A plain read went back in time across a cut. |
+| [5451](bug-5451-unsafe-restarts-were-called-safe.md) | Restarts that stopped the catalog or a zone were called safe. The entry has 5456 too. |
 | [4241](bug-4241-a-region-revives-pages-beyond-its-cut.md) | A region that was cut off kept reviving pages that had ended beyond it. |
 | [4340](bug-4340-unlisted-series-that-equal-an-aggregate.md) | Most series of an overflowing list get no page if they equal the aggregate that they are held against. *Open.* |
 | [4380](bug-4380-a-new-lease-lost-partials.md) | A coordinator that heard last of a new lease lost its peers' partials for one beat. |

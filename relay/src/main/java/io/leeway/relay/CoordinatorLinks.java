@@ -179,7 +179,7 @@ final class CoordinatorLinks {
     LOG.debug("relay {} of zone {} dials {}", config.id(), config.zone(), address);
     Link link = dialer.dial(address);
     firstDialledAtUs = Math.min(firstDialledAtUs, nowUs);
-    link.send(new RelayHello(config.zone(), config.id(), firstDialledAtUs, nowUs));
+    link.send(new RelayHello(config.zone(), config.id(), config.place(), firstDialledAtUs, nowUs));
     links.add(new CoordinatorLink(link, address, nowUs));
     return nowUs + random.nextLong(RETRY_US / 2, RETRY_US);
   }

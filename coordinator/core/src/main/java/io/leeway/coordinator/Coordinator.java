@@ -217,7 +217,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.wallClock = new WallClock(clock, config.clockError());
     this.workers = threads.workers();
     this.peers = new Peers(config.id(), dialer);
-    this.peerLog = new PeerLog(config.id(), log, peers, clock, random.nextLong());
+    this.peerLog = new PeerLog(config.id(), config.address(), log, peers, clock, random.nextLong());
     this.replica = new CatalogReplica(peerLog, clock, random, wiring);
     this.evaluators = new Evaluators(config, clock, random, threads, new EvaluatorWiring(log));
     this.loader = new CatalogLoader(replica, evaluators.logReaders(), clock);
@@ -230,7 +230,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.health = new Health(config.id(), clock, replica, peers, peerLog, wallClock);
     this.acknowledgements = new Acknowledgements(config.id(), replica, peers, peerLog, health);
     this.decisions = new Decisions(config.id(), replica);
-    this.failover = new Failover(announcement, replica, peers, health, decisions);
+    this.failover = new Failover(announcement, replica, peers, health, decisions, peerLog::abandon);
     this.silenceRetirer = new SilenceRetirer(config.id(), replica, decisions);
     this.profiles = new ProfileKeeper(config.id(), replica, this::tellEveryone);
     this.rosterUpdater =

@@ -95,6 +95,23 @@ class WitnessesTest {
     }
   }
 
+  /** Bug 5057. */
+  @Test
+  void aCoordinatorStopsOnceAnotherHasStartedUnderItsId() throws Exception {
+    try (Cluster cluster = new Cluster(dir.resolve("present"))) {
+      CoordinatorHost older = cluster.coordinator("c1");
+      cluster.client(older).putQuery("before", "sum(load) within 1");
+
+      CoordinatorHost newer = cluster.forgetfulCoordinator(Cluster.ANY_PORT);
+
+      assertThat(older.failure())
+          .succeedsWithin(Duration.ofSeconds(40))
+          .asString()
+          .contains("under the id c1, at " + newer.address());
+      cluster.client(newer).putQuery("after", "sum(load) within 1");
+    }
+  }
+
   @Test
   @ResourceLock(SecureCluster.LOCK)
   void onlyAPositionThatACoordinatorHasSignedStopsTheCatalog() throws Exception {

@@ -1,5 +1,7 @@
 package io.leeway.relay.host;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.leeway.link.Frame;
 import io.leeway.network.EventLoops;
 import io.leeway.network.MachineRunner;
@@ -23,6 +25,8 @@ import io.leeway.security.Credentials;
 import io.leeway.security.Expiries;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +34,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A running relay, with a UDP port and a link of its own, on loops that others may share. */
 public final class RelayHost implements AutoCloseable {
+  private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
+
   private final MachineRunner runner;
   private final UdpPort port;
   private final TcpLinks links;
@@ -95,7 +102,15 @@ public final class RelayHost implements AutoCloseable {
             runner,
             new UdpPort(listen, zoneKeys, loops, runner, datagrams),
             new TcpLinks(Frame.relayCodec(), loops, runner, frames, credentials));
-    return runner.call(() -> host.run(config, credentials, expiries));
+    RelayConfig placed = config.withPlace(placeOf(listen));
+    return runner.call(() -> host.run(placed, credentials, expiries));
+  }
+
+  /** Every host has 0.0.0.0, so its name counts too. The JDK would ask the DNS for that. */
+  private static long placeOf(InetSocketAddress listen) throws IOException {
+    String host = Files.isReadable(HOST_NAME) ? Files.readString(HOST_NAME) : "";
+    byte[] text = (host + listen.getHostString() + ":" + listen.getPort()).getBytes(UTF_8);
+    return UUID.nameUUIDFromBytes(text).getLeastSignificantBits();
   }
 
   /** Throws {@link IllegalArgumentException} for any mistake that can be found without starting. */

@@ -47,9 +47,9 @@ public interface CatalogLog {
   /** The listener has copied entries from a peer whose view had this {@link #position}. */
   default void onCopied(String position) {}
 
-  /** The catalog has lost an entry that the listener was given by other means, so it must stop. */
-  default void abandon() {
-    throw new IllegalStateException("the catalog has lost an entry that was read from it");
+  /** The listener has found that it must stop, and says why in words for the operator. */
+  default void abandon(String reason) {
+    throw new IllegalStateException(reason);
   }
 
   /** Called on the coordinator's thread, in order. */

@@ -27,9 +27,14 @@ final class HoldRules {
    * What a command may be about to change.
    *
    * @param resting the servers of the maintenance window that the command names
+   * @param announced the entry of the coordinator that the command announces
    */
   record Before(
-      Roster roster, Settings settings, @Nullable StandingQuery query, List<String> resting) {}
+      Roster roster,
+      Settings settings,
+      @Nullable StandingQuery query,
+      List<String> resting,
+      @Nullable CoordinatorEntry announced) {}
 
   private final Catalog catalog;
   private final PendingWrites pending;
@@ -51,7 +56,10 @@ final class HoldRules {
         catalog.rosters().latest(),
         catalog.settings(),
         catalog.queries().get(id),
-        restingBy(command));
+        restingBy(command),
+        command instanceof Command.Announce announce
+            ? catalog.placement().coordinator(announce.coordinator())
+            : null);
   }
 
   /** Follows a command that has been applied, with whatever outcome. */
@@ -83,7 +91,7 @@ final class HoldRules {
       }
     }
     if (isDone) {
-      followCluster(command, revision);
+      followCluster(command, revision, before);
     }
     if (!hasChosenWitnesses) {
       hasChosenWitnesses = true;
@@ -110,7 +118,7 @@ final class HoldRules {
     return isHeldByWhatItChanges || hasChangedNothing || changesNoAnswer;
   }
 
-  private void followCluster(Command command, long revision) {
+  private void followCluster(Command command, long revision, Before before) {
     if (command instanceof FleetChange.PinZone pin) {
       Zone zone = catalog.rosters().zoneNamed(pin.zone());
       if (zone != null) {
@@ -122,7 +130,7 @@ final class HoldRules {
     } else if (command instanceof Command.ForgetRelay gone) {
       chooseWitnesses(gone.zone());
     } else if (command instanceof Command.Announce announce) {
-      pending.stopForgetting(announce.coordinator());
+      followAnnouncement(announce, before.announced(), revision);
     } else if (command instanceof Command.Forget forget) {
       if (forget.force()) {
         pending.stopForgetting(forget.coordinator());
@@ -132,6 +140,20 @@ final class HoldRules {
     }
   }
 
+  /** A process at another address may only be cut off, so its replacement forgets it. */
+  private void followAnnouncement(
+      Command.Announce announce, @Nullable CoordinatorEntry old, long revision) {
+    pending.stopForgetting(announce.coordinator());
+    if (old != null && !old.address().equals(announce.address())) {
+      pending.stopForgetting(nameOfProcess(old.id(), announce.address()));
+      pending.onForgotten(nameOfProcess(old.id(), old.address()), revision);
+    }
+  }
+
+  private static String nameOfProcess(String coordinator, String address) {
+    return coordinator + "@" + address;
+  }
+
   /**
    * A lone relay is no witness, or the loss of its host could hold writes up. Nor are those of a
    * zone without pins: every query needs that zone, so no region could answer alone.
@@ -139,7 +161,7 @@ final class HoldRules {
   private void chooseWitnesses(String name) {
     Zone zone = catalog.rosters().zoneNamed(name);
     if (zone != null && !zone.isOfUnenrolled()) {
-      List<String> relays = catalog.knownRelays().of(name);
+      List<String> relays = catalog.knownRelays().placedOf(name);
       boolean hasAny = relays.size() == KnownRelays.PAIR && pinsOf(zone).limitAnyLabel();
       pending.setWitnesses(zone.number(), hasAny ? relays : List.of(), catalog.revision());
     }

@@ -10,15 +10,42 @@ import java.util.TreeMap;
 /**
  * The relays that each zone is known to have had, up to a pair. They tell a zone that has lost a
  * relay from one that never had two. They also say who must vouch for a relay's last values.
+ *
+ * <p>A relay is recorded by its <em>placed id</em>, which also says where it runs. One that starts
+ * elsewhere under the same id is another witness, since the first may only be cut off.
  */
 public final class KnownRelays {
   static final int PAIR = 2;
+
+  /** No command line can put this in an id. */
+  private static final char PLACE_MARK = 0;
 
   private final SortedMap<String, List<String>> byZone = new TreeMap<>();
 
   KnownRelays() {}
 
+  /** Returns the placed id of a relay, given the place from its hello. */
+  public static String placed(String id, long place) {
+    return place == 0 ? id : id + PLACE_MARK + Long.toHexString(place);
+  }
+
+  /** Returns whether a relay is among some recorded ones. Version 13 recorded no places. */
+  public static boolean isAmong(String placedId, List<String> recorded) {
+    return recorded.contains(placedId) || recorded.contains(idOf(placedId));
+  }
+
+  /** Returns a relay's id, given its placed id. */
+  public static String idOf(String placedId) {
+    int mark = placedId.lastIndexOf(PLACE_MARK);
+    return mark < 0 ? placedId : placedId.substring(0, mark);
+  }
+
+  /** Returns the ids of a zone's relays. */
   public List<String> of(String zone) {
+    return placedOf(zone).stream().map(KnownRelays::idOf).toList();
+  }
+
+  List<String> placedOf(String zone) {
     return byZone.getOrDefault(zone, List.of());
   }
 
@@ -28,11 +55,12 @@ public final class KnownRelays {
   }
 
   /**
-   * Whether these connected relays of a zone should be recorded. They replace the known ones only
-   * if they are at least as many, so a loss is remembered until another relay makes up for it.
+   * Whether these placed ids of a zone's connected relays should be recorded. They replace the
+   * known ones only if they are at least as many, so a loss is remembered until another relay makes
+   * up for it.
    */
   public boolean shouldRecord(String zone, List<String> connected) {
-    List<String> known = of(zone);
+    List<String> known = placedOf(zone);
     int count = Math.min(PAIR, connected.size());
     return count > known.size() || (count == known.size() && !connected.containsAll(known));
   }
@@ -49,11 +77,12 @@ public final class KnownRelays {
   }
 
   Outcome forget(Command.ForgetRelay gone, long revision) {
-    List<String> known = of(gone.zone());
-    if (!known.contains(gone.relay())) {
+    if (!of(gone.zone()).contains(gone.relay())) {
       return Outcome.failed(Outcome.Kind.NOT_FOUND, "no such relay is known; status lists them");
     }
-    byZone.put(gone.zone(), known.stream().filter(id -> !id.equals(gone.relay())).toList());
+    byZone.put(
+        gone.zone(),
+        placedOf(gone.zone()).stream().filter(one -> !idOf(one).equals(gone.relay())).toList());
     return Outcome.done(revision);
   }
 

@@ -142,6 +142,21 @@ public final class Placement {
     return entry != null && entry.active() && !entry.draining();
   }
 
+  /** Returns whether a zone has no successor, although its owner is not the only one serving. */
+  public boolean hasRunOutOfSuccessors(Zone zone) {
+    return of(zone).successor().isEmpty() && !othersServing(zone).isEmpty();
+  }
+
+  /** Returns whether a zone with no successor has avoided some coordinator for long enough. */
+  public boolean mayHaveSuccessorAgain(Zone zone, long nowUs) {
+    return of(zone).successor().isEmpty()
+        && othersServing(zone).stream().anyMatch(id -> !of(zone).avoids(id, nowUs));
+  }
+
+  private List<String> othersServing(Zone zone) {
+    return ids(id -> isServing(id) && !id.equals(of(zone).owner()));
+  }
+
   /** The moves that are worth making, best first, as targets by zone number. */
   public Map<Integer, String> plannedMoves(List<Zone> zones, long nowUs) {
     return balancer(zones, nowUs)
@@ -297,7 +312,10 @@ public final class Placement {
         || !placements.get(avoid.zone()).successor().equals(avoid.successor())) {
       return Outcome.failed(Kind.CONFLICT, "the zone has another successor already");
     }
-    placements.get(avoid.zone()).avoid(avoid.successor(), stampUs);
+    // One that names nobody only has a successor chosen afresh.
+    if (!avoid.successor().isEmpty()) {
+      placements.get(avoid.zone()).avoid(avoid.successor(), stampUs);
+    }
     return Outcome.done(revision);
   }
 

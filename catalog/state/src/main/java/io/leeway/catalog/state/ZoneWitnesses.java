@@ -70,7 +70,7 @@ final class ZoneWitnesses {
   /** Takes a relay's word that it requires a revision. One witness of a pair is enough. */
   void onRequired(int zone, String relay, long revision) {
     List<Span> next = new ArrayList<>(spansOf(zone));
-    next.replaceAll(span -> span.relays().contains(relay) ? span.from(revision) : span);
+    next.replaceAll(span -> KnownRelays.isAmong(relay, span.relays()) ? span.from(revision) : span);
     put(zone, next);
   }
 
@@ -86,7 +86,7 @@ final class ZoneWitnesses {
   boolean wouldOutdateAny(int zone, String relay, long revision) {
     return appliedByAll < revision
         && spansOf(zone).stream()
-            .anyMatch(span -> span.from() < revision && span.relays().contains(relay));
+            .anyMatch(span -> span.from() < revision && KnownRelays.isAmong(relay, span.relays()));
   }
 
   /** Returns the earliest revision from a floor on that a zone's witnesses may vouch for. */

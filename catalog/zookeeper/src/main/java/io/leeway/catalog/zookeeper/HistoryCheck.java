@@ -112,6 +112,10 @@ final class HistoryCheck {
     witnessed = position;
   }
 
+  int ensembleSize() {
+    return holders.size();
+  }
+
   int shunnedMembers() {
     return shunned.size();
   }

@@ -26,6 +26,7 @@ final class MemberCheck {
   private final @Nullable SSLContext tls;
   private volatile List<Expiry> keys = List.of();
   private volatile boolean hasLostWrites;
+  private volatile int ensembleSize;
 
   // The rest belongs to the log's thread.
   private @Nullable Session session;
@@ -36,7 +37,8 @@ final class MemberCheck {
     this.tls = tls;
   }
 
-  void onOpened(Session opened) {
+  void onOpened(Session opened, int members) {
+    ensembleSize = members;
     session = opened;
     hasLostWrites = false;
     certificateDueUs = Long.MIN_VALUE;
@@ -73,7 +75,7 @@ final class MemberCheck {
   }
 
   private MemberHealth health(boolean serving) {
-    return new MemberHealth(Addresses.format(member), serving, hasLostWrites, keys);
+    return new MemberHealth(Addresses.format(member), serving, hasLostWrites, keys, ensembleSize);
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.List;
  *     in the quorum
  * @param hasLostWrites whether it was refused for that when it last answered
  * @param keys its certificate, as last seen; empty without TLS
+ * @param ensembleSize how many members the catalog says that it has, or zero if that is unknown
  */
 public record MemberHealth(
-    String address, boolean serving, boolean hasLostWrites, List<Expiry> keys) {}
+    String address, boolean serving, boolean hasLostWrites, List<Expiry> keys, int ensembleSize) {}

@@ -48,6 +48,10 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   /** How long a coordinator has to reach a history that another has read, and to check its own. */
   private static final int LATER_HISTORY_GRACE_S = 3;
 
+  private static final String NOT_THE_SAME =
+      "the catalog is not the one that this coordinator has been reading: it was erased or rolled"
+          + " back, or the members given are not one ensemble. Start this coordinator again.";
+
   private final ScheduledExecutorService loop = Threads.loop("catalog-log");
   private final ExecutorService snapshotThread = Threads.loop("catalog-snapshots");
   private final Ensemble ensemble = new Ensemble(loop);
@@ -295,22 +299,18 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
    */
   private void maybeAbandon() {
     if (historyCheck.shunnedMembers() > links.size() / 2) {
-      abandon();
+      abandon(NOT_THE_SAME);
     }
   }
 
   private void abandonUnlessAt(HistoryId later) {
     if (later.supersedes(historyCheck.history())) {
-      abandon();
+      abandon(NOT_THE_SAME);
     }
   }
 
   @Override
-  public void abandon() {
-    String reason =
-        "the catalog is not the one that this coordinator has been reading: it was erased or"
-            + " rolled back, or the members given are not one ensemble. Start this coordinator"
-            + " again.";
+  public void abandon(String reason) {
     LOG.error("Stopping: {}", reason);
     close();
     abandoned.complete(reason);
@@ -330,7 +330,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
             HistoryId history = historyCheck.history();
             Objects.requireNonNull(reader).deliver(listener -> listener.onHistory(history));
             session.sawEntry(lastIndex);
-            check.onOpened(session);
+            check.onOpened(session, historyCheck.ensembleSize());
             confirmations.add(session);
             ensemble.add(session);
             Objects.requireNonNull(reader).advance();

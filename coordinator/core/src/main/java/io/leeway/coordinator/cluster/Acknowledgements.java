@@ -268,10 +268,11 @@ public final class Acknowledgements {
   }
 
   private void raiseFloor() {
+    long own = peerLog.isListedIn(replica.catalog()) ? Long.MAX_VALUE : 0;
     long least =
         replica
             .catalog()
-            .appliedByAll(id -> id.equals(self) ? Long.MAX_VALUE : revisions.getOrDefault(id, 0L));
+            .appliedByAll(id -> id.equals(self) ? own : revisions.getOrDefault(id, 0L));
     floor = Math.max(floor, least);
     long neededFrom = Math.max(floor + 1, pending().earliestRevision());
     while (!seen.isEmpty() && seen.getFirst().revision() < neededFrom) {

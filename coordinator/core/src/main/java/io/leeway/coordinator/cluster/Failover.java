@@ -13,6 +13,7 @@ import io.leeway.protocol.time.LivenessTimes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,10 +48,14 @@ public final class Failover {
   private final Health health;
   private final Decisions decisions;
 
+  /** Stops this coordinator, for a reason. */
+  private final Consumer<String> stop;
+
   /** For each active peer that is out of touch or unhealthy. */
   private final Map<String, Long> troubledSinceUs = new HashMap<>();
 
   private boolean announced;
+  private boolean isReplaced;
   private int proposalsInFlight;
   private long proposeAtUs = Long.MIN_VALUE;
   private long polledAtUs;
@@ -65,13 +70,15 @@ public final class Failover {
       CatalogReplica replica,
       Peers peers,
       Health health,
-      Decisions decisions) {
+      Decisions decisions,
+      Consumer<String> stop) {
     this.announcement = announcement;
     this.self = announcement.coordinator();
     this.replica = replica;
     this.peers = peers;
     this.health = health;
     this.decisions = decisions;
+    this.stop = stop;
   }
 
   /** Answers the challenge of an inactive coordinator that cannot hear us. */
@@ -91,13 +98,20 @@ public final class Failover {
     if (replica.catalog().placement().isActive(self)) {
       activeAtUs = nowUs;
     }
-    if (!health.isLoaded() || proposalsInFlight > 0 || nowUs < proposeAtUs) {
+    CoordinatorEntry own = replica.catalog().placement().coordinator(self);
+    // Two processes with one id would take it from each other again and again.
+    if (announced && !isReplaced && own != null && !own.address().equals(announcement.address())) {
+      isReplaced = true;
+      stop.accept(
+          "another coordinator has started under the id %s, at %s. Give each its own id."
+              .formatted(self, own.address()));
+    }
+    if (isReplaced || !health.isLoaded() || proposalsInFlight > 0 || nowUs < proposeAtUs) {
       return;
     }
     if (hasNoQueries()) {
       peers.expectStrainUntil(nowUs + LivenessTimes.FIRST_QUERIES_US);
     }
-    CoordinatorEntry own = replica.catalog().placement().coordinator(self);
     if (own == null || !announced) {
       propose(announcement, () -> announced = true);
     } else if (!health.mayWrite()) {

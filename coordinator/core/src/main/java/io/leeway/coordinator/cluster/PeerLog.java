@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
+import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Fingerprints;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.coordinator.frame.LogEntries;
@@ -35,7 +36,12 @@ import org.jspecify.annotations.Nullable;
 public final class PeerLog implements CatalogLog, CatalogLog.Listener {
   private record Offer(long index, Supplier<byte[]> snapshot) {}
 
+  private static final String LOST_AN_ENTRY =
+      "the catalog has lost an entry that this coordinator has read, so it was erased or rolled"
+          + " back. Start this coordinator again.";
+
   private final String self;
+  private final String address;
   private final CatalogLog log;
   private final Peers peers;
   private final Clock clock;
@@ -54,6 +60,10 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
   private HistoryId history = HistoryId.UNKNOWN;
   private boolean isLoaded;
   private boolean isAbandoned;
+
+  /** Whether the copy lists another process under this id, for which this one must not speak. */
+  private boolean isListedElsewhere;
+
   private boolean hasNews;
   private long toldBeatUs;
   private long agreedBeatUs = NEVER;
@@ -72,8 +82,9 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
   private long readAtUs = Long.MIN_VALUE;
 
   /** Takes a random number that no earlier run of this coordinator is likely to have had. */
-  public PeerLog(String self, CatalogLog log, Peers peers, Clock clock, long run) {
+  public PeerLog(String self, String address, CatalogLog log, Peers peers, Clock clock, long run) {
     this.self = self;
+    this.address = address;
     this.log = log;
     this.peers = peers;
     this.clock = clock;
@@ -97,7 +108,7 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
 
   /** Returns the frame that tells a peer between beats how far this copy has got. */
   LogPosition position(long revision) {
-    return position(isAbandoned ? 0 : revision, 0, 0, 0);
+    return position(isSilent() ? 0 : revision, 0, 0, 0);
   }
 
   private LogPosition position(long revision, long beatUs, long asks, long answers) {
@@ -118,7 +129,17 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
 
   /** Returns whether this copy may vouch for anything, by the rules that agreement follows. */
   boolean takesPart(Catalog catalog) {
-    return isLoaded && !isAbandoned && catalog.placement().coordinator(self) != null;
+    return isLoaded && !isAbandoned && isListedIn(catalog);
+  }
+
+  /** Returns whether a copy lists this very process, and not only its id. */
+  boolean isListedIn(Catalog catalog) {
+    CoordinatorEntry listed = catalog.placement().coordinator(self);
+    return listed != null && listed.address().equals(address);
+  }
+
+  private boolean isSilent() {
+    return !isLoaded || isAbandoned || isListedElsewhere;
   }
 
   /** Returns whether a peer has told how far it has read, after the last beat or the one before. */
@@ -133,7 +154,8 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
    * @param quorumUs the least that a confirmation by the log takes
    */
   public void poll(TimeFix now, boolean trustsClock, Catalog catalog, long quorumUs) {
-    if (!isLoaded || isAbandoned) {
+    isListedElsewhere = catalog.placement().coordinator(self) != null && !isListedIn(catalog);
+    if (isSilent()) {
       return;
     }
     long nowUs = now.monotonicUs();
@@ -158,7 +180,7 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
 
   /** Returns when it is next to be polled, apart from the beats. */
   public long dueAtUs(long quorumUs) {
-    return !isLoaded || isAbandoned
+    return isSilent()
         ? Long.MAX_VALUE
         : Math.min(askAtUs(quorumUs), copy.index() < awaitedIndex ? copyAtUs : Long.MAX_VALUE);
   }
@@ -263,7 +285,7 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
 
   /** An index means nothing in another history. */
   private boolean takesPartIn(HistoryId theirs) {
-    return isLoaded && !isAbandoned && theirs.equals(history);
+    return !isSilent() && theirs.equals(history);
   }
 
   @Override
@@ -310,7 +332,7 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
   public void onHistory(HistoryId next) {
     if (!next.equals(history)) {
       if (copy.isAheadOfTheLog()) {
-        abandon();
+        abandon(LOST_AN_ENTRY);
       }
       history = next;
       indexes.clear();
@@ -340,7 +362,7 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
       if (isAbandoned) {
         return;
       } else if (copy.contradicts(index, fingerprint)) {
-        abandon();
+        abandon(LOST_AN_ENTRY);
       } else if (copy.takeSnapshot(index, fingerprint)) {
         hasNews = true;
         rest.run();
@@ -360,7 +382,7 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
     } else if (copy.check(entry)) {
       passOnOffer();
     } else {
-      abandon();
+      abandon(LOST_AN_ENTRY);
     }
   }
 
@@ -375,10 +397,10 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
   }
 
   @Override
-  public void abandon() {
+  public void abandon(String reason) {
     isAbandoned = true;
     agreedBeatUs = NEVER;
-    log.abandon();
+    log.abandon(reason);
   }
 
   private Listener listener() {

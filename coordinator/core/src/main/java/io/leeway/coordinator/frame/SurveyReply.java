@@ -1,5 +1,6 @@
 package io.leeway.coordinator.frame;
 
+import io.leeway.catalog.state.KnownRelays;
 import io.leeway.link.Frame;
 import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.seal.Expiry;
@@ -38,11 +39,16 @@ public record SurveyReply(
   /**
    * A relay that is connected.
    *
+   * @param placedId see {@link KnownRelays}
    * @param doubtUs how unsure of the time it is for want of a clock, or zero if that is slight
    */
-  public record RelayReport(String id, Duty duty, List<Expiry> keys, long doubtUs) {
+  public record RelayReport(String placedId, Duty duty, List<Expiry> keys, long doubtUs) {
+    public String id() {
+      return KnownRelays.idOf(placedId);
+    }
+
     void write(WireWriter out) {
-      out.text(id).choice(duty).list(keys, Expiry::write).unsigned(doubtUs);
+      out.text(placedId).choice(duty).list(keys, Expiry::write).unsigned(doubtUs);
     }
 
     static RelayReport read(WireReader in) {

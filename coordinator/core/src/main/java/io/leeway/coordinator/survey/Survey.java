@@ -30,13 +30,15 @@ public record Survey(
    *
    * @param known the relays that the catalog remembers
    * @param connected null if the zone's owner did not say
+   * @param onlyCoordinator its owner, if its relays have found all the others out of reach
    */
   public record Zone(
       String name,
       int sources,
       boolean hasPins,
       List<String> known,
-      @Nullable List<RelayReport> connected) {}
+      @Nullable List<RelayReport> connected,
+      @Nullable String onlyCoordinator) {}
 
   /**
    * The zones that have one value of the label {@code region}.

@@ -8,6 +8,7 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command.RecordRelays;
 import io.leeway.catalog.state.FleetChange.PinZone;
+import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.frame.SurveyReply;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes {@link Survey}s, and replies to those of the other coordinators. Only a zone's owner knows
@@ -107,7 +109,7 @@ public final class Surveyor {
     }
     Map<String, List<String>> toRecord = new TreeMap<>();
     for (ZoneRelays zone : ownRelays(nowUs)) {
-      List<String> connected = zone.relays().stream().map(RelayReport::id).toList();
+      List<String> connected = zone.relays().stream().map(RelayReport::placedId).toList();
       if (replica.catalog().knownRelays().shouldRecord(zone.zone(), connected)) {
         toRecord.put(zone.zone(), connected);
       } else if (replica.catalog().knownRelays().areAllForgotten(zone.zone())) {
@@ -206,9 +208,18 @@ public final class Surveyor {
                         zone.size(),
                         catalog.fleet().runs().pinsOf(zone.name()).limitAnyLabel(),
                         catalog.knownRelays().of(zone.name()),
-                        connected.get(zone.name())))
+                        connected.get(zone.name()),
+                        onlyCoordinatorOf(zone, connected.getOrDefault(zone.name(), List.of()))))
             .toList(),
         regions.of(zones().toList(), connected, catalog));
+  }
+
+  /** A successor that the relays cannot reach is replaced, until none is left. */
+  private @Nullable String onlyCoordinatorOf(Zone zone, List<RelayReport> connected) {
+    Placement placement = replica.catalog().placement();
+    return !connected.isEmpty() && placement.hasRunOutOfSuccessors(zone)
+        ? placement.of(zone).owner()
+        : null;
   }
 
   private boolean owns(String coordinator, String zoneName) {

@@ -177,7 +177,7 @@ public final class OwnedZone {
         .map(
             relay ->
                 new RelayReport(
-                    relay.hello().relay(), dutyOf(relay, nowUs), relay.keys(), relay.doubtUs()))
+                    relay.placedId(), dutyOf(relay, nowUs), relay.keys(), relay.doubtUs()))
         .toList();
   }
 

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.zone;
 
 import io.leeway.catalog.state.HistoryId;
+import io.leeway.catalog.state.KnownRelays;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
@@ -85,6 +86,11 @@ final class RelayConnection {
   /** Until the relay has told the size of its heap, that is taken to be small. */
   long heapBytes() {
     return status().heapBytes() > 0 ? status().heapBytes() : SMALL_HEAP_BYTES;
+  }
+
+  /** Returns the name under which it is a witness. */
+  String placedId() {
+    return KnownRelays.placed(hello.relay(), hello.place());
   }
 
   /** As the relay measures it. Null unless it has said that the link works both ways. */

@@ -5,6 +5,7 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.catalog.state.Hold;
+import io.leeway.catalog.state.KnownRelays;
 import io.leeway.coordinator.cluster.Acknowledgements;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.link.Requirement;
@@ -67,7 +68,8 @@ final class RelayRequirements {
     Told told = toldTo(relay);
     if (!told.hasCurrent
         && health.isLoaded()
-        && replica.catalog().witnessesOf(relay.hello().zone()).contains(relay.hello().relay())) {
+        && KnownRelays.isAmong(
+            relay.placedId(), replica.catalog().witnessesOf(relay.hello().zone()))) {
       told.hasCurrent = true;
       replica.whenCurrent(
           isCurrent -> {
@@ -162,7 +164,7 @@ final class RelayRequirements {
     Catalog catalog = replica.catalog();
     for (RelayConnection relay :
         connections.of(catalog.rosters().latest().zones().get(zone).name())) {
-      String id = relay.hello().relay();
+      String id = relay.placedId();
       Told told = toldTo(relay);
       if (catalog.pending().wouldHelp(zone, id, told.taken)) {
         taken.add(new Acknowledge.Required(zone, id, told.taken));

@@ -3,6 +3,7 @@ package io.leeway.coordinator.zone;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.HistoryId;
+import io.leeway.catalog.state.KnownRelays;
 import io.leeway.coordinator.frame.WitnessedZones;
 import io.leeway.link.RequirementAsked;
 import io.leeway.link.RequirementTold;
@@ -96,7 +97,8 @@ public final class WitnessAsker {
   /** Puts the latest question to a relay, which may have connected only since. */
   void ask(RelayConnection relay) {
     if (!asks.isEmpty()
-        && replica.catalog().witnessesOf(relay.hello().zone()).contains(relay.hello().relay())) {
+        && KnownRelays.isAmong(
+            relay.placedId(), replica.catalog().witnessesOf(relay.hello().zone()))) {
       HistoryId history = asks.lastEntry().getValue().history();
       relay
           .link()
@@ -107,9 +109,11 @@ public final class WitnessAsker {
   void onReply(RelayConnection from, RequirementTold reply) {
     Ask ask = asks.get(reply.ask());
     if (ask != null) {
-      ask.replies()
-          .computeIfAbsent(from.hello().zone(), first -> new HashMap<>())
-          .put(from.hello().relay(), reply.revision());
+      Map<String, Long> ofZone =
+          ask.replies().computeIfAbsent(from.hello().zone(), first -> new HashMap<>());
+      ofZone.put(from.placedId(), reply.revision());
+      // A copy may list the relay without its place.
+      ofZone.put(from.hello().relay(), reply.revision());
       hasNews = true;
     }
   }

@@ -154,6 +154,11 @@ final class ZoneMover {
           new Avoid(zone.number(), successor),
           "replaced the successor of zone " + zone.name(),
           "its relays cannot reach " + successor);
+    } else if (placement().mayHaveSuccessorAgain(zone, now.time().earliestUs())) {
+      decisions.propose(
+          new Avoid(zone.number(), successor),
+          "gave zone " + zone.name() + " a successor again",
+          "it has long avoided the others");
     }
   }
 

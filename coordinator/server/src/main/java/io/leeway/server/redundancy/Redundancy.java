@@ -58,12 +58,13 @@ public record Redundancy(
       }
     }
     List<ProcessStatus> processes = new ArrayList<>(RestartRules.ofCatalog(catalog));
-    processes.addAll(RestartRules.ofCoordinators(survey.coordinators(), relays));
+    processes.addAll(RestartRules.ofCoordinators(survey.coordinators(), survey.zones(), relays));
     List<String> problems = new ArrayList<>();
     if (catalog.stream().anyMatch(MemberHealth::hasLostWrites)
         && catalog.stream().noneMatch(MemberHealth::serving)) {
       problems.add(LOST_WRITES);
     }
+    Stream.ofNullable(RestartRules.unseenMembers(catalog)).forEach(problems::add);
     processes.stream()
         .filter(one -> !one.state().isReady())
         .forEach(one -> problems.add(one.condition()));
@@ -75,6 +76,7 @@ public record Redundancy(
     List<String> warnings = singlePointsOfFailure(catalog, survey);
     warnings.addAll(shortened(toldBy(survey, SurveyReply::historyTroubles)));
     warnings.addAll(shortened(singleRelays));
+    warnings.addAll(shortened(withOneCoordinator(survey)));
     warnings.addAll(shortened(withoutClocks(survey)));
     warnings.addAll(shortened(withoutPins(survey)));
     warnings.addAll(shortened(expiring(processes, now, now.plus(EXPIRY_NOTICE), "expires")));
@@ -91,6 +93,16 @@ public record Redundancy(
     String doubt = "coordinator %s is not healthy, and cannot tell".formatted(survey.coordinator());
     return processes.stream()
         .map(one -> reliable || one.obstacle() != null ? one : one.withObstacle(doubt))
+        .toList();
+  }
+
+  private static List<String> withOneCoordinator(Survey survey) {
+    return survey.zones().stream()
+        .filter(zone -> zone.onlyCoordinator() != null)
+        .map(
+            zone ->
+                "the relays of zone %s have lately reached no coordinator but %s"
+                    .formatted(zone.name(), zone.onlyCoordinator()))
         .toList();
   }
 

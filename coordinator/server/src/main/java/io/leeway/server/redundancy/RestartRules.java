@@ -27,33 +27,42 @@ final class RestartRules {
   /** A majority of the others would not do, since a member is sure to rejoin only if all are up. */
   static List<ProcessStatus> ofCatalog(List<MemberHealth> health) {
     List<ProcessStatus> members = health.stream().map(RestartRules::describe).toList();
+    String ofAll =
+        members.size() < REDUNDANT_CATALOG
+            ? "the catalog has no majority without it, so all writes would stop"
+            : null;
     return members.stream()
         .map(
             member ->
                 member.withObstacle(
-                    members.size() < REDUNDANT_CATALOG
-                        ? "the catalog has no majority without it, so all writes would stop"
-                        : firstNotReady(others(members, member))))
+                    first(unseenMembers(health), ofAll, firstNotReady(others(members, member)))))
         .toList();
+  }
+
+  /** Says so if the catalog has more members than this coordinator was given. */
+  static @Nullable String unseenMembers(List<MemberHealth> health) {
+    int size = health.stream().mapToInt(MemberHealth::ensembleSize).max().orElse(0);
+    return size <= health.size()
+        ? null
+        : "the catalog has %d members, and this coordinator sees only the %d that it was given: restart it with them all"
+            .formatted(size, health.size());
   }
 
   /**
    * @param relays of all zones, since one that has a coordinator's id runs in that process
    */
   static List<ProcessStatus> ofCoordinators(
-      List<Survey.Coordinator> surveyed, List<ProcessStatus> relays) {
+      List<Survey.Coordinator> surveyed, List<Survey.Zone> zones, List<ProcessStatus> relays) {
     List<ProcessStatus> coordinators = surveyed.stream().map(RestartRules::describe).toList();
     return coordinators.stream()
         .map(
             one ->
                 one.withObstacle(
-                    Stream.of(
-                            firstNotReady(others(coordinators, one)),
-                            lackOfSuccessor(one, surveyed),
-                            obstacleOfOwnRelay(one, relays))
-                        .filter(Objects::nonNull)
-                        .findFirst()
-                        .orElse(null)))
+                    first(
+                        firstNotReady(others(coordinators, one)),
+                        lackOfSuccessor(one, surveyed),
+                        strandedZone(one, zones),
+                        obstacleOfOwnRelay(one, relays))))
         .toList();
   }
 
@@ -87,6 +96,21 @@ final class RestartRules {
             .map(Survey.Coordinator::entry)
             .anyMatch(other -> !other.id().equals(coordinator.name()) && !other.draining());
     return hasSuccessor ? null : "no other coordinator could take its zones";
+  }
+
+  private static @Nullable String strandedZone(ProcessStatus coordinator, List<Survey.Zone> zones) {
+    return zones.stream()
+        .filter(zone -> coordinator.name().equals(zone.onlyCoordinator()))
+        .map(
+            zone ->
+                "the relays of zone %s have lately reached no other coordinator"
+                    .formatted(zone.name()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static @Nullable String first(@Nullable String... obstacles) {
+    return Stream.of(obstacles).filter(Objects::nonNull).findFirst().orElse(null);
   }
 
   private static @Nullable String obstacleOfOwnRelay(

@@ -37,6 +37,26 @@ class RedundancyRulesTest {
     assertThat(safe(judge(catalog(states), PAIR), Role.CATALOG)).isEqualTo(expected);
   }
 
+  /** Bug 5451. */
+  @Test
+  void noMemberIsSafeWhileTheCoordinatorSeesOnlySome() {
+    Redundancy found = judge(catalog("up up up down down").subList(0, 3), PAIR);
+
+    assertThat(safe(found, Role.CATALOG)).isEmpty();
+    assertThat(found.problems()).singleElement().asString().contains("has 5 members");
+  }
+
+  /** Bug 5456. */
+  @Test
+  void aCoordinatorIsNotSafeWhileAZoneReachesNoOther() {
+    List<RelayReport> relays = List.of(relay("a", Duty.ACTIVE), relay("b", Duty.STANDBY));
+    Redundancy found =
+        judge(CATALOG, PAIR, new Survey.Zone("ams", 1, true, List.of(), relays, "c1"));
+
+    assertThat(safe(found, Role.COORDINATOR)).isEqualTo("c2");
+    assertThat(found.warnings()).singleElement().asString().contains("no coordinator but c1");
+  }
+
   @Test
   void aSingleHostIsWarnedAndHasNoProblem() {
     Redundancy found =
@@ -66,7 +86,7 @@ class RedundancyRulesTest {
         judge(
             CATALOG,
             List.of(replying("c1"), silent),
-            new Survey.Zone("ams", 1, true, List.of("a", "b"), null));
+            new Survey.Zone("ams", 1, true, List.of("a", "b"), null, null));
 
     assertThat(safe(found, Role.RELAY)).isEmpty();
     assertThat(safe(found, Role.COORDINATOR)).isEqualTo("c2");
@@ -103,7 +123,10 @@ class RedundancyRulesTest {
   @Test
   void theRelaysOfAZoneWithNoSourcesAreNotMissed() {
     assertThat(
-            judge(CATALOG, PAIR, new Survey.Zone("ams", 0, true, List.of("a", "b"), List.of()))
+            judge(
+                    CATALOG,
+                    PAIR,
+                    new Survey.Zone("ams", 0, true, List.of("a", "b"), List.of(), null))
                 .problems())
         .isEmpty();
   }
@@ -148,9 +171,9 @@ class RedundancyRulesTest {
         judge(
             CATALOG,
             PAIR,
-            new Survey.Zone("ams", 1, true, List.of(), secure),
-            new Survey.Zone("fra", 1, false, List.of(), secure),
-            new Survey.Zone("lab", 1, false, List.of(), insecure));
+            new Survey.Zone("ams", 1, true, List.of(), secure, null),
+            new Survey.Zone("fra", 1, false, List.of(), secure, null),
+            new Survey.Zone("lab", 1, false, List.of(), insecure, null));
 
     assertThat(found.warnings()).singleElement().asString().contains("zone fra has no pins");
   }
@@ -170,7 +193,10 @@ class RedundancyRulesTest {
   private static List<MemberHealth> catalog(String states) {
     String[] words = states.split(" ", -1);
     return IntStream.range(0, words.length)
-        .mapToObj(i -> new MemberHealth("m" + (i + 1), words[i].equals("up"), false, List.of()))
+        .mapToObj(
+            i ->
+                new MemberHealth(
+                    "m" + (i + 1), words[i].equals("up"), false, List.of(), words.length))
         .toList();
   }
 
@@ -186,7 +212,7 @@ class RedundancyRulesTest {
   }
 
   private static Survey.Zone zone(List<String> known, RelayReport... connected) {
-    return new Survey.Zone("ams", 1, true, known, List.of(connected));
+    return new Survey.Zone("ams", 1, true, known, List.of(connected), null);
   }
 
   private static RelayReport relay(String id, Duty duty) {

@@ -24,6 +24,10 @@ public final class RelayHost extends Host {
         world.network().bind(this, (from, datagram) -> relay().onDatagram(from, datagram));
   }
 
+  RelayConfig config() {
+    return config;
+  }
+
   public String zone() {
     return config.zone();
   }

@@ -154,10 +154,15 @@ public final class World {
 
   private static CoordinatorConfig configure(
       String id, long clockErrorUs, long spreadUs, Allocator allocator) {
+    return configure(id, id, clockErrorUs, spreadUs, allocator);
+  }
+
+  private static CoordinatorConfig configure(
+      String id, String host, long clockErrorUs, long spreadUs, Allocator allocator) {
     return new CoordinatorConfig(
         id,
-        id + ":" + COORDINATOR_PORT,
-        id + ":" + HTTP_PORT,
+        host + ":" + COORDINATOR_PORT,
+        host + ":" + HTTP_PORT,
         new ClockError.Declared(clockErrorUs),
         spreadUs,
         allocator,
@@ -184,8 +189,28 @@ public final class World {
   public RelayHost addRelay(String zone, ClockError declared, long heapBytes) {
     String id = zone + "-relay" + (relaysOf(zone).size() + 1);
     List<String> addresses = coordinators.stream().map(host -> host.config().address()).toList();
-    RelayHost host = new RelayHost(this, new RelayConfig(zone, id, addresses, declared, heapBytes));
+    RelayHost host =
+        new RelayHost(
+            this, new RelayConfig(zone, id, addresses, declared, heapBytes, id.hashCode()));
     relays.add(host);
+    return host;
+  }
+
+  /** Adds a relay that has another's id, and runs elsewhere. */
+  public RelayHost addNamesakeOf(RelayHost other) {
+    RelayHost host = new RelayHost(this, other.config().withPlace(other.config().place() + 1));
+    relays.add(host);
+    return host;
+  }
+
+  /** Adds a coordinator that has another's id, at a new address. */
+  public CoordinatorHost addNamesakeOf(
+      CoordinatorHost other, Function<CoordinatorHost, AnswerListener> answerListener) {
+    String id = other.config().id();
+    CoordinatorConfig config =
+        configure(id, id + "-again", 0, ReportTimes.SPREAD_US, Allocator.PRICED);
+    CoordinatorHost host = new CoordinatorHost(this, config, answerListener);
+    coordinators.add(host);
     return host;
   }
 

@@ -14,6 +14,9 @@ import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.Settings;
 import io.leeway.catalog.state.WriteKey;
 import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Notice;
 import io.leeway.link.RunRecords;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.metric.Metric;
@@ -288,6 +291,46 @@ class PendingWritesTest {
     assertThat(outcomeOf(tighten("a"), SECOND_US / 10)).isEqualTo(Kind.DONE);
   }
 
+  /** Bug 5057. */
+  @Test
+  void aCoordinatorThatStartsElsewhereDoesNotSpeakForOneThatIsCutOff() {
+    chooseWitnesses();
+    cutOffSiteA();
+    assertThat(outcomeOf(tighten("a"), 5 * SECOND_US)).isEqualTo(Kind.PENDING);
+
+    CoordinatorHost namesake = scene.world.addNamesakeOf(inside, host -> new Deaf());
+    namesake.start();
+    scene.run(8 * SECOND_US);
+
+    assertThat(outcomeOf(tighten("a"), 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+    assertThat(outcomeAt(namesake, "key", tighten("a"), 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+    assertThat(outcomeOf(tighten("b"), SECOND_US)).isEqualTo(Kind.DONE);
+    inside.kill();
+    Command forget =
+        new Command.Forget(inside.config().id() + "@" + inside.config().address(), true);
+    assertThat(outcomeOf(forget, SECOND_US)).isEqualTo(Kind.DONE);
+    assertThat(outcomeOf(tighten("a"), 3 * SECOND_US)).isEqualTo(Kind.DONE);
+  }
+
+  /** Bug 5057. */
+  @Test
+  void aRelayThatStartsElsewhereDoesNotSpeakForOneThatIsCutOff() {
+    chooseWitnesses();
+    Runnable heal = cutOffSiteA();
+    assertThat(outcomeOf(tighten("a"), 5 * SECOND_US)).isEqualTo(Kind.PENDING);
+
+    Host namesake = scene.world.addNamesakeOf(scene.world.relaysOf("a").get(0));
+    namesake.start();
+    scene.run(8 * SECOND_US);
+    recordRelays();
+
+    assertThat(outcomeOf(tighten("a"), 3 * SECOND_US)).isEqualTo(Kind.PENDING);
+    namesake.kill();
+    heal.run();
+    scene.run(8 * SECOND_US);
+    assertThat(outcomeOf(tighten("a"), SECOND_US)).isEqualTo(Kind.DONE);
+  }
+
   @Test
   void anAgentOutsideGetsReadyDuringACutUnlessItsZoneHasNewPins() {
     chooseWitnesses();
@@ -345,6 +388,17 @@ class PendingWritesTest {
     scene.run(2 * BEAT_US);
 
     assertThat(wasPending).containsOnly(false);
+  }
+
+  private static final class Deaf implements AnswerListener {
+    @Override
+    public void onAnswers(List<Answer> answers) {}
+
+    @Override
+    public void onNotice(Notice notice) {}
+
+    @Override
+    public void onDeleted(String query) {}
   }
 
   private void chooseWitnesses() {

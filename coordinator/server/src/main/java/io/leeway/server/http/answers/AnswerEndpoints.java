@@ -183,7 +183,7 @@ public final class AnswerEndpoints {
   private Future<Answer> answerToNextBeat(String id) {
     return gateway
         .ask(api -> api.catalog().settings().timetable())
-        .compose(timetable -> freshReads.next(id, timetable.beatAfter(gateway.nowUs()), timetable));
+        .compose(timetable -> freshReads.upToNextBeat(id, gateway.nowUs(), timetable));
   }
 
   private Future<Answer> nextBeat(String id) {

@@ -12,6 +12,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that wait for an answer which is yet to come. */
 public final class FreshReads implements AnswerListener {
@@ -20,7 +23,33 @@ public final class FreshReads implements AnswerListener {
 
   private static final int MAX_WAITING = 10_000;
 
-  private record Read(long notBeforeUs, Promise<Answer> answer) {}
+  /** The choice is shown each answer in turn, and returns the one to give once there is one. */
+  private record Read(Function<Answer, Optional<Answer>> choice, Promise<Answer> answer) {}
+
+  /** Chooses the last answer from some time up to a beat, once an answer shows that it has come. */
+  private static final class UpToBeat implements Function<Answer, Optional<Answer>> {
+    private final long fromUs;
+    private final Timetable timetable;
+    private @Nullable Answer last;
+
+    UpToBeat(long fromUs, Timetable timetable) {
+      this.fromUs = fromUs;
+      this.timetable = timetable;
+    }
+
+    @Override
+    public Optional<Answer> apply(Answer answer) {
+      if (answer.timestampUs() <= fromUs) {
+        return Optional.empty();
+      } else if (timetable.isBeat(answer.timestampUs())) {
+        return Optional.of(answer);
+      } else if (last != null && timetable.beatAfter(last.timestampUs()) < answer.timestampUs()) {
+        return Optional.of(last);
+      }
+      last = answer;
+      return Optional.empty();
+    }
+  }
 
   private final Vertx vertx;
   private final Map<String, List<Read>> byQuery = new HashMap<>();
@@ -32,10 +61,27 @@ public final class FreshReads implements AnswerListener {
 
   /** The query's next answer whose timestamp is no earlier than this. */
   Future<Answer> next(String query, long notBeforeUs, Timetable timetable) {
+    return await(
+        query,
+        answer -> Optional.of(answer).filter(one -> one.timestampUs() >= notBeforeUs),
+        timetable);
+  }
+
+  /**
+   * Returns an answer for a later instant than this, and for none after a beat that has passed. No
+   * coordinator gives a later read an older one, though none has been told of this read. It need
+   * not be the beat's own answer, which a later instant's can overtake.
+   */
+  Future<Answer> upToNextBeat(String query, long afterUs, Timetable timetable) {
+    return await(query, new UpToBeat(afterUs, timetable), timetable);
+  }
+
+  private Future<Answer> await(
+      String query, Function<Answer, Optional<Answer>> choice, Timetable timetable) {
     if (waiting >= MAX_WAITING) {
       throw ApiException.unavailable("too many requests are waiting for fresh answers");
     }
-    Read read = new Read(notBeforeUs, Promise.promise());
+    Read read = new Read(choice, Promise.promise());
     waiting++;
     byQuery.computeIfAbsent(query, q -> new ArrayList<>()).add(read);
     long timer =
@@ -57,9 +103,7 @@ public final class FreshReads implements AnswerListener {
   public void onAnswers(List<Answer> answers) {
     for (Answer answer : answers) {
       for (Read read : waitingFor(answer.query())) {
-        if (answer.timestampUs() >= read.notBeforeUs()) {
-          read.answer().tryComplete(answer);
-        }
+        read.choice().apply(answer).ifPresent(read.answer()::tryComplete);
       }
     }
   }
