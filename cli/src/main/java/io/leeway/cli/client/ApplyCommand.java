@@ -90,7 +90,7 @@ public final class ApplyCommand implements Callable<Integer> {
   @Option(
       names = "--force",
       description =
-          "Prune even if a file is empty, or would lose as many queries, rules or metrics as it has.")
+          "Prune even if that ends a page or the steps of a window of over a day, or if a file is empty, or would lose as many queries, rules or metrics as it has.")
   boolean force;
 
   @Option(
@@ -109,7 +109,7 @@ public final class ApplyCommand implements Callable<Integer> {
   /** For some of those changes, what asks the cluster whether it would refuse them. */
   private final Map<Change, Runnable> checks = new HashMap<>();
 
-  /** The ids of the pruned alerts whose open pages have been warned of. */
+  /** What a forced prune loses, as far as that has been warned of. */
   private final Set<String> warnedOf = new HashSet<>();
 
   /** The file's queries as the cluster last gave them, with their warnings, by id. */
@@ -187,7 +187,7 @@ public final class ApplyCommand implements Callable<Integer> {
               .toList();
       refuseIfCutShort(
           files.get(0).toString(), "queries", manifest.queries().size(), strays.size());
-      planDeletions(strays, client);
+      planDeletions(strays, registered, manifest.queries(), client);
     }
     if (pruneMetrics) {
       planMetricDeletions(manifest, registered, client);
@@ -216,7 +216,7 @@ public final class ApplyCommand implements Callable<Integer> {
             file.toString(), "rules", 0, lost.getOrDefault(ruleFlags.nameOf(file), 0L));
       }
       lost.forEach((name, count) -> refuseIfCutShort(name, "rules", wanted.countOf(name), count));
-      planDeletions(plan.dropped(), client);
+      planDeletions(plan.dropped(), registered, plan.queries(), client);
     }
     return new Rounds.Round(steps, checks, plan::takeRefusal, plan::onlyFollows, true);
   }
@@ -323,16 +323,20 @@ public final class ApplyCommand implements Callable<Integer> {
         });
   }
 
-  private void planDeletions(List<Query> queries, LeewayClient client) {
-    Map<String, Integer> pages = queries.isEmpty() ? Map.of() : client.countOpenPages();
-    for (Query old : queries) {
-      if (pages.containsKey(old.id()) && warnedOf.add(old.id())) {
-        options.remark(
-            "warning: %s is pruned while it is paging, which resolves its open pages (%d). If the file was cut short, apply the whole one"
-                .formatted(old.id(), pages.get(old.id())));
+  private void planDeletions(
+      List<Query> pruned, List<Query> registered, Map<String, Manifest.Entry> wanted, LeewayClient client) {
+    if (!pruned.isEmpty()) {
+      for (String loss : PruneLosses.of(pruned, registered, wanted, client.countOpenPages())) {
+        if (!force) {
+          throw new CommandFailure(
+              Exit.CONFLICT,
+              loss + ". If the file was cut short, apply the whole one; if you mean it, add --force");
+        } else if (warnedOf.add(loss)) {
+          options.remark("warning: " + loss);
+        }
       }
-      steps.put(deletionOf(old), plan -> plan.deleteQuery(old.id()));
     }
+    pruned.forEach(old -> steps.put(deletionOf(old), plan -> plan.deleteQuery(old.id())));
   }
 
   private static Change deletionOf(Query query) {

@@ -1,5 +1,6 @@
 package io.leeway.cli.client;
 
+import io.leeway.cli.Exit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.cli.client.StubCoordinator.Run;
@@ -168,15 +169,21 @@ class ApplyCommandTest {
   }
 
   @Test
-  void pruningAnAlertThatIsPagingIsWarnedOf(@TempDir Path dir) throws IOException {
+  void pruningAnAlertThatIsPagingNeedsForceAndIsWarnedOf(@TempDir Path dir) throws IOException {
     String file = manifest(dir, "[queries]\nsame = 'sum(x) within 1'\ntighter = 'max(x) within 2'");
     coordinator.reply("DELETE /v1/queries/stray", 200, "{}");
     coordinator.reply("GET /v1/pages", 200, "{\"open\":{\"same\":1,\"stray\":2}}");
 
-    Run dry = coordinator.leeway("apply", file, "--prune", "-n");
+    Run refused = coordinator.leeway("apply", file, "--prune");
 
-    assertThat(dry.err()).contains("stray is pruned while it is paging", "(2)").hasLineCount(1);
-    assertThat(coordinator.leeway("apply", file, "--prune").err()).isEqualTo(dry.err());
+    assertThat(refused.exit()).isEqualTo(Exit.CONFLICT.code());
+    assertThat(refused.err()).contains("stray while it is paging", "--force");
+    assertThat(coordinator.leeway("apply", file, "--prune", "-n").err()).isEqualTo(refused.err());
+
+    Run dry = coordinator.leeway("apply", file, "--prune", "--force", "-n");
+
+    assertThat(dry.err()).contains("stray while it is paging", "(2)").hasLineCount(1);
+    assertThat(coordinator.leeway("apply", file, "--prune", "--force").err()).isEqualTo(dry.err());
   }
 
   @Test

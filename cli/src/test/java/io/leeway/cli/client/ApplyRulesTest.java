@@ -534,6 +534,19 @@ class ApplyRulesTest {
   }
 
   @Test
+  void theLastReaderOfAMonthsStepsIsPrunedOnlyByForce() throws IOException {
+    String month = "{alert: %s, expr: 'max_over_time(sum(load)[30d:1m]) > %d'}";
+    apply(file("a.yml", DOWN, WARM, month.formatted("Busy", 5), month.formatted("busy", 9)));
+    assertThat(apply(file("a.yml", DOWN, WARM, month.formatted("Busy", 5)), "--prune").exit()).isZero();
+
+    assertThat(apply(file("a.yml", DOWN, WARM), "--prune").err()).contains("Busy", "steps", "--force");
+    assertThat(registered).containsKey("Busy");
+
+    apply(file("a.yml", DOWN, WARM), "--prune", "--force");
+    assertThat(registered).hasSize(2);
+  }
+
+  @Test
   @ExpectedToFail("Bug 1605: a file that lost its last rule is the same as one that was so edited")
   void aFileThatWasCutShortByOneRulePrunesNothing() throws IOException {
     apply(file("a.yml", DOWN, WARM, HOT));
