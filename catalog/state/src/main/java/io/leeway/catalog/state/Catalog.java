@@ -353,7 +353,9 @@ public final class Catalog {
     List<Edit> edits = isOfClient ? Edit.of(request.command(), this) : List.of();
     Outcome refusal = writeOrder.refusalOf(request.key(), edits);
     if (refusal != null && !deletesNothing(request.command())) {
-      writeOrder.recordRefusal(request.key(), edits, stampUs);
+      if (!isAnothers(request.command())) {
+        writeOrder.recordRefusal(request.key(), edits, stampUs);
+      }
       return refusal;
     }
     revision++;
@@ -376,6 +378,8 @@ public final class Catalog {
       if (logsWrites) {
         writeOrder.log(request.key(), edits, stampUs);
       }
+    } else if (isOfClient && !isAnothers(request.command())) {
+      writeOrder.recordFailure(request.key(), edits);
     }
     lastCompiled = queries.follow(rosters.latest().metrics(), profiles.takeNewsOfNames());
     List<String> hidden =
@@ -417,13 +421,24 @@ public final class Catalog {
       return null;
     }
     List<Edit> edits = Edit.of(command, this);
-    return writeOrder.wouldCountRefusal(key, edits) ? null : writeOrder.refusalOf(key, edits);
+    return !isAnothers(command) && writeOrder.wouldCountRefusal(key, edits) ? null : writeOrder.refusalOf(key, edits);
   }
 
   /** Returns whether a write is to wait, because its token keeps making another's stale. */
   public boolean mustPause(WriteKey key, Command command, long nowUs) {
     return !outcomes.containsKey(key.id())
         && writeOrder.mustPause(key, Edit.of(command, this), nowUs);
+  }
+
+  /** A write of another token's maintenance window could never succeed, so it is owed no turn. */
+  private boolean isAnothers(Command command) {
+    Maintenance windows = fleet.maintenance();
+    return (command instanceof FleetChange.StartMaintenance start
+            && !windows.mayChange(start.name(), start.owner()))
+        || (command instanceof FleetChange.ExtendMaintenance extend
+            && !windows.mayChange(extend.name(), extend.owner()))
+        || (command instanceof FleetChange.EndMaintenance end
+            && !windows.mayChange(end.name(), end.owner()));
   }
 
   /** Such a write can undo nothing, so many clients may make it at once. */

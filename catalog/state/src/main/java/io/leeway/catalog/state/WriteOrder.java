@@ -93,6 +93,11 @@ final class WriteOrder {
     overtakenThings(key, edits).forEach(thing -> turns.onStale(thing, key, stampUs));
   }
 
+  /** Notes a write that was not stale, and failed for a reason of its own. It has had its turn. */
+  void recordFailure(WriteKey key, List<Edit> edits) {
+    edits.forEach(edit -> turns.onFailed(edit.thing(), key.writer()));
+  }
+
   /** Returns whether a stale write must reach the log, so that it is counted. */
   boolean wouldCountRefusal(WriteKey key, List<Edit> edits) {
     return overtakenThings(key, edits).anyMatch(thing -> turns.wouldCount(thing, key));

@@ -46,6 +46,14 @@ final class WriteTurns {
     }
   }
 
+  /** A pause is only for another token's write to be judged, whatever comes of that. */
+  void onFailed(String thing, String writer) {
+    Turn turn = turns.get(thing);
+    if (turn != null && !turn.writer.equals(writer)) {
+      turn.overtakings = 0;
+    }
+  }
+
   /** Each write counts once, so stale tries cannot be repeated to keep its token out. */
   void onStale(String thing, WriteKey stale, long stampUs) {
     Turn turn = turns.get(thing);

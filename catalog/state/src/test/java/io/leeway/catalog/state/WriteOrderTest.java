@@ -1,5 +1,9 @@
 package io.leeway.catalog.state;
 
+import java.util.stream.IntStream;
+import java.util.TreeMap;
+import io.leeway.model.roster.Grouping;
+import io.leeway.model.roster.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command.BeginWrite;
@@ -298,6 +302,45 @@ class WriteOrderTest {
     apply(new Request(keyOf("admin", Check.STRICT), put("1%")));
 
     assertThat(catalog.mustPause(keyOf("team", Check.STRICT), put("2%"), NOW_US)).isFalse();
+  }
+
+  @Test
+  void aTokenThatMayNotChangeAWindowNeverMakesItsHolderPause() {
+    apply(request(Check.STRICT, new Command.Enrol("z", List.of(new Member("s0", new TreeMap<>())))));
+    Command extend = new FleetChange.ExtendMaintenance("s0", 20_000_000, "holder");
+    apply(new Request(keyOf("holder", Check.STRICT), maintenanceBy("holder")));
+
+    for (int count = 0; count < 4; count++) {
+      Request late = new Request(keyOf("rival", Check.STRICT), maintenanceBy("rival"));
+      assertThat(apply(new Request(keyOf("holder", Check.STRICT), extend))).isEqualTo(Kind.DONE);
+      assertThat(apply(late)).isEqualTo(Kind.STALE);
+
+      assertThat(catalog.mustPause(keyOf("holder", Check.STRICT), extend, NOW_US)).isFalse();
+    }
+  }
+
+  @Test
+  void aPauseEndsOnceTheOtherTokensWriteHasFailed() {
+    for (int count = 0; count < 2; count++) {
+      Request late = new Request(keyOf("admin", Check.STRICT), put("1%"));
+      apply(new Request(keyOf("team", Check.STRICT), put("2%")));
+      apply(late);
+    }
+    assertThat(catalog.mustPause(keyOf("team", Check.STRICT), put("2%"), NOW_US)).isTrue();
+
+    List<Member> fleet =
+        IntStream.rangeClosed(0, Grouping.MAX_GROUPS)
+            .mapToObj(n -> new Member("s" + n, new TreeMap<>(Map.of("rack", "r" + n))))
+            .toList();
+    apply(request(Check.STRICT, new Command.Enrol("z", fleet)));
+    Command tooCostly = new PutQuery("q", Query.parse("sum(load) by (rack) within 1"));
+    assertThat(apply(new Request(keyOf("admin", Check.STRICT), tooCostly))).isEqualTo(Kind.INVALID);
+
+    assertThat(catalog.mustPause(keyOf("team", Check.STRICT), put("2%"), NOW_US)).isFalse();
+  }
+
+  private static Command maintenanceBy(String owner) {
+    return new FleetChange.StartMaintenance("s0", List.of("s0"), null, 20_000_000, owner);
   }
 
   private WriteKey keyOf(String writer, Check check) {
