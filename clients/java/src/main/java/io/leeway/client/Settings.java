@@ -21,7 +21,7 @@ public record Settings(
     double estimateBudget,
     @Nullable List<String> passingLabels,
     @Nullable List<String> controllerTokens) {
-  /** Makes settings with the default passing labels, and no controller tokens. */
+  /** Makes settings that leave the passing labels and the controller tokens as they are. */
   public Settings(long leaseMs, long retireAfterMs, double estimateBudget) {
     this(leaseMs, retireAfterMs, estimateBudget, null, null);
   }

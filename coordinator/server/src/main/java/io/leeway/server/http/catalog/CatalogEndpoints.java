@@ -107,20 +107,25 @@ public final class CatalogEndpoints {
     /** The budget and the lists may be left out, as they are by older clients and backups. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static SettingsJson read(JsonNode json) {
-      return of(new Body(json.toString(), FIELDS));
+      return of(new Body(json.toString(), FIELDS), Settings.DEFAULT);
     }
 
-    static SettingsJson of(Body body) {
+    static boolean hasAll(Body body) {
+      return FIELDS.stream().allMatch(body::has);
+    }
+
+    /** Takes what the body leaves out from other settings. */
+    static SettingsJson of(Body body, Settings rest) {
       double budget =
           body.has("estimate_budget")
               ? body.number("estimate_budget")
-              : Settings.DEFAULT_ESTIMATE_BUDGET;
+              : rest.estimateBudget();
       List<String> passing =
           body.has("passing_labels")
               ? body.texts("passing_labels")
-              : Settings.DEFAULT_PASSING_LABELS;
+              : rest.passingLabels();
       List<String> controllers =
-          body.has("controller_tokens") ? body.texts("controller_tokens") : List.of();
+          body.has("controller_tokens") ? body.texts("controller_tokens") : rest.controllerTokens();
       return new SettingsJson(
           body.whole("lease_ms"), body.whole("retire_after_ms"), budget, passing, controllers);
     }
@@ -437,11 +442,25 @@ public final class CatalogEndpoints {
   private Future<Reply> putSettings(ApiRequest request) {
     return request
         .body(SettingsJson.FIELDS.toArray(String[]::new))
-        .map(body -> SettingsJson.of(body).toSettings())
-        .compose(
-            settings ->
-                gateway
-                    .write(request, new Command.Configure(settings))
-                    .map(Reply.json(SettingsJson.of(settings))));
+        .compose(body -> settingsIn(body).compose(settings -> configure(request, body, settings)));
+  }
+
+  private Future<Reply> configure(ApiRequest request, Body body, Settings settings) {
+    Command asked = new Command.Configure(SettingsJson.of(body, Settings.DEFAULT).toSettings());
+    return gateway
+        .writeCompleted(request, asked, new Command.Configure(settings))
+        .map(Reply.json(SettingsJson.of(settings)));
+  }
+
+  /**
+   * A field that is left out keeps its value, since an older client does not know it. The write is
+   * stale if the settings have changed since its client's sequence, which this read follows.
+   */
+  private Future<Settings> settingsIn(Body body) {
+    Future<Settings> present =
+        SettingsJson.hasAll(body)
+            ? Future.succeededFuture(Settings.DEFAULT)
+            : gateway.read(Catalog::settings);
+    return present.map(rest -> SettingsJson.of(body, rest).toSettings());
   }
 }

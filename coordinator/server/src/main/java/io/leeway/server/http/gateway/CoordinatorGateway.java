@@ -387,8 +387,19 @@ public final class CoordinatorGateway {
     return write(request, command, request.sequenceSeen());
   }
 
+  /**
+   * Writes a command that was completed from the catalog. A retry may be completed otherwise and
+   * must still count once, so the key is that of a command which depends on the request alone.
+   */
+  public Future<Outcome> writeCompleted(ApiRequest request, Command asked, Command completed) {
+    return write(request, WriteKeys.of(request, asked, request.sequenceSeen()), completed);
+  }
+
   private Future<Outcome> write(ApiRequest request, Command command, OptionalLong seen) {
-    WriteKey key = WriteKeys.of(request, command, seen);
+    return write(request, WriteKeys.of(request, command, seen), command);
+  }
+
+  private Future<Outcome> write(ApiRequest request, WriteKey key, Command command) {
     boolean isAdmin = request.owner().isEmpty();
     return this.<Outcome>visit(
             (api, reply) -> {
