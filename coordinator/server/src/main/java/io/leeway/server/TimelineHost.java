@@ -110,7 +110,11 @@ final class TimelineHost implements MeterBinder, AutoCloseable {
       addresses.put(entry.id(), entry.address());
     }
     addresses.remove(api.id());
+    boolean havePeersChanged = !addresses.keySet().equals(links.ids());
     links.setAddresses(addresses);
+    if (havePeersChanged) {
+      timeline.onPeersChanged();
+    }
     followName(api);
     report = coordinator.stepReport();
     api.setHistoryTroubles(troubles());

@@ -174,6 +174,9 @@ final class Archive {
       return false;
     }
     shelf(kind).append(entries);
+    if ((kind == Kind.HOURS || kind == Kind.TRANSITIONS) && !entries.isEmpty()) {
+      ledger.onAppended();
+    }
     return true;
   }
 
@@ -221,6 +224,7 @@ final class Archive {
   void tidy() throws IOException {
     long nowUs = presentUs;
     makeRoom();
+    long appends = ledger.appends();
     for (Shelf shelf : shelves.values()) {
       shelf.sync();
     }
@@ -234,10 +238,11 @@ final class Archive {
     for (Shelf shelf : shelves.values()) {
       shelf.expire();
     }
-    byte[] present = ledger.toBytes();
+    byte[] present = ledger.toBytes(appends);
     if (!Arrays.equals(present, savedLedger)) {
       ledgerFile.write(present);
       savedLedger = present;
+      ledger.onSaved(appends);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.server.timeline;
 
+import java.util.HashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.leeway.server.store.Entry;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * pass over what this coordinator has stored since all was last known to be copied, and hands that
  * to them again. A pass follows each start, and each overflow of their queues.
  *
- * <p>When a peer loses its disk or is forgotten, the pass is over everything, the copies held for
+ * <p>When a peer restarts, a pass covers the time since it was last heard. When it loses its disk,
+ * comes back with an older one or is forgotten, the pass is over everything, the copies held for
  * others included. A receiver leaves out what it has already. Any thread may call.
  */
 final class CopyMender {
@@ -59,6 +61,8 @@ final class CopyMender {
   private final Map<Kind, Copier> copiers;
   private final Predicate<Entry> isOfCluster;
   private CompletableFuture<Boolean> stepping = completedFuture(false);
+  private final Map<String, Long> heardAtUsByPeer = new HashMap<>();
+  private final Set<String> mendingPeers = new TreeSet<>();
   private @Nullable Place place;
   private boolean isPassDue = true;
 
@@ -69,11 +73,27 @@ final class CopyMender {
     this.isOfCluster = isOfCluster;
   }
 
-  synchronized void onCard(String peer, byte[] card) {
-    isPassDue |= ledger.onCard(peer, card);
+  synchronized void onCard(String peer, Ledger.Card card, long nowUs) {
+    Ledger.Loss loss = ledger.onCard(peer, card);
+    Long heardAtUs = heardAtUsByPeer.put(peer, nowUs);
+    if (loss == Ledger.Loss.LATEST && heardAtUs != null) {
+      ledger.setCopiedUntil(Math.min(ledger.copiedUntilUs(), heardAtUs));
+    }
+    isPassDue |= loss != Ledger.Loss.NONE;
+    mendingPeers.remove(peer);
+    if (card.isMending()) {
+      mendingPeers.add(peer);
+    }
+  }
+
+  /** Returns those of some peers that last said that they have copies to make again. */
+  synchronized List<String> mendingAmong(Set<String> peers) {
+    return mendingPeers.stream().filter(peers::contains).toList();
   }
 
   synchronized void onPeers(Set<String> peers) {
+    heardAtUsByPeer.keySet().retainAll(peers);
+    mendingPeers.retainAll(peers);
     isPassDue |= ledger.keepOnly(peers);
   }
 

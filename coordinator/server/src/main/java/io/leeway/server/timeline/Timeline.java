@@ -43,7 +43,11 @@ public final class Timeline implements AutoCloseable {
   public static final long DEFAULT_MAX_BYTES = 16L << 30;
 
   private static final long TICK_MS = 2_000;
-  private static final int TICKS_PER_CARD = 15;
+  private static final int TICKS_PER_CARD = 5;
+
+  /** At first the catalog may not have listed every peer. */
+  private static final int TICKS_BEFORE_FORGETTING = 15;
+
   private static final long CLOSE_MS = 500;
   private static final long IDLE_US = 10_000_000;
   private static final int MAX_SERVED_AT_ONCE = 64;
@@ -52,7 +56,7 @@ public final class Timeline implements AutoCloseable {
   private static final int MAX_REPLY_BYTES = 8 << 20;
 
   /** What one timeline asks of another. */
-  private enum Request {
+  enum Request {
     ROWS,
     TRANSITIONS,
     KEEP_HOURS,
@@ -86,6 +90,8 @@ public final class Timeline implements AutoCloseable {
 
   /** Only the recording thread uses it. */
   private long ticksWithPeers;
+
+  private volatile boolean hasSoughtCards;
 
   /** The time of the last answers, and when they came by the monotonic clock. */
   private volatile long answeredUs;
@@ -174,7 +180,26 @@ public final class Timeline implements AutoCloseable {
    * Returns what has lately cost history, each as the rest of a sentence about this coordinator.
    */
   public List<String> troubles() {
-    return troubles.current();
+    List<String> all = new ArrayList<>(troubles.current());
+    if (!peers.ids().isEmpty() && ledger.isMending()) {
+      all.add("is copying its history again, since another's copy was lost; replace no disk yet");
+    }
+    for (String peer : mender.mendingAmong(peers.ids())) {
+      all.add("waits for %s to copy its history again; replace no disk yet".formatted(peer));
+    }
+    return all;
+  }
+
+  /** Returns whether a lost disk may have left history that has yet to be copied again. */
+  public boolean mayLackCopies() {
+    Set<String> ids = peers.ids();
+    return !ids.isEmpty()
+        && (!hasSoughtCards || ledger.isMending() || !mender.mendingAmong(ids).isEmpty());
+  }
+
+  /** Compares cards at once, so that a peer learns of a new folder before anyone asks it. */
+  public void onPeersChanged() {
+    exchangeCards(/* forgets= */ false);
   }
 
   public long bytes() {
@@ -284,9 +309,8 @@ public final class Timeline implements AutoCloseable {
   private void tick() {
     disk.append(Kind.BEATS, List.of(), filingUs());
     disk.checkProgress();
-    // At first the catalog may not have listed every peer.
-    if (!peers.ids().isEmpty() && ticksWithPeers++ % TICKS_PER_CARD == 0) {
-      exchangeCards(/* forgets= */ ticksWithPeers > 1);
+    if (!peers.ids().isEmpty() && (ticksWithPeers++ % TICKS_PER_CARD == 0 || mayLackCopies())) {
+      exchangeCards(/* forgets= */ ticksWithPeers > TICKS_BEFORE_FORGETTING);
     }
     copy().thenCompose(sent -> mend());
   }
@@ -294,23 +318,34 @@ public final class Timeline implements AutoCloseable {
   /** Learns which peers have lost their disks, and tells them of restores. */
   private CompletableFuture<?> exchangeCards(boolean forgets) {
     return orElse(disk.read(open -> true), false)
-        .thenCompose(opened -> askAll(Request.CARD, out -> out.bytes(ledger.card())))
+        .thenCompose(
+            opened ->
+                askAll(Request.CARD, out -> out.text(self).flag(opened).bytes(ledger.card())))
         .thenAccept(
             replies -> {
               replies.forEach(
                   (peer, reply) ->
-                      reply.entries().forEach(card -> mender.onCard(peer, card.body())));
+                      reply
+                          .entries()
+                          .forEach(
+                              card -> mender.onCard(peer, ledger.readCard(card.body()), filingUs())));
               if (forgets && !replies.isEmpty()) {
                 mender.onPeers(replies.keySet());
               }
+              hasSoughtCards |= !replies.isEmpty();
             });
   }
 
-  /** A timeline that has no disk gives no card, since it cannot say which disk is its own. */
-  private CompletableFuture<Parcel> replyToCard(byte[] card) {
-    ledger.readCard(WireReader.ofTrusted(card));
+  /** The card of a timeline that has no disk counts for nothing, since it names no real one. */
+  private CompletableFuture<Parcel> replyToCard(String peer, boolean hasDisk, Ledger.Card card) {
     return orElse(
-        disk.read(open -> new Parcel(List.of(new Entry("", "", 0, 0, ledger.card())), true)),
+        disk.read(
+            open -> {
+              if (hasDisk && peers.ids().contains(peer)) {
+                mender.onCard(peer, card, filingUs());
+              }
+              return new Parcel(List.of(new Entry("", "", 0, 0, ledger.card())), true);
+            }),
         Parcel.FAILED);
   }
 
@@ -458,7 +493,7 @@ public final class Timeline implements AutoCloseable {
               case TRANSITIONS -> findOwn(TransitionSearch.read(in));
               case KEEP_HOURS -> keep(Kind.HOURS, Parcel.read(in));
               case KEEP_TRANSITIONS -> keep(Kind.TRANSITIONS, Parcel.read(in));
-              case CARD -> replyToCard(in.bytes());
+              case CARD -> replyToCard(in.text(), in.flag(), ledger.readCard(in.bytes()));
             });
   }
 

@@ -248,6 +248,56 @@ class TimelineTest {
   }
 
   @Test
+  void aFolderThatComesBackFromASnapshotIsGivenItsCopiesAgain() throws IOException {
+    all.start("c2");
+    all.settle();
+    all.stop("c2");
+    Path snapshot = all.folderOf("snapshot");
+    Files.createDirectories(snapshot);
+    Files.copy(all.folderOf("c2").resolve("ledger"), snapshot.resolve("ledger"));
+    all.start("c2");
+    twoHoursOfChanges("c1");
+    all.give("c1", List.of(answer("other", START + 9 * DAY, bounded(1))));
+    all.settle();
+    all.settle();
+    all.stop("c2");
+    Files.move(all.folderOf("c2"), all.folderOf("lost"));
+    Files.move(snapshot, all.folderOf("c2"));
+
+    all.start("c2");
+    all.settle();
+    all.stop("c1");
+
+    assertHasTwoHoursOfChanges("c2");
+  }
+
+  @Test
+  void bothCoordinatorsWarnUntilALostDisksCopiesAreMadeAgain() throws IOException {
+    all.start("c2");
+    twoHoursOfChanges("c1");
+    all.stop("c2");
+    Files.move(all.folderOf("c2"), all.folderOf("lost"));
+    all.refusesCopies = true;
+
+    Timeline empty = all.start("c2");
+    assertThat(empty.mayLackCopies()).isTrue();
+    empty.whenSettled().join();
+
+    assertThat(empty.troubles()).singleElement().asString().contains("waits for c1");
+    assertThat(all.get("c1").troubles()).singleElement().asString().contains("is copying");
+    assertThat(all.get("c1").mayLackCopies()).isTrue();
+
+    all.refusesCopies = false;
+    for (int round = 0; round < 3; round++) {
+      all.settle();
+    }
+    for (String id : List.of("c1", "c2")) {
+      assertThat(all.get(id).troubles()).isEmpty();
+      assertThat(all.get(id).mayLackCopies()).isFalse();
+    }
+  }
+
+  @Test
   void everyCoordinatorServesTheHistoryOfTheClusterThatWasRestored() {
     all.start("c2");
     all.give("c1", List.of(answer("q", START, bounded(1))));

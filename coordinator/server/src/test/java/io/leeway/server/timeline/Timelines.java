@@ -37,6 +37,7 @@ public final class Timelines implements AutoCloseable {
 
   final AtomicLong bytesSent = new AtomicLong();
   volatile HistoryId history = HISTORY;
+  volatile boolean refusesCopies;
   long maxBytes = Timeline.DEFAULT_MAX_BYTES;
 
   private final Path folder;
@@ -81,7 +82,8 @@ public final class Timelines implements AutoCloseable {
           public CompletableFuture<byte[]> ask(String other, byte[] request) {
             Timeline peer = running.get(other);
             bytesSent.addAndGet(request.length);
-            return peer == null
+            boolean isCopy = request[0] == Timeline.Request.KEEP_TRANSITIONS.ordinal();
+            return peer == null || (isCopy && refusesCopies)
                 ? CompletableFuture.failedFuture(new IOException("it is down"))
                 : peer.serve(request)
                     .whenComplete((reply, no) -> bytesSent.addAndGet(reply.length));
