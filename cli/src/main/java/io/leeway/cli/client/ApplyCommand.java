@@ -324,13 +324,17 @@ public final class ApplyCommand implements Callable<Integer> {
   }
 
   private void planDeletions(
-      List<Query> pruned, List<Query> registered, Map<String, Manifest.Entry> wanted, LeewayClient client) {
+      List<Query> pruned,
+      List<Query> registered,
+      Map<String, Manifest.Entry> wanted,
+      LeewayClient client) {
     if (!pruned.isEmpty()) {
       for (String loss : PruneLosses.of(pruned, registered, wanted, client.countOpenPages())) {
         if (!force) {
           throw new CommandFailure(
               Exit.CONFLICT,
-              loss + ". If the file was cut short, apply the whole one; if you mean it, add --force");
+              loss
+                  + ". If the file was cut short, apply the whole one; if you mean it, add --force");
         } else if (warnedOf.add(loss)) {
           options.remark("warning: " + loss);
         }

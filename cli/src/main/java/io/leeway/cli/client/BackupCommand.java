@@ -21,7 +21,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    WholeFiles.writeDurably(file, options.patientClient().backup());
+    WholeFiles.writeDurably(file, options.patientClient()::backup);
     options.print(Map.of("file", file.toString()), () -> "Saved the catalog to " + file + ".");
     return Exit.OK.code();
   }

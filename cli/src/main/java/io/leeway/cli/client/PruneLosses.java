@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds what a prune would lose that applying the whole file again would not bring back. A file that
- * was cut between two rules looks like an edited one, so only its author can accept that.
+ * Finds what a prune would lose that applying the whole file again would not bring back. A file
+ * that was cut between two rules looks like an edited one, so only its author can accept that.
  */
 final class PruneLosses {
   /** A shorter window has filled again by the next day. */

@@ -1,6 +1,7 @@
 package io.leeway.cli.client;
 
 import io.leeway.cli.Exit;
+import io.leeway.client.LeewayClient;
 import io.leeway.client.Restored;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,7 +22,10 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Restored restored = options.patientClient().restore(Files.readString(file));
+    LeewayClient client = options.patientClient();
+    // A pipe can be read only once, and an attempt may have to be repeated.
+    Restored restored =
+        Files.isRegularFile(file) ? client.restore(file) : client.restore(Files.readString(file));
     options.print(
         restored,
         () ->

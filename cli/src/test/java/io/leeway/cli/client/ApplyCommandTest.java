@@ -1,8 +1,8 @@
 package io.leeway.cli.client;
 
-import io.leeway.cli.Exit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.cli.Exit;
 import io.leeway.cli.client.StubCoordinator.Run;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -537,9 +537,11 @@ class ApplyRulesTest {
   void theLastReaderOfAMonthsStepsIsPrunedOnlyByForce() throws IOException {
     String month = "{alert: %s, expr: 'max_over_time(sum(load)[30d:1m]) > %d'}";
     apply(file("a.yml", DOWN, WARM, month.formatted("Busy", 5), month.formatted("busy", 9)));
-    assertThat(apply(file("a.yml", DOWN, WARM, month.formatted("Busy", 5)), "--prune").exit()).isZero();
+    assertThat(apply(file("a.yml", DOWN, WARM, month.formatted("Busy", 5)), "--prune").exit())
+        .isZero();
 
-    assertThat(apply(file("a.yml", DOWN, WARM), "--prune").err()).contains("Busy", "steps", "--force");
+    assertThat(apply(file("a.yml", DOWN, WARM), "--prune").err())
+        .contains("Busy", "steps", "--force");
     assertThat(registered).containsKey("Busy");
 
     apply(file("a.yml", DOWN, WARM), "--prune", "--force");

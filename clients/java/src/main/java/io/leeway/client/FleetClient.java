@@ -1,5 +1,6 @@
 package io.leeway.client;
 
+import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,7 @@ public final class FleetClient {
             + (largeChange == Inventory.LargeChange.FORCE)
             + (inventory.retires() ? "&retire=true" : "")
             + (idLabel == null ? "" : "&id_label=" + LeewayClient.escape(idLabel));
-    return requests.upload(path, inventory.json(), Inventory.Loaded.class);
+    return requests.upload(path, BodyPublishers.ofString(inventory.json()), Inventory.Loaded.class);
   }
 
   /** The ids of the sources that are expected. */

@@ -6,7 +6,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodyHandler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -26,11 +26,13 @@ final class HedgedRequest implements AutoCloseable {
 
   private final HttpClient http;
   private final LocalClock clock;
+  private final BodyHandler<byte[]> receiver;
   private final List<Attempt> started = new ArrayList<>();
   private final BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
   private boolean latestEnded;
 
-  HedgedRequest(HttpClient http, LocalClock clock) {
+  HedgedRequest(HttpClient http, LocalClock clock, BodyHandler<byte[]> receiver) {
+    this.receiver = receiver;
     this.http = http;
     this.clock = clock;
   }
@@ -39,10 +41,7 @@ final class HedgedRequest implements AutoCloseable {
     long sentUs = clock.nowUs();
     // The request's own timeout would stop counting at the headers, and miss a stalled body.
     Attempt attempt =
-        new Attempt(
-            coordinator,
-            sentUs,
-            SpareThreads.sendOnOwnThread(http, request, BodyHandlers.ofByteArray()));
+        new Attempt(coordinator, sentUs, SpareThreads.sendOnOwnThread(http, request, receiver));
     started.add(attempt);
     latestEnded = false;
     attempt.exchange().whenComplete((response, failure) -> ended.add(attempt));

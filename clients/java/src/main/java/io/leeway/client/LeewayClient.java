@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -295,12 +298,25 @@ public final class LeewayClient implements AutoCloseable {
 
   /** The queries, metrics, sources and settings as of one moment, as JSON. */
   public String backup() {
-    return requests.download("/v1/backup");
+    return new String(
+        requests.download("/v1/backup", BodyHandlers.ofByteArray()), StandardCharsets.UTF_8);
+  }
+
+  /** Writes the same to a file, which only its owner may read, and holds little of it in memory. */
+  public void backup(Path file) throws IOException {
+    try (Drafts drafts = new Drafts(file)) {
+      drafts.keep(requests.download("/v1/backup", drafts));
+    }
   }
 
   /** Loads a backup into a cluster that has no other queries. It is safe to repeat. */
   public Restored restore(String backup) {
-    return requests.upload("/v1/backup", backup, Restored.class);
+    return requests.upload("/v1/backup", BodyPublishers.ofString(backup), Restored.class);
+  }
+
+  /** Does the same from a file, and holds little of it in memory. */
+  public Restored restore(Path file) throws IOException {
+    return requests.upload("/v1/backup", BodyPublishers.ofFile(file), Restored.class);
   }
 
   /** Has a coordinator hand its zones to the others, so that it can be stopped unnoticed. */

@@ -8,8 +8,11 @@ import io.leeway.client.LeewayException.Kind;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -151,17 +154,17 @@ final class Requests {
   }
 
   /** Reads a document that grows with the cluster, so another coordinator is not tried soon. */
-  String download(String path) {
+  byte[] download(String path, BodyHandler<byte[]> receiver) {
     findResponsiveCoordinator();
-    return send(transport.newRequest().GET(), path, JsonNode.class, timeoutUs / ATTEMPTS_AT_LEAST)
-        .body()
-        .toString();
+    long attemptUs = timeoutUs / ATTEMPTS_AT_LEAST;
+    return send(transport.newRequest().GET(), path, byte[].class, attemptUs, receiver).body();
   }
 
   /** Each attempt may take all the time that is left, since two at once would race. */
-  <T> T upload(String path, String json, Class<T> type) {
+  <T> T upload(String path, BodyPublisher json, Class<T> type) {
     findResponsiveCoordinator();
-    return send(withJson(write(), "PUT", json), path, type, timeoutUs).body();
+    return send(write().header("Content-Type", "application/json").PUT(json), path, type, timeoutUs)
+        .body();
   }
 
   /**
@@ -197,6 +200,15 @@ final class Requests {
 
   private <T> Reply<T> send(
       HttpRequest.Builder request, String path, Class<T> type, long attemptUs) {
+    return send(request, path, type, attemptUs, BodyHandlers.ofByteArray());
+  }
+
+  private <T> Reply<T> send(
+      HttpRequest.Builder request,
+      String path,
+      Class<T> type,
+      long attemptUs,
+      BodyHandler<byte[]> receiver) {
     // A client that makes one request, as a command does, has no use for measurements.
     if (used.getAndSet(true)) {
       coordinators.probeIfDue();
@@ -205,7 +217,7 @@ final class Requests {
     try {
       while (true) {
         try {
-          return tryCoordinators(request, path, type, attemptUs, deadlineUs);
+          return tryCoordinators(request, path, type, attemptUs, deadlineUs, receiver);
         } catch (LeewayException refusal) {
           awaitRetry(refusal, deadlineUs);
         }
@@ -226,11 +238,16 @@ final class Requests {
   }
 
   private <T> Reply<T> tryCoordinators(
-      HttpRequest.Builder request, String path, Class<T> type, long attemptUs, long deadlineUs)
+      HttpRequest.Builder request,
+      String path,
+      Class<T> type,
+      long attemptUs,
+      long deadlineUs,
+      BodyHandler<byte[]> receiver)
       throws InterruptedException {
     Map<URI, String> failures = new LinkedHashMap<>();
     LeewayException pending = null;
-    try (HedgedRequest attempts = new HedgedRequest(transport.http(), clock)) {
+    try (HedgedRequest attempts = new HedgedRequest(transport.http(), clock, receiver)) {
       for (int round = 1; clock.nowUs() < deadlineUs; round++) {
         for (URI coordinator : coordinators.inOrder()) {
           if (clock.nowUs() >= deadlineUs) {
@@ -315,7 +332,7 @@ final class Requests {
               .firstValueAsLong(SERVER_TIME_HEADER)
               .orElseThrow(() -> new IOException("the reply is not from a Leeway coordinator"));
       return new Reply<>(
-          Json.read(response.body(), type),
+          type == byte[].class ? type.cast(response.body()) : Json.read(response.body(), type),
           ended.coordinator(),
           new ServerTime(ended.sentUs(), serverUs));
     }

@@ -16,11 +16,13 @@ import io.leeway.client.Restored;
 import io.leeway.client.Settings;
 import io.leeway.relay.host.RelayHost;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -170,6 +172,34 @@ class BackupTest {
       assertThat(client.backup()).doesNotContain("servers-of:");
       assertThatThrownBy(() -> client.putQuery("servers-of:Hot", "topk(3, load) within 1%"))
           .hasMessageContaining("reserved");
+    }
+  }
+
+  @Test
+  void settingsThatAPutLeavesOutKeepTheirValues() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      LeewayClient client = cluster.client(cluster.coordinator("c1"));
+      client.putSettings(SETTINGS);
+
+      client.putSettings(new Settings(2_200, 0, 1.5));
+
+      assertThat(client.getSettings())
+          .isEqualTo(new Settings(2_200, 0, 1.5, SETTINGS.passingLabels(), List.of("autoscaler")));
+    }
+  }
+
+  @Test
+  void aFileComesBackWholeThoughItHasManyPieces() throws Exception {
+    try (Cluster cluster = new Cluster(dir.resolve("old"))) {
+      LeewayClient client = cluster.client(cluster.coordinator("c1"));
+      client.restore(Backups.ofIdleSources(10_000));
+      client.backup(dir.resolve("saved.json"));
+    }
+    try (Cluster cluster = new Cluster(dir.resolve("new"));
+        Stream<Path> files = Files.list(dir)) {
+      assertThat(files).noneMatch(file -> file.toString().endsWith(".tmp"));
+      assertThat(cluster.client(cluster.coordinator("c1")).restore(dir.resolve("saved.json")))
+          .isEqualTo(new Restored(0, 10_000, 0));
     }
   }
 

@@ -421,7 +421,9 @@ public final class Catalog {
       return null;
     }
     List<Edit> edits = Edit.of(command, this);
-    return !isAnothers(command) && writeOrder.wouldCountRefusal(key, edits) ? null : writeOrder.refusalOf(key, edits);
+    return !isAnothers(command) && writeOrder.wouldCountRefusal(key, edits)
+        ? null
+        : writeOrder.refusalOf(key, edits);
   }
 
   /** Returns whether a write is to wait, because its token keeps making another's stale. */

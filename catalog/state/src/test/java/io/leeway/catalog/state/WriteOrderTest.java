@@ -1,9 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.stream.IntStream;
-import java.util.TreeMap;
-import io.leeway.model.roster.Grouping;
-import io.leeway.model.roster.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command.BeginWrite;
@@ -15,10 +11,14 @@ import io.leeway.catalog.state.WriteKey.Check;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Grouping;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WriteOrderTest {
@@ -306,7 +306,8 @@ class WriteOrderTest {
 
   @Test
   void aTokenThatMayNotChangeAWindowNeverMakesItsHolderPause() {
-    apply(request(Check.STRICT, new Command.Enrol("z", List.of(new Member("s0", new TreeMap<>())))));
+    apply(
+        request(Check.STRICT, new Command.Enrol("z", List.of(new Member("s0", new TreeMap<>())))));
     Command extend = new FleetChange.ExtendMaintenance("s0", 20_000_000, "holder");
     apply(new Request(keyOf("holder", Check.STRICT), maintenanceBy("holder")));
 

@@ -17,16 +17,26 @@ import java.nio.file.attribute.UserPrincipal;
  * written as a temporary file beside its place, and then renamed.
  */
 public final class WholeFiles {
+  /** Fills the temporary file, which exists and is empty. */
+  public interface Filling {
+    void fill(Path draft) throws IOException;
+  }
+
   private WholeFiles() {}
 
   /** For what can be made again, and so need not wait for the disk. */
   public static void write(Path file, String text) throws IOException {
-    replace(file, text, false);
+    replace(file, draft -> Files.writeString(draft, text), false);
   }
 
   /** Once this returns, the file outlasts a loss of power. */
   public static void writeDurably(Path file, String text) throws IOException {
-    replace(file, text, true);
+    writeDurably(file, draft -> Files.writeString(draft, text));
+  }
+
+  /** Does the same for contents that may not fit in memory. */
+  public static void writeDurably(Path file, Filling filling) throws IOException {
+    replace(file, filling, true);
     sync(folderOf(file));
   }
 
@@ -40,10 +50,10 @@ public final class WholeFiles {
     }
   }
 
-  private static void replace(Path file, String text, boolean durably) throws IOException {
+  private static void replace(Path file, Filling filling, boolean durably) throws IOException {
     Path draft = Files.createTempFile(folderOf(file), ".leeway-", ".tmp");
     try {
-      Files.writeString(draft, text);
+      filling.fill(draft);
       keepOwner(file, draft);
       if (durably) {
         sync(draft);

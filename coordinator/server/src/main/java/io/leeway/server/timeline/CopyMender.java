@@ -1,12 +1,12 @@
 package io.leeway.server.timeline;
 
-import java.util.HashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.leeway.server.store.Entry;
 import io.leeway.server.store.Shelf;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -140,7 +140,8 @@ final class Ledger {
     Long diskBefore = diskByPeer.put(peer, card.disk);
     Seen before = seenByPeer.put(peer, new Seen(card.run, card.appends));
     boolean hasRestarted = before != null && before.run != card.run;
-    boolean isRolledBack = before != null && hasRestarted && card.appendsWhenOpened < before.appends;
+    boolean isRolledBack =
+        before != null && hasRestarted && card.appendsWhenOpened < before.appends;
     if (noteLoss((diskBefore != null && diskBefore != card.disk) || isRolledBack)) {
       return Loss.ANY;
     }

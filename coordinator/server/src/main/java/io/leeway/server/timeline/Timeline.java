@@ -319,8 +319,7 @@ public final class Timeline implements AutoCloseable {
   private CompletableFuture<?> exchangeCards(boolean forgets) {
     return orElse(disk.read(open -> true), false)
         .thenCompose(
-            opened ->
-                askAll(Request.CARD, out -> out.text(self).flag(opened).bytes(ledger.card())))
+            opened -> askAll(Request.CARD, out -> out.text(self).flag(opened).bytes(ledger.card())))
         .thenAccept(
             replies -> {
               replies.forEach(
@@ -328,7 +327,8 @@ public final class Timeline implements AutoCloseable {
                       reply
                           .entries()
                           .forEach(
-                              card -> mender.onCard(peer, ledger.readCard(card.body()), filingUs())));
+                              card ->
+                                  mender.onCard(peer, ledger.readCard(card.body()), filingUs())));
               if (forgets && !replies.isEmpty()) {
                 mender.onPeers(replies.keySet());
               }

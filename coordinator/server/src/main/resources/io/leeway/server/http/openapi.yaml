@@ -744,7 +744,7 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
     put:
       operationId: putSettings
-      summary: Replace them.
+      summary: Replace them. A field that is left out keeps its value.
       parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
       requestBody:
         required: true
@@ -1691,7 +1691,7 @@ components:
           description: Which metrics the sources have. A backup restores without it.
           required: [records, servers]
           properties:
-            records: {type: string, description: "The distinct profiles, encoded."}
+            records: {type: array, items: {type: string}, description: "The distinct profiles, encoded and cut into pieces."}
             servers:
               type: array
               description: For each of those profiles, the ids of the sources that have it.
@@ -1735,21 +1735,21 @@ components:
           maximum: 120
           description: >-
             How many messages a minute estimates may cost, on average for each source, or 0 for no
-            estimates. If it is left out, the default applies.
+            estimates.
         passing_labels:
           type: array
           maxItems: 32
           items: {type: string}
           description: >-
             The labels whose groups go with their servers, as those of pods do. A tolerance must hold
-            within any other group. If it is left out, they are exported_instance, instance and pod.
+            within any other group. At first they are exported_instance, instance and pod.
         controller_tokens:
           type: array
           maxItems: 100
           items: {type: string}
           description: >-
             The names of the API tokens whose queries are shed last in an overload, as alerts are.
-            If it is left out, there are none.
+            At first there are none.
 
     Traffic:
       type: object

@@ -112,6 +112,12 @@ final class Backup {
       this.salt = member.salt();
     }
 
+    /** A fleet repeats these names, and the catalog too keeps each once. */
+    @JsonSetter("metrics")
+    void setMetrics(@Nullable List<String> names) {
+      metrics = names == null ? null : names.stream().map(String::intern).toList();
+    }
+
     Member member() {
       return new Member(
           id,

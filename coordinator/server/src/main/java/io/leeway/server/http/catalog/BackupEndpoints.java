@@ -15,12 +15,12 @@ import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiException.Code;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.FairQueue;
+import io.leeway.server.http.request.PackedBody;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.timeline.Timeline;
 import io.vertx.core.Future;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,14 +32,14 @@ import java.util.stream.Stream;
  * Saves the catalog, and restores it in a new cluster. A restore that broke off can be repeated.
  */
 public final class BackupEndpoints {
-  /** A restore needs several times its size: once as it is read, and again in the catalog. */
-  private static final long MAX_BODY_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  /** A compressed backup is smaller than the catalog that it holds. */
+  private static final long MAX_PACKED_BYTES = Runtime.getRuntime().maxMemory() / 5;
 
   record Restored(int metrics, int sources, int queries) {}
 
   private record Restoration(Backup backup, List<Command> commands) {
-    static Restoration of(InputStream text) throws IOException {
-      Backup backup = Backup.read(text);
+    static Restoration of(PackedBody body) throws IOException {
+      Backup backup = Backup.read(HeapGuard.of(body.open()));
       return new Restoration(backup, backup.commands());
     }
   }
@@ -71,21 +71,23 @@ public final class BackupEndpoints {
   }
 
   public void addTo(Routes routes) {
-    routes.add(GET, "/v1/backup", request -> saves.submit(request, () -> save(request, routes)));
+    routes.addLarge(
+        GET, "/v1/backup", request -> saves.submit(request, () -> save(request, routes)));
     routes.add(
         PUT,
         "/v1/backup",
         request ->
-            request.stream(MAX_BODY_BYTES)
+            request
+                .packed(MAX_PACKED_BYTES)
                 .compose(text -> routes.offLoop(request, () -> Restoration.of(text)))
                 .compose(restoration -> restore(request, restoration)));
   }
 
-  private Future<Reply> save(ApiRequest request, Routes routes) {
+  private Future<PackedBody> save(ApiRequest request, Routes routes) {
     return gateway
         .readCostly(
             request, catalog -> Backup.of(catalog, timeline.cluster(), Clock.SYSTEM.wallUs()))
-        .compose(copy -> routes.offLoop(request, () -> Reply.json(copy.get())));
+        .compose(copy -> routes.offLoop(request, () -> PackedBody.of(copy.get())));
   }
 
   /** A restore is judged before it begins, so that one that is refused overtakes no other write. */

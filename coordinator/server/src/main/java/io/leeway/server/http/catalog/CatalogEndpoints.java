@@ -117,13 +117,9 @@ public final class CatalogEndpoints {
     /** Takes what the body leaves out from other settings. */
     static SettingsJson of(Body body, Settings rest) {
       double budget =
-          body.has("estimate_budget")
-              ? body.number("estimate_budget")
-              : rest.estimateBudget();
+          body.has("estimate_budget") ? body.number("estimate_budget") : rest.estimateBudget();
       List<String> passing =
-          body.has("passing_labels")
-              ? body.texts("passing_labels")
-              : rest.passingLabels();
+          body.has("passing_labels") ? body.texts("passing_labels") : rest.passingLabels();
       List<String> controllers =
           body.has("controller_tokens") ? body.texts("controller_tokens") : rest.controllerTokens();
       return new SettingsJson(

@@ -5,7 +5,8 @@ import io.leeway.protocol.seal.WholeFiles;
 import io.leeway.protocol.time.Clock;
 import io.leeway.server.http.request.Json;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -29,11 +30,17 @@ public final class LastBackup {
 
   /** Tries until the copy is on disk, and returns its file. */
   public Path save() throws InterruptedException {
-    String text = new String(Json.write(backup.get()), StandardCharsets.UTF_8);
+    Backup contents = backup.get();
     while (true) {
       try {
         WholeFiles.createParents(file);
-        WholeFiles.writeDurably(file, text);
+        WholeFiles.writeDurably(
+            file,
+            draft -> {
+              try (OutputStream out = Files.newOutputStream(draft)) {
+                Json.write(contents, out);
+              }
+            });
         return file;
       } catch (IOException e) {
         LOG.error(

@@ -2,6 +2,13 @@ package io.leeway.server.http.catalog;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.Base64Variant;
+import com.fasterxml.jackson.core.Base64Variants;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.RecordProfiles;
 import io.leeway.model.profile.ProfileRecord;
@@ -10,9 +17,10 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Base64;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,13 +31,35 @@ import java.util.TreeMap;
  * The servers' profiles in a backup. Without them, an {@code absent} would page after a restore for
  * a server in maintenance, and a tolerance could cover the only holder of a metric.
  *
- * @param records the distinct records in Base64, as a snapshot has them. They hold hashes of names,
- *     which nobody could edit. The records of retired servers follow them, if there are any
+ * @param records the distinct records as a snapshot has them, in Base64. They hold hashes of names,
+ *     which nobody could edit. The records of retired servers follow them, if there are any. The
+ *     bytes are cut into pieces, since readers of JSON limit a text's length. Before format 4 they
+ *     were one text
  * @param servers for each of those records, the ids of the servers that have it
  */
 record SavedProfiles(
-    String records, @JsonSetter(contentNulls = Nulls.FAIL) List<List<String>> servers) {
+    @JsonDeserialize(using = SavedProfiles.Pieces.class) List<byte[]> records,
+    @JsonSetter(contentNulls = Nulls.FAIL) List<List<String>> servers) {
+  private static final int PIECE_BYTES = 192 << 10;
+
   static final SavedProfiles NONE = of(Map.of());
+
+  /** Decodes each text as it is read, so that none is held as text, whatever its length. */
+  static final class Pieces extends JsonDeserializer<List<byte[]>> {
+    @Override
+    public List<byte[]> deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      Base64Variant base64 = Base64Variants.MIME_NO_LINEFEEDS.withPaddingAllowed();
+      if (!parser.isExpectedStartArrayToken()) {
+        return List.of(parser.getBinaryValue(base64));
+      }
+      List<byte[]> pieces = new ArrayList<>();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        pieces.add(parser.getBinaryValue(base64));
+      }
+      return pieces;
+    }
+  }
 
   /** A retired server's record shows that one in maintenance was not the last with its series. */
   private record Retired(String zone, String server, ProfileRecord record) {
@@ -68,8 +98,11 @@ record SavedProfiles(
                 .forEach((id, record) -> retired.add(new Retired(zone.name(), id, record))));
     WireWriter out = new WireWriter().list(byRecord.keySet(), ProfileRecord::write);
     byte[] encoded = (retired.isEmpty() ? out : out.list(retired, Retired::write)).toBytes();
-    return new SavedProfiles(
-        Base64.getEncoder().encodeToString(encoded), List.copyOf(byRecord.values()));
+    List<byte[]> pieces = new ArrayList<>();
+    for (int from = 0; from < encoded.length; from += PIECE_BYTES) {
+      pieces.add(Arrays.copyOfRange(encoded, from, Math.min(encoded.length, from + PIECE_BYTES)));
+    }
+    return new SavedProfiles(pieces, List.copyOf(byRecord.values()));
   }
 
   /** It skips any server that has been edited out of the zones. */
@@ -107,9 +140,10 @@ record SavedProfiles(
 
   private Decoded decode() {
     Decoded decoded;
+    ByteBuffer joined = ByteBuffer.allocate(records.stream().mapToInt(one -> one.length).sum());
+    records.forEach(joined::put);
     try {
-      decoded =
-          WireReader.decode(ByteBuffer.wrap(Base64.getDecoder().decode(records)), Decoded::read);
+      decoded = WireReader.decode(joined.flip(), Decoded::read);
     } catch (IllegalArgumentException | MalformedMessageException e) {
       decoded = new Decoded(List.of(), List.of());
     }

@@ -237,6 +237,39 @@ public final class ApiRequest {
             });
   }
 
+  /** For a body that grows with the catalog. The limit is on the memory that it takes. */
+  public Future<PackedBody> packed(long maxBytes) {
+    Promise<PackedBody> whole = Promise.promise();
+    PackedBody body = new PackedBody();
+    HttpConnection connection = context.request().connection();
+    context
+        .request()
+        .handler(
+            chunk -> {
+              long before = body.packedBytes();
+              if (before <= maxBytes) {
+                body.write(chunk.getBytes(), 0, chunk.length());
+                bodyBytes += chunk.length();
+                connections.hold(connection, body.packedBytes() - before);
+              } else {
+                whole.tryFail(
+                    new ApiException(
+                        Code.TOO_LARGE,
+                        "send a body of at most "
+                            + maxBytes
+                            + " bytes once compressed, or give the coordinator more heap"));
+              }
+            })
+        .endHandler(
+            end -> {
+              connections.release(connection, body.packedBytes());
+              whole.tryComplete(body);
+            })
+        .exceptionHandler(
+            cause -> whole.tryFail(ApiException.badRequest("the body was cut short")));
+    return whole.future();
+  }
+
   /** Pays no heed to the content type, so that a plain {@code curl -d} works. */
   private Future<Deque<Buffer>> chunks(long maxBytes) {
     Promise<Deque<Buffer>> body = Promise.promise();

@@ -17,11 +17,16 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 
 /** The API's JSON: records with their names in snake case, enums in lower case, and no nulls. */
 public final class Json {
+  /** A backup of format 3 has all its profiles in one text. */
+  private static final StreamReadConstraints LONG_TEXTS =
+      StreamReadConstraints.builder().maxStringLength(256 << 20).build();
+
   private static final ObjectMapper MAPPER =
-      JsonMapper.builder(withoutNameTable().build())
+      JsonMapper.builder(withoutNameTable().streamReadConstraints(LONG_TEXTS).build())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
@@ -51,6 +56,11 @@ public final class Json {
     }
   }
 
+  /** Leaves the stream open. */
+  public static void write(Object value, OutputStream out) throws IOException {
+    MAPPER.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET).writeValue(out, value);
+  }
+
   /** Every field of the record must be there. */
   public static <T> T read(InputStream text, Class<T> type) throws IOException {
     try {
@@ -60,6 +70,10 @@ public final class Json {
           .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .readValue(text);
     } catch (JsonProcessingException e) {
+      if (e.getCause() instanceof ApiException refusal
+          && refusal.code() == ApiException.Code.TOO_LARGE) {
+        throw refusal;
+      }
       String place =
           e.getProcessor() instanceof JsonParser parser
               ? parser.getParsingContext().pathAsPointer().toString()

@@ -4,8 +4,10 @@ import io.leeway.model.query.QuerySyntaxException;
 import io.leeway.protocol.time.Clock;
 import io.leeway.server.http.request.ApiException.Code;
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
@@ -13,6 +15,8 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.HttpException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -40,6 +44,8 @@ public final class Routes {
 
   /** About what the headers and the buffers of a reply that is waiting take. */
   private static final int REPLY_OVERHEAD_BYTES = 1_024;
+
+  private static final int LARGE_PIECE_BYTES = 128 << 10;
 
   /**
    * A response that is ready to send.
@@ -135,6 +141,13 @@ public final class Routes {
                                   return endpoint.apply(request).mapEmpty();
                                 }))
                     .onFailure(failure -> refuse(context, failure)));
+  }
+
+  /** Adds an endpoint whose JSON is unpacked only as fast as its client reads it. */
+  public void addLarge(
+      HttpMethod method, String path, Function<ApiRequest, Future<PackedBody>> endpoint) {
+    addStream(
+        method, path, request -> endpoint.apply(request).compose(body -> send(request, body)));
   }
 
   /** Does work whose size grows with the cluster's on a worker, so that streams do not wait. */
@@ -255,6 +268,50 @@ public final class Routes {
     }
     LOG.error("A request failed. Please report this bug.", failure);
     return new Refusal.Detail(Code.INTERNAL, "a bug; see the coordinator's log", null);
+  }
+
+  private Future<?> send(ApiRequest request, PackedBody body) {
+    HttpServerResponse response = request.response();
+    if (response.closed()) {
+      return Future.succeededFuture();
+    }
+    InputStream text;
+    try {
+      text = body.open();
+    } catch (IOException e) {
+      return Future.failedFuture(e);
+    }
+    HttpConnection connection = request.http().connection();
+    long bytes = body.packedBytes() + LARGE_PIECE_BYTES;
+    connections.hold(connection, bytes);
+    response
+        .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+        .putHeader(HttpHeaders.CONTENT_LENGTH, Long.toString(body.plainBytes()))
+        .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
+        .putHeader(NOW_HEADER, Long.toString(clock.nowUs()))
+        .putHeader(SEQUENCE_HEADER, Long.toString(sequenceFor(request.context())));
+    Promise<Void> sent = Promise.promise();
+    sendRest(response, text, sent);
+    return sent.future()
+        .onComplete(ended -> connections.release(connection, bytes))
+        .recover(failure -> connection.close());
+  }
+
+  /** Each piece has a turn of its own on the loop, so that other clients do not wait. */
+  private void sendRest(HttpServerResponse response, InputStream text, Promise<Void> sent) {
+    try {
+      byte[] piece = text.readNBytes(LARGE_PIECE_BYTES);
+      if (piece.length < LARGE_PIECE_BYTES) {
+        response.end(Buffer.buffer(piece)).onComplete(sent);
+      } else {
+        response
+            .write(Buffer.buffer(piece))
+            .onSuccess(written -> vertx.runOnContext(turn -> sendRest(response, text, sent)))
+            .onFailure(sent::fail);
+      }
+    } catch (IOException | IllegalStateException e) {
+      sent.fail(e);
+    }
   }
 
   /** Judges a reply's expiry by the same reading of the clock with which it is stamped. */
