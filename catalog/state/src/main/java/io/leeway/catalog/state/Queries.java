@@ -86,9 +86,11 @@ final class Queries {
   List<String> followReaders(
       long revision, long stampUs, Map<String, OriginChange.KeptSteps> restored) {
     List<String> changed = new ArrayList<>();
-    for (String id : stepSources.takeTouched()) {
+    for (Map.Entry<String, @Nullable StandingQuery> one :
+        stepSources.takeWanted(byId, revision, stampUs).entrySet()) {
+      String id = one.getKey();
       StandingQuery old = byId.get(id);
-      StandingQuery wanted = stepSources.wanted(id, old, revision, stampUs);
+      StandingQuery wanted = one.getValue();
       OriginChange.KeptSteps kept = restored.get(id);
       if (wanted != null && kept != null) {
         wanted = StepSources.withAnnotations(wanted, kept.annotations());
@@ -241,6 +243,7 @@ final class Queries {
   /** Dates those queries up to a revision that are dated after an instant to that instant. */
   void redate(long revision, long sinceUs) {
     slowed = null;
+    stepSources.onRedated();
     latestSinceUs = Long.MIN_VALUE;
     redate(byId, revision, sinceUs);
     redate(questions, revision, sinceUs);

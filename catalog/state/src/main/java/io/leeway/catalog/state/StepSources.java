@@ -1,5 +1,8 @@
 package io.leeway.catalog.state;
 
+import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.Collection;
 import static java.util.Comparator.comparing;
 
 import io.leeway.model.query.Lookup;
@@ -30,17 +33,31 @@ public final class StepSources {
   /** This one has the instant since when its steps have been kept. */
   private static final String FIRST_PUT = "first_put_us";
 
-  /** A stretch of a hidden query's steps that some window reads. */
-  public record Span(
-      String source, long stepUs, long lengthUs, long offsetUs, Tolerance tolerance) {}
-
-  private record Reading(StandingQuery reader, StepSource source) {}
+  /** This one lists the {@linkplain StepEra eras} before its own. */
+  private static final String EARLIER = "earlier_steps";
 
   /**
-   * The readers of a recorded name may differ, as while it is edited. The last of these decides.
+   * The steps of a hidden query that some window reads.
+   *
+   * @param partners the hidden queries of the other sides of its share
+   */
+  public record Span(
+      String source,
+      long stepUs,
+      long lengthUs,
+      long offsetUs,
+      Tolerance tolerance,
+      List<String> partners) {}
+
+  private record Reading(StandingQuery reader, StepSource source, String family, boolean isNamed) {}
+
+  /**
+   * The readers of a recorded name may differ, as while it is edited. The last of these decides, so
+   * no query that is put directly changes what a rule's name stands for.
    */
   private static final Comparator<Reading> PRECEDENCE =
-      comparing((Reading one) -> one.reader().query().usesFallback())
+      comparing((Reading one) -> one.reader().metadata().isOfRuleFile())
+          .thenComparing(one -> one.reader().query().usesFallback())
           .thenComparing(one -> !one.source().tolerance().isNone())
           .thenComparingLong(one -> one.reader().revision())
           .thenComparing(one -> one.reader().id());
@@ -49,6 +66,10 @@ public final class StepSources {
   private final SortedMap<String, Map<String, Reading>> readings = new TreeMap<>();
 
   private final SortedSet<String> touched = new TreeSet<>();
+
+  /** By family, the readings that have ended since the hidden queries were last followed. */
+  private final Map<String, List<Reading>> ended = new HashMap<>();
+
   private final SortedMap<String, List<Span>> spansByReader = new TreeMap<>();
   private @Nullable List<Span> spans;
 
@@ -70,6 +91,7 @@ public final class StepSources {
         throw new IllegalArgumentException("the " + name + " of some steps is no whole number");
       }
     }
+    StepEra.parse(annotations.getOrDefault(EARLIER, ""));
   }
 
   static StandingQuery withAnnotations(StandingQuery hidden, Map<String, String> restored) {
@@ -84,6 +106,19 @@ public final class StepSources {
         Metadata.of(Map.of(), annotations));
   }
 
+  /** Returns a hidden query's eras, of which the last is its own and has no end. */
+  static List<StepEra> erasOf(StandingQuery hidden) {
+    List<StepEra> eras = new ArrayList<>(earlierErasOf(hidden));
+    long stepUs = hidden.query().manner().stepUs();
+    eras.add(
+        new StepEra(hidden.id(), stepUs, firstPutOf(hidden), beginningOf(hidden), Long.MAX_VALUE));
+    return eras;
+  }
+
+  private static List<StepEra> earlierErasOf(StandingQuery hidden) {
+    return StepEra.parse(hidden.metadata().annotations().getOrDefault(EARLIER, ""));
+  }
+
   int count() {
     return readings.size();
   }
@@ -93,7 +128,7 @@ public final class StepSources {
     return List.copyOf(readings.keySet());
   }
 
-  /** Returns what all the windows read, in the same list until any reader changes. */
+  /** Returns what all the windows read, in the same list until any reader or date changes. */
   public List<Span> spans() {
     if (spans == null) {
       spans =
@@ -103,6 +138,10 @@ public final class StepSources {
     return spans;
   }
 
+  void onRedated() {
+    spans = null;
+  }
+
   /** Returns what a query's windows would read. */
   public static List<Span> spansOf(Query reader) {
     return Lookup.windowsWithin(reader.expression().lookups())
@@ -110,9 +149,18 @@ public final class StepSources {
         .toList();
   }
 
-  private static Span spanOf(Lookup.Window window, Tolerance tolerance) {
+  /** Takes the tolerance of the query that has the window. */
+  public static Span spanOf(Lookup.Window window, Tolerance tolerance) {
     String source = StepSource.of(window, tolerance).id();
-    return new Span(source, window.stepUs(), window.lengthUs(), window.offsetUs(), tolerance);
+    List<String> partners =
+        window.partners().stream()
+            .map(partner -> StepSource.of(partner, tolerance).id())
+            .filter(id -> !id.equals(source))
+            .distinct()
+            .sorted()
+            .toList();
+    return new Span(
+        source, window.stepUs(), window.lengthUs(), window.offsetUs(), tolerance, partners);
   }
 
   void add(StandingQuery reader) {
@@ -123,9 +171,10 @@ public final class StepSources {
     Tolerance tolerance = reader.query().tolerance();
     for (Lookup.Window window : Lookup.windowsWithin(lookups).toList()) {
       StepSource source = StepSource.of(window, tolerance);
+      String family = StepSource.familyOf(window, reader.query());
       readings
           .computeIfAbsent(source.id(), first -> new HashMap<>())
-          .putIfAbsent(reader.id(), new Reading(reader, source));
+          .putIfAbsent(reader.id(), new Reading(reader, source, family, !window.name().isEmpty()));
       spansByReader
           .computeIfAbsent(reader.id(), first -> new ArrayList<>())
           .add(spanOf(window, tolerance));
@@ -139,7 +188,10 @@ public final class StepSources {
       readings.computeIfPresent(
           span.source(),
           (id, byReader) -> {
-            byReader.remove(reader.id());
+            Reading last = byReader.remove(reader.id());
+            if (last != null) {
+              ended.computeIfAbsent(last.family(), first -> new ArrayList<>()).add(last);
+            }
             return byReader.isEmpty() ? null : byReader;
           });
       touched.add(span.source());
@@ -148,16 +200,22 @@ public final class StepSources {
     spansByReader.remove(reader.id());
   }
 
-  /** Returns the ids whose readers have changed since the last call. */
-  List<String> takeTouched() {
-    List<String> ids = new ArrayList<>(touched);
+  /**
+   * Returns what each hidden query whose readers have changed since the last call is to be now. It
+   * is null if nothing reads it.
+   */
+  SortedMap<String, @Nullable StandingQuery> takeWanted(
+      Map<String, StandingQuery> present, long revision, long stampUs) {
+    SortedMap<String, @Nullable StandingQuery> all = new TreeMap<>();
+    touched.forEach(id -> all.put(id, wanted(id, present, revision, stampUs)));
     touched.clear();
-    return ids;
+    ended.clear();
+    return all;
   }
 
-  /** Returns what a hidden query is to be now, or null if nothing reads it. */
-  @Nullable StandingQuery wanted(
-      String id, @Nullable StandingQuery old, long revision, long stampUs) {
+  private @Nullable StandingQuery wanted(
+      String id, Map<String, StandingQuery> present, long revision, long stampUs) {
+    StandingQuery old = present.get(id);
     Map<String, Reading> byReader = readings.get(id);
     if (byReader == null) {
       return null;
@@ -185,14 +243,60 @@ public final class StepSources {
             ? stampUs
             : Math.max(
                 firstPutOf(old), stampUs - reachOf(old) - StepSource.warmUpUs(query.expression()));
+    Map<String, String> annotations =
+        new HashMap<>(Map.of(FIRST_PUT, Long.toString(firstPutUs), REACH, Long.toString(reachUs)));
+    StandingQuery forerunner = old == null ? forerunnerOf(byReader.values(), present) : old;
+    List<StepEra> earlier = forerunner == null ? List.of() : erasLeftBy(forerunner, old == null, stampUs);
+    if (!earlier.isEmpty()) {
+      annotations.put(EARLIER, StepEra.toText(earlier));
+    }
     return new StandingQuery(
         id,
         Query.parseStored(query.toString()),
         revision,
         old != null && isSame ? Math.max(old.sinceUs(), firstPutUs) : stampUs,
         last.reader().owner(),
-        Metadata.of(
-            Map.of(), Map.of(FIRST_PUT, Long.toString(firstPutUs), REACH, Long.toString(reachUs))));
+        Metadata.of(Map.of(), annotations));
+  }
+
+  /**
+   * Returns the hidden query whose steps a new one goes on from. That is the one that a reader has
+   * just left, or else the oldest of the same name.
+   */
+  private @Nullable StandingQuery forerunnerOf(
+      Collection<Reading> fresh, Map<String, StandingQuery> present) {
+    Stream<Reading> left =
+        fresh.stream()
+            .flatMap(
+                one ->
+                    ended.getOrDefault(one.family(), List.of()).stream()
+                        .filter(last -> last.reader().id().equals(one.reader().id())));
+    Reading any = fresh.iterator().next();
+    Stream<Reading> ofName =
+        readings.values().stream()
+            .filter(byReader -> any.isNamed())
+            .map(byReader -> byReader.values().iterator().next())
+            .filter(other -> other.family().equals(any.family()));
+    return oldestOf(left, present).or(() -> oldestOf(ofName, present)).orElse(null);
+  }
+
+  private static Optional<StandingQuery> oldestOf(
+      Stream<Reading> some, Map<String, StandingQuery> present) {
+    return some.flatMap(one -> Stream.ofNullable(present.get(one.source().id())))
+        .min(Comparator.comparingLong(StepSources::firstPutOf).thenComparing(StandingQuery::id));
+  }
+
+  /** Only the steps that its windows reached are still owed. */
+  private static List<StepEra> erasLeftBy(StandingQuery hidden, boolean withOwn, long stampUs) {
+    long keptFromUs = stampUs - reachOf(hidden);
+    return (withOwn ? erasOf(hidden) : earlierErasOf(hidden))
+        .stream()
+            .filter(era -> era.untilUs() > keptFromUs)
+            .map(
+                era ->
+                    era.between(
+                        Math.max(era.beginningUs(), keptFromUs), Math.min(era.untilUs(), stampUs)))
+            .toList();
   }
 
   private static long reachOf(StandingQuery hidden) {

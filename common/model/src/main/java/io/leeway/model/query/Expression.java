@@ -393,6 +393,7 @@ public final class Expression {
             part ->
                 part instanceof SetOperation
                     || part instanceof Leaders
+                    || part instanceof Formula.Absent
                     || (part instanceof Arithmetic it
                         && it.operator().kind() == Operator.Kind.FILTER)
                     || (part instanceof Join join

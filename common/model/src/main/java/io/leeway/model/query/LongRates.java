@@ -53,7 +53,7 @@ final class LongRates {
                     && !isRecorded.test(series.metric())
                     && isLong(series.window(), step)
                 ? asWindow(sum, call, series, step)
-                : withPartialShare(part));
+                : part);
   }
 
   /**
@@ -113,6 +113,10 @@ final class LongRates {
    * A long rate that has yet to fill says nothing of what came before, and {@code == 0} would page.
    * But the share of one in another is as good over the time so far.
    */
+  static Syntax withPartialShares(Syntax syntax) {
+    return syntax.rewritten(LongRates::withPartialShare);
+  }
+
   private static Syntax withPartialShare(Syntax part) {
     boolean isShare =
         part instanceof Infix infix

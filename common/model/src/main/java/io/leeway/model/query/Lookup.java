@@ -44,6 +44,8 @@ public sealed interface Lookup {
    * @param tests choose among the expression's groups
    * @param mayBePartial whether the time before its steps began is left out, and not unknown
    * @param needsSeries whether an alert is unknown, and not clear, while the window has no group
+   * @param partners the other windows of its <i>share</i>, which are the sums and means of the same
+   *     steps' times that are divided by it or subtracted from it. It leaves out what they lack
    */
   record Window(
       Function function,
@@ -53,8 +55,14 @@ public sealed interface Lookup {
       long lengthUs,
       long offsetUs,
       boolean mayBePartial,
-      boolean needsSeries)
+      boolean needsSeries,
+      List<Window> partners)
       implements Lookup {
+
+    Window beside(List<Window> others) {
+      return new Window(
+          function, inner, name, tests, lengthUs, offsetUs, mayBePartial, needsSeries, others);
+    }
     public long stepUs() {
       return inner.schema().manner().stepUs();
     }

@@ -161,7 +161,9 @@ public final class RecordedRules {
     if (rewritesRates) {
       syntax = LongRates.asWindows(syntax, rule.interval(), byName::containsKey);
     }
-    return keepingIds(writtenOut(syntax, rule.interval()), rule.expression());
+    Syntax written = writtenOut(syntax, rule.interval());
+    return keepingIds(
+        rewritesRates ? LongRates.withPartialShares(written) : written, rule.expression());
   }
 
   private Syntax writtenOut(Syntax syntax, Duration interval) {

@@ -168,7 +168,7 @@ final class Splitter {
     } else if (syntax instanceof Infix infix && infix.operator().kind() == Operator.Kind.SET) {
       return setOperation(infix, need);
     } else if (syntax instanceof Infix infix) {
-      return arithmetic(infix, need);
+      return terms.subqueries().addAllIn(infix, () -> arithmetic(infix, need));
     } else if (syntax instanceof Apply call) {
       return Subqueries.isCallOfOne(call) ? terms.subqueries().add(call, need) : call(call, need);
     } else if (syntax instanceof Syntax.Alerts alerts) {

@@ -16,6 +16,9 @@ public record StepSource(String id, Expression expression, Tolerance tolerance) 
   /** Begins each such id. */
   public static final String PREFIX = "steps-of:";
 
+  /** Agents have a record from which they give whole values at once, if the warm-up is so short. */
+  public static final long FILLED_AT_ONCE_US = 15 * 60_000_000L + AnswerTimes.FIRST_REPORTS_US;
+
   /** Its steps are probed until they are exact, so this only matters when a probe fails. */
   private static final Bound BOUND = new Bound(0, 0.02);
 
@@ -42,6 +45,31 @@ public record StepSource(String id, Expression expression, Tolerance tolerance) 
     return lookups.isEmpty()
         ? List.of()
         : Lookup.windowsWithin(lookups).map(it -> of(it, query.tolerance())).distinct().toList();
+  }
+
+  /**
+   * Returns what a query's window has in common with those whose steps it goes on from. That is its
+   * name, or else the id that it has while the query does not use its fallback.
+   */
+  public static String familyOf(Lookup.Window window, Query reader) {
+    if (!window.name().isEmpty()) {
+      return window.inner().schema().manner().allowsPartialWindows() + " as " + window.name();
+    }
+    String id = of(window, reader.tolerance()).id();
+    if (!reader.usesFallback()) {
+      return id;
+    }
+    List<String> used = idsLike(window, reader);
+    List<String> written = idsLike(window, reader.asWritten());
+    return used.size() == written.size() ? written.get(used.indexOf(id)) : id;
+  }
+
+  private static List<String> idsLike(Lookup.Window window, Query reader) {
+    return Lookup.windowsWithin(reader.expression().lookups())
+        .filter(one -> one.name().isEmpty() && one.stepUs() == window.stepUs())
+        .map(one -> of(one, reader.tolerance()).id())
+        .distinct()
+        .toList();
   }
 
   public static boolean isId(String id) {

@@ -1,5 +1,10 @@
 package io.leeway.model.query;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import java.util.Map;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
@@ -20,10 +25,16 @@ final class Subqueries {
   private static final int MOST_STEPS = 250_000;
   private static final int MOST_WINDOWS = 32;
   private static final int DEEPEST = 4;
+  private static final Set<String> SUMS_AND_MEANS =
+      Set.of("sum_over_time", "avg_over_time", Lookup.Function.AVG_OR_ZERO.toString());
   private static final List<String> ANY_LABELS = List.of(PackedLabels.NAME);
 
   private final Schema schema;
   private final List<Lookup> lookups = new ArrayList<>(0);
+  private final Map<Subquery, Expression> sources = new IdentityHashMap<>(0);
+
+  /** The calls in the outermost division or subtraction of windows that is being split. */
+  private List<Apply> shared = List.of();
 
   Subqueries(Schema schema) {
     this.schema = schema;
@@ -65,7 +76,52 @@ final class Subqueries {
     return add(alerts, new Lookup.Alerts(alerts.selector()), ANY_LABELS);
   }
 
+  /** Splits some arithmetic, whose windows are partners if it divides or subtracts them. */
+  Formula addAllIn(Infix infix, Supplier<Formula> split) {
+    if (!shared.isEmpty()
+        || (infix.operator() != Operator.DIVIDE && infix.operator() != Operator.SUBTRACT)
+        || !infix.operands().stream().allMatch(Subqueries::areIn)) {
+      return split.get();
+    }
+    shared =
+        infix
+            .parts()
+            .flatMap(part -> Stream.ofNullable(part instanceof Apply call ? call : null))
+            .filter(call -> SUMS_AND_MEANS.contains(call.function()) && isCallOfOne(call))
+            .toList();
+    Formula formula = split.get();
+    shared = List.of();
+    return formula;
+  }
+
   Formula add(Apply call, Need need) {
+    Lookup.Window window = windowOf(call, need);
+    List<Lookup.Window> partners =
+        (shared.contains(call) ? shared : List.<Apply>of())
+            .stream()
+                .map(other -> windowOf(other, Need.OPTIONAL))
+                .filter(other -> isPartner(window, other))
+                .distinct()
+                .toList();
+    Subquery subquery = (Subquery) call.operands().get(0);
+    return add(
+        subquery,
+        window.beside(partners),
+        Objects.requireNonNullElse(Shapes.labelsOf(innerOf(subquery)), ANY_LABELS));
+  }
+
+  private static boolean isPartner(Lookup.Window one, Lookup.Window other) {
+    return one.stepUs() == other.stepUs()
+        && one.lengthUs() == other.lengthUs()
+        && one.offsetUs() == other.offsetUs()
+        && !(one.name().equals(other.name()) && one.inner().equals(other.inner()));
+  }
+
+  private static Syntax innerOf(Subquery subquery) {
+    return ZeroCounts.markCompared(subquery.inner(), /* isAlert= */ true);
+  }
+
+  private Lookup.Window windowOf(Apply call, Need need) {
     Lookup.Function function =
         Arrays.stream(Lookup.Function.values())
             .filter(one -> one.toString().equals(call.function()))
@@ -78,36 +134,46 @@ final class Subqueries {
     Duration step = subquery.step().isZero() ? USUAL_STEP : subquery.step();
     check(subquery, step);
     Manner manner = Manner.ofSteps(microsOf(step), schema.manner().allowsPartialWindows());
-    Syntax inner = ZeroCounts.markCompared(subquery.inner(), /* isAlert= */ true);
-    Expression source = Splitter.split(inner, schema.sharing("").in(manner));
+    Syntax inner = innerOf(subquery);
+    Expression source =
+        sources.computeIfAbsent(
+            subquery, first -> Splitter.split(inner, schema.sharing("").in(manner)));
     Liveness.check(source);
     boolean needsSeries =
         need == Need.REQUIRED
             && !schema.manner().allowsNoSeries()
             && !(inner instanceof Syntax.Alerts)
             && !Shapes.isCondition(inner);
-    return add(
-        subquery,
-        new Lookup.Window(
-            function,
-            source,
-            subquery.name(),
-            subquery.tests(),
-            microsOf(subquery.window()),
-            microsOf(subquery.offset()),
-            manner.allowsPartialWindows() && !subquery.isInFull(),
-            needsSeries),
-        Objects.requireNonNullElse(Shapes.labelsOf(inner), ANY_LABELS));
+    return new Lookup.Window(
+        function,
+        source,
+        subquery.name(),
+        subquery.tests(),
+        microsOf(subquery.window()),
+        microsOf(subquery.offset()),
+        manner.allowsPartialWindows() && !subquery.isInFull(),
+        needsSeries,
+        List.of());
   }
 
   private Formula add(Syntax written, Lookup lookup, List<String> labels) {
     if (!lookups.contains(lookup)) {
       lookups.add(lookup);
     }
-    if (Lookup.windowsWithin(lookups).count() > MOST_WINDOWS) {
+    if (countWindows(lookups) > MOST_WINDOWS) {
       throw written.refusal("a query can have at most " + MOST_WINDOWS + " windows over answers");
     }
     return new Formula.Given(lookups.indexOf(lookup), labels);
+  }
+
+  /** A window counts once, however many shares it is in. */
+  private static long countWindows(List<Lookup> lookups) {
+    return lookups.stream()
+        .flatMap(one -> Stream.ofNullable(one instanceof Lookup.Window it ? it : null))
+        .map(window -> window.beside(List.of()))
+        .distinct()
+        .mapToLong(window -> 1 + countWindows(window.inner().lookups()))
+        .sum();
   }
 
   private static QuerySyntaxException refusalOf(Apply call) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.keeper;
 
+import io.leeway.coordinator.step.Window;
 import io.leeway.coordinator.step.Folded;
 import io.leeway.coordinator.step.Folder;
 import io.leeway.coordinator.step.Step;
@@ -19,6 +20,12 @@ final class Block {
   /** A month of minutes then takes about as much memory in its folds as in its open blocks. */
   static final int SIZE = 256;
 
+  /** Some of its places, and how their steps are folded. */
+  private record Selection(Folder<?> folder, BitSet places) {}
+
+  /** The fold of a selection, and how many of its steps were at hand for that. */
+  private record Sum(Object value, int steps) {}
+
   final Sequence sequence;
   final long first;
 
@@ -26,7 +33,12 @@ final class Block {
   private final BitSet had = new BitSet(SIZE);
 
   private @Nullable Step @Nullable [] steps;
-  private Map<Folder<?>, Folded<?>> folds = Map.of();
+  private final Map<String, BitSet> toCompare = new HashMap<>(0);
+  private final long[] turnouts = new long[SIZE];
+  private Map<Selection, Sum> folds = Map.of();
+
+  /** Whether it must be read again, to be folded in another way or stored for longer. */
+  private boolean isStale;
 
   /** Whether it is open, and has all that the disk has. */
   private boolean isRead;
@@ -66,6 +78,7 @@ final class Block {
     boolean isFirst = old == null || StepCodec.isGap(old);
     Step merged = old == null || isFirst ? step : old.merge(step);
     steps[place] = merged;
+    turnouts[place] = Turnout.of(merged);
     had.set(place);
     return isFirst || !merged.equals(old);
   }
@@ -76,6 +89,21 @@ final class Block {
 
   void onRead() {
     isRead = true;
+    for (int place = 0; place < SIZE; place++) {
+      if (get(place) == null) {
+        turnouts[place] = Turnout.NONE;
+      }
+    }
+  }
+
+  /** Has the next check read the disk, even if it is open. */
+  void readAgain() {
+    isRead = false;
+    isStale = true;
+  }
+
+  boolean isStale() {
+    return isStale;
   }
 
   boolean isOpen() {
@@ -106,6 +134,18 @@ final class Block {
     return wanted;
   }
 
+  /** Has the next check ask a peer for its copies of all the steps between two numbers. */
+  void compareWith(String peer, long from, long until) {
+    toCompare.computeIfAbsent(peer, none -> new BitSet()).set(placeOf(from), placeOf(until));
+  }
+
+  /** Returns the places to compare by peer, and forgets them. */
+  Map<String, BitSet> takeToCompare() {
+    Map<String, BitSet> taken = Map.copyOf(toCompare);
+    toCompare.clear();
+    return taken;
+  }
+
   /** Returns the places from an instant on that have never held anything in this process. */
   BitSet neverHadFrom(long instantUs) {
     BitSet never = new BitSet(SIZE);
@@ -133,43 +173,101 @@ final class Block {
     return checked;
   }
 
-  boolean hasFolds(Set<Folder<?>> folders) {
-    return folds.keySet().containsAll(folders);
+  boolean hasFolds() {
+    return !folds.isEmpty();
   }
 
   /** Works out what is to stand for its steps once it is closed. */
-  void refold(Set<Folder<?>> folders) {
-    Map<Folder<?>, Folded<?>> all = new HashMap<>();
-    folders.forEach(folder -> all.put(folder, foldSteps(folder, 0, SIZE)));
-    folds = Map.copyOf(all);
+  void refold(List<Window<?>> windows) {
+    Map<Selection, Sum> all = new HashMap<>();
+    for (Window<?> window : windows) {
+      all.computeIfAbsent(selectionOf(window, presencesIn(window, 0, SIZE)), this::sumOf);
+    }
+    folds = all;
+    isStale = false;
   }
 
+  /** If it would need steps that are not in memory, they are unloaded, and it becomes stale. */
   @SuppressWarnings("unchecked") // Each value was made by its own folder.
-  <F> Folded<F> fold(Folder<F> folder, int from, int until) {
-    Folded<?> whole = until - from == SIZE ? folds.get(folder) : null;
-    return whole == null ? foldSteps(folder, from, until) : (Folded<F>) whole;
+  <F> Folded<F> fold(Window<F> window, int from, int until) {
+    @Nullable Presence[] presences = presencesIn(window, from, until);
+    Selection selection = selectionOf(window, presences);
+    int used = selection.places.cardinality();
+    Sum sum = until - from == SIZE ? folds.get(selection) : null;
+    if (sum == null) {
+      sum = sumOf(selection);
+      isStale |= until - from == SIZE && sum.steps < used;
+    }
+    int firstStep = used == 0 ? until : selection.places.nextSetBit(0);
+    return new Folded<>(
+        (F) sum.value,
+        sum.steps,
+        count(presences, from, Presence.GAP),
+        count(presences, from, Presence.LOST),
+        count(presences, from, Presence.UNLOADED) + used - sum.steps,
+        count(presences, from, Presence.EARLY),
+        count(presences, firstStep, Presence.EARLY));
   }
 
-  private <F> Folded<F> foldSteps(Folder<F> folder, int from, int until) {
-    List<Step> found = new ArrayList<>();
-    int gaps = 0;
-    int lost = 0;
-    int unloaded = 0;
-    int early = 0;
+  /** Returns the best that a partner's step of some {@link Turnout} can count as. */
+  Presence allows(int place, long turnout) {
+    Presence own = presenceAt(place);
+    return own == Presence.STEP && Turnout.isSpoiltBy(turnout, turnouts[place])
+        ? Presence.GAP
+        : own;
+  }
+
+  /** The places outside those that are asked for have null. */
+  private @Nullable Presence[] presencesIn(Window<?> window, int from, int until) {
+    @Nullable Presence[] all = new Presence[SIZE];
+    List<Sequence.Partner> partners = sequence.partnersOf(window);
     for (int place = from; place < until; place++) {
+      Presence worst = presenceAt(place);
+      for (Sequence.Partner partner : partners) {
+        worst = worst.orWorse(partner.allows(first + place, turnouts[place]));
+      }
+      all[place] = worst;
+    }
+    return all;
+  }
+
+  private static Selection selectionOf(Window<?> window, @Nullable Presence[] presences) {
+    BitSet places = new BitSet(SIZE);
+    for (int place = 0; place < SIZE; place++) {
+      places.set(place, presences[place] == Presence.STEP);
+    }
+    return new Selection(window.folder(), places);
+  }
+
+  private static int count(@Nullable Presence[] presences, int from, Presence kind) {
+    int count = 0;
+    for (int place = from; place < SIZE; place++) {
+      count += presences[place] == kind ? 1 : 0;
+    }
+    return count;
+  }
+
+  private Presence presenceAt(int place) {
+    boolean isDue = first + place >= sequence.firstDue();
+    if (turnouts[place] != Turnout.NONE && turnouts[place] != Turnout.GAP) {
+      return Presence.STEP;
+    } else if (turnouts[place] == Turnout.GAP) {
+      return Presence.GAP;
+    } else if (place >= checked) {
+      return Presence.UNLOADED;
+    }
+    return isDue ? Presence.LOST : Presence.EARLY;
+  }
+
+  private Sum sumOf(Selection selection) {
+    BitSet places = selection.places;
+    List<Step> found = new ArrayList<>();
+    for (int place = places.nextSetBit(0); place >= 0; place = places.nextSetBit(place + 1)) {
       Step step = get(place);
-      if (step != null && StepCodec.isGap(step)) {
-        gaps++;
-      } else if (step != null) {
+      if (step != null && !StepCodec.isGap(step)) {
         found.add(step);
-      } else if (place >= checked || (!isRead && had.get(place))) {
-        unloaded++;
-      } else if (first + place < sequence.firstDue()) {
-        early++;
-      } else {
-        lost++;
       }
     }
-    return new Folded<>(folder.fold(found), found.size(), gaps, lost, unloaded, early);
+    return new Sum(selection.folder.fold(found), found.size());
   }
 }

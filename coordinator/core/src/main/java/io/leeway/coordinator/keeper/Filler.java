@@ -18,7 +18,7 @@ import java.util.Set;
 
 /**
  * Checks blocks. A check reads a block from the disk, and asks each other keeper in turn for what
- * it lacks. A step that nobody has is a confirmed gap if all have replied, and more than half vouch
+ * it lacks. A step that nobody has is a confirmed gap if all have replied, and more than half of all that are listed vouch
  * that they never had it. Otherwise it is lost, or is looked for again if some keeper could not
  * tell.
  */
@@ -55,6 +55,7 @@ final class Filler {
     final long bytes;
     final int until;
     final Deque<String> unasked;
+    final Map<String, BitSet> toCompare;
     final List<BitSet> votes = new ArrayList<>();
     boolean haveAllReplied = true;
     boolean areAllSure = true;
@@ -70,11 +71,19 @@ final class Filler {
       this.bytes = bytes;
       this.until = block.placeOf(block.sequence.overdueUntil());
       this.unasked = peers;
+      this.toCompare = block.takeToCompare();
     }
 
-    boolean confirmsGapAt(int place) {
+    BitSet wantedOf(String peer) {
+      BitSet wanted = block.wantedBefore(until);
+      wanted.or(toCompare.getOrDefault(peer, wanted));
+      return wanted;
+    }
+
+    boolean confirmsGapAt(int place, int listed) {
       return haveAllReplied
-          && 2 * votes.stream().filter(one -> one.get(place)).count() > votes.size();
+          && 2 * votes.stream().filter(one -> one.get(place)).count()
+              > Math.max(listed, votes.size());
     }
   }
 
@@ -88,6 +97,7 @@ final class Filler {
   private final Map<Long, Check> asking = new LinkedHashMap<>();
   private List<String> peers = List.of();
   private Set<String> inTouch = Set.of();
+  private int listed;
   private long lastRequest;
   private long bytesInChecks;
   private long allowedBytes;
@@ -127,8 +137,9 @@ final class Filler {
   }
 
   /** Takes the monotonic time and the other keepers, and returns whether those have changed. */
-  boolean onTick(long monotonicUs, List<String> all, Set<String> reachable) {
-    boolean isChanged = !all.equals(peers) || !reachable.equals(inTouch);
+  boolean onTick(long monotonicUs, List<String> all, Set<String> reachable, int nowListed) {
+    boolean isChanged = !all.equals(peers) || !reachable.equals(inTouch) || nowListed != listed;
+    listed = nowListed;
     nowUs = monotonicUs;
     peers = all;
     inTouch = reachable;
@@ -207,7 +218,7 @@ final class Filler {
   }
 
   private void goOn(Check check) {
-    if (check.unasked.isEmpty() || check.block.wantedBefore(check.until).isEmpty()) {
+    if (check.unasked.stream().allMatch(peer -> check.wantedOf(peer).isEmpty())) {
       finish(check);
     } else if (check.bytes == 0) {
       toAsk.addFirst(check);
@@ -223,7 +234,7 @@ final class Filler {
     asking.put(id, check);
     check.askedAtUs = nowUs;
     if (inTouch.contains(peer)) {
-      BitSet wanted = block.wantedBefore(check.until);
+      BitSet wanted = check.wantedOf(peer);
       wanted.clear(0, check.from);
       context
           .letterTo(peer)
@@ -244,30 +255,26 @@ final class Filler {
   private void finish(Check check) {
     Block block = check.block;
     check.votes.add(context.vouchedIn(block));
-    // The steps begin anew when a backup is restored, and the time since the earlier ones is a gap.
-    boolean followsAStep = block.sequence.hasHadAnyJustBefore(block);
+    boolean isAnyEmpty = false;
     boolean isAnyLacking = false;
     for (int place = 0; place < check.until; place++) {
       boolean isDue = block.first + place >= block.sequence.firstDue();
-      if (block.get(place) != null) {
-        followsAStep = true;
-      } else if ((isDue || followsAStep) && check.confirmsGapAt(place)) {
+      if (block.get(place) == null && isDue && check.confirmsGapAt(place, listed)) {
         context.onGap(new StepRecord(block.sequence.id, block.timeOf(place), new byte[0]));
-      } else {
+      } else if (block.get(place) == null) {
+        isAnyEmpty = true;
         isAnyLacking |= isDue;
       }
     }
-    boolean isSure =
-        check.haveAllReplied && (!isAnyLacking || (check.areAllSure && block.isRead()));
-    block.onChecked(check.until, isSure);
-    if (!isSure) {
+    // A disk that cannot be read holds up no new window, but may yet turn out to have older steps.
+    boolean areAllRead = check.areAllSure && block.isRead();
+    block.onChecked(check.until, check.haveAllReplied && (areAllRead || !isAnyLacking));
+    if (!check.haveAllReplied || (isAnyEmpty && !areAllRead)) {
       unsure.add(block);
     }
     running.remove(block);
     bytesInChecks -= check.bytes;
-    if (block.sequence.onChecked(block)) {
-      add(block.sequence.blockOf(block.first + Block.SIZE));
-    }
+    block.sequence.onChecked(block);
     if (check.isDueAgain) {
       add(block);
     }

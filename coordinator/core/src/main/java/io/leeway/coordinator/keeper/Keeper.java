@@ -51,6 +51,7 @@ final class Keeper {
    *
    * @param limit what all steps may take
    * @param peers the other coordinators that are in touch or are still counted on
+   * @param listed how many coordinators there are, with this one and those that have been evicted
    */
   record Outlook(
       long nowUs,
@@ -59,7 +60,8 @@ final class Keeper {
       long cluster,
       StepCost limit,
       List<String> peers,
-      Set<String> inTouch) {}
+      Set<String> inTouch,
+      int listed) {}
 
   /**
    * A step that this coordinator has made.
@@ -79,6 +81,7 @@ final class Keeper {
   private final StepDisk disk;
   private final Front front;
   private final Filler filler;
+  private final Absences absences = new Absences();
   private final long startedUs;
   private final Map<StepKey, Sequence> byKey = new HashMap<>();
   private final Map<String, Sequence> byId = new HashMap<>();
@@ -114,7 +117,7 @@ final class Keeper {
     this.startedUs = first.nowUs();
     this.wholeFromUs = startedUs;
     this.filler = new Filler(new Wiring(), startedUs);
-    filler.onTick(first.monotonicUs, first.peers, first.inTouch);
+    filler.onTick(first.monotonicUs, first.peers, first.inTouch, first.listed);
   }
 
   /** Runs an event, and then all the work that it has made possible. */
@@ -149,6 +152,7 @@ final class Keeper {
       byKey.put(one.key, sequence);
       byId.put(sequence.id, sequence);
     }
+    byKey.values().forEach(sequence -> sequence.meet(byKey));
     review();
     kept.forEach(sequence -> sequence.advance(outlook.nowUs, outlook.timetable, filler::add));
   }
@@ -162,11 +166,15 @@ final class Keeper {
     } else if (present.monotonicUs >= reviewAtUs) {
       review();
     }
-    boolean havePeersChanged = filler.onTick(present.monotonicUs, present.peers, present.inTouch);
+    boolean havePeersChanged = filler.onTick(present.monotonicUs, present.peers, present.inTouch, present.listed);
+    List<Absences.Absence> over = absences.onTick(present.nowUs, present.inTouch);
     for (Sequence sequence : kept) {
       sequence.advance(present.nowUs, present.timetable, filler::add);
       if (havePeersChanged) {
         sequence.blocks().stream().filter(Block::lacksSteps).forEach(filler::add);
+      }
+      for (Absences.Absence absence : over) {
+        sequence.compareWith(absence.peer(), absence.fromUs(), absence.untilUs()).forEach(filler::add);
       }
     }
     work();
@@ -293,6 +301,9 @@ final class Keeper {
                   if (reading != null) {
                     onMark(reading.markUs());
                     block.sequence.onRead(block, reading.records());
+                    if (!block.sequence.isBrief()) {
+                      unwrittenLasting.addAll(reading.onlyBrief());
+                    }
                   }
                   then.run();
                 }));

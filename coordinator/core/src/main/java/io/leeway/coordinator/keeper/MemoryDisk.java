@@ -50,7 +50,7 @@ public final class MemoryDisk implements StepDisk {
         .subMap(fromUs, untilUs)
         .values()
         .forEach(found::addAll);
-    done.accept(new Reading(found, NO_MARK));
+    done.accept(Reading.of(List.of(), found, NO_MARK));
   }
 
   private void add(StepRecord record) {

@@ -16,11 +16,9 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -44,8 +42,15 @@ final class Sequence {
     boolean suits(Span whole) {
       return whole.from() <= span.from()
           && span.from() - whole.from() <= 2 * STRIDE
-          && span.until() <= whole.until();
+          && span.until() <= whole.until()
+          && whole.until() - span.until() <= 2 * STRIDE + 1;
     }
+  }
+
+  /** Another side of a share, as one fold sees it. */
+  interface Partner {
+    /** Returns the best that a step of some number and {@link Turnout} can count as beside it. */
+    Presence allows(long number, long turnout);
   }
 
   final StepKey key;
@@ -56,7 +61,10 @@ final class Sequence {
   private final Map<Window<?>, Map<Span, Folded<?>>> folded = new HashMap<>();
   private final Map<Window<?>, Middle> middles = new HashMap<>();
   private List<Window<?>> windows = List.of();
-  private Set<Folder<?>> folders = Set.of();
+
+  /** The sequences with which its windows make shares, and whose folds thus depend on it. */
+  private Map<StepKey, Sequence> partners = Map.of();
+
   private long reachUs;
   private long firstDue;
 
@@ -90,17 +98,63 @@ final class Sequence {
   /** Sets its windows, and the time of the first step that must exist. */
   void set(List<Window<?>> present, long firstDueUs) {
     if (!present.equals(windows) || firstDue != key.firstFrom(firstDueUs)) {
+      boolean wasBrief = isBrief();
       windows = present;
-      Set<Folder<?>> all = new HashSet<>();
-      present.forEach(window -> all.add(window.folder()));
-      folders = all;
       reachUs = StepCost.reachOf(present);
+      if (wasBrief && !isBrief()) {
+        blocks.values().forEach(Block::readAgain);
+      }
       firstDue = key.firstFrom(firstDueUs);
       firstSought = Math.min(firstSought, startOf(firstDue) - Block.SIZE);
-      folded.clear();
-      middles.clear();
+      forgetFolds(Long.MIN_VALUE, Long.MAX_VALUE);
+      folded.keySet().retainAll(present);
       isReviewDue = true;
     }
+  }
+
+  /** Finds the partners of its windows among all the sequences. */
+  void meet(Map<StepKey, Sequence> all) {
+    Map<StepKey, Sequence> present = new HashMap<>();
+    for (Window<?> window : windows) {
+      window.partners().forEach(other -> present.computeIfAbsent(other, all::get));
+    }
+    if (!present.equals(partners)) {
+      partners = present;
+      forgetOwnFolds(Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+  }
+
+  List<Partner> partnersOf(Window<?> window) {
+    List<Partner> found = new ArrayList<>(window.partners().size());
+    for (StepKey other : window.partners()) {
+      Sequence partner = partners.get(other);
+      found.add(partner == null ? (number, turnout) -> Presence.UNLOADED : partner.asPartner());
+    }
+    return found;
+  }
+
+  private Partner asPartner() {
+    return new Partner() {
+      private long first = Long.MIN_VALUE;
+      private @Nullable Block block;
+
+      @Override
+      public Presence allows(long number, long turnout) {
+        if (number < firstSought) {
+          return isSoughtNoFurther() ? Presence.EARLY : Presence.UNLOADED;
+        } else if (number < first || number >= first + Block.SIZE) {
+          first = startOf(number);
+          block = blocks.get(first);
+        }
+        return block == null ? Presence.UNLOADED : block.allows(block.placeOf(number), turnout);
+      }
+    };
+  }
+
+  /** While the oldest block may turn out to have steps, so may those before it. */
+  private boolean isSoughtNoFurther() {
+    Block oldest = blocks.get(firstSought);
+    return oldest != null && oldest.checked() > 0;
   }
 
   long firstDue() {
@@ -149,8 +203,7 @@ final class Sequence {
   /** Drops all its blocks, so that none is checked. */
   void end() {
     blocks.clear();
-    folded.clear();
-    middles.clear();
+    forgetFolds(Long.MIN_VALUE, Long.MAX_VALUE);
     isReviewDue = true;
   }
 
@@ -204,26 +257,25 @@ final class Sequence {
     return block.first + Block.SIZE > overdueUntil;
   }
 
-  /**
-   * Folds a block that has been checked, and closes it unless a window is about to end in it.
-   * Returns whether it has just been found to have steps from before they began.
-   */
-  boolean onChecked(Block block) {
+  /** Folds a block that has been checked, and closes it unless a window is about to end in it. */
+  void onChecked(Block block) {
     boolean isOldest = block.first == firstSought;
-    block.refold(isNewest(block) ? Set.of() : folders);
+    block.refold(isNewest(block) ? List.of() : windows);
     forgetFolds(isOldest ? Long.MIN_VALUE : block.first, block.first + Block.SIZE);
     maybeClose(block);
     if (isOldest && block.hasHadAny()) {
       firstSought -= Block.SIZE;
       isReviewDue = true;
-      return true;
     }
-    return false;
   }
 
-  boolean hasHadAnyJustBefore(Block block) {
-    Block before = blocks.get(block.first - Block.SIZE);
-    return before != null && before.hasHadAny();
+  /** Returns the blocks that are to be compared with a peer's copies of the steps of some time. */
+  Collection<Block> compareWith(String peer, long fromUs, long untilUs) {
+    long from = key.firstFrom(fromUs);
+    long until = key.firstFrom(untilUs);
+    Collection<Block> some = from < until ? blocks.subMap(startOf(from), until).values() : List.of();
+    some.forEach(block -> block.compareWith(peer, from, until));
+    return some;
   }
 
   void maybeClose(Block block) {
@@ -265,10 +317,10 @@ final class Sequence {
   }
 
   private boolean needsWork(Block block) {
-    if (mustBeOpen(block) ? !block.isRead() : block.isOpen()) {
+    if (block.isStale() || (mustBeOpen(block) ? !block.isRead() : block.isOpen())) {
       return true;
     } else if (!isNewest(block)) {
-      return block.checked() < Block.SIZE || !block.hasFolds(folders);
+      return block.checked() < Block.SIZE || !block.hasFolds();
     }
     for (int place = 0; place < block.placeOf(overdueUntil); place++) {
       if (!block.isSettled(place)) {
@@ -295,6 +347,11 @@ final class Sequence {
   }
 
   private void forgetFolds(long from, long until) {
+    forgetOwnFolds(from, until);
+    partners.values().forEach(partner -> partner.forgetOwnFolds(from, until));
+  }
+
+  private void forgetOwnFolds(long from, long until) {
     Predicate<Span> overlaps = span -> span.from() < until && from < span.until();
     folded.values().forEach(spans -> spans.keySet().removeIf(overlaps));
     middles.values().removeIf(middle -> overlaps.test(middle.span));
@@ -303,49 +360,37 @@ final class Sequence {
   /** The middle leaves out the newest step, so that little is left to do when that comes. */
   @SuppressWarnings("unchecked") // Each middle was made by its own window's folder.
   private <F> Folded<F> foldAroundMiddle(Window<F> window, Span span) {
-    Folder<F> folder = window.folder();
     Middle middle = middles.get(window);
     if (middle == null || !middle.suits(span)) {
       long from = startOf(span.from() + STRIDE, STRIDE);
       if (from >= span.until() - 1) {
-        return fold(folder, span.from(), span.until());
+        return fold(window, span.from(), span.until());
       }
-      middle = new Middle(new Span(from, span.until() - 1), fold(folder, from, span.until() - 1));
+      middle = new Middle(new Span(from, span.until() - 1), fold(window, from, span.until() - 1));
       middles.put(window, middle);
     }
-    return combine(
-        folder,
+    return Folded.combine(
+        window.folder(),
         List.of(
-            fold(folder, span.from(), middle.span.from()),
+            fold(window, span.from(), middle.span.from()),
             (Folded<F>) middle.folded,
-            fold(folder, middle.span.until(), span.until())));
+            fold(window, middle.span.until(), span.until())));
   }
 
-  private <F> Folded<F> fold(Folder<F> folder, long from, long until) {
+  private <F> Folded<F> fold(Window<F> window, long from, long until) {
+    Folder<F> folder = window.folder();
     long next = Math.min(until, Math.max(from, firstSought));
     List<Folded<F>> runs = new ArrayList<>();
     if (next > from) {
-      // While the oldest block may turn out to have steps, so may those before it.
-      int early = blockOf(firstSought).checked() > 0 ? (int) (next - from) : 0;
+      int early = isSoughtNoFurther() ? (int) (next - from) : 0;
       runs.add(new Folded<>(folder.fold(List.of()), 0, 0, 0, (int) (next - from) - early, early));
     }
     for (; next < until; next = startOf(next) + Block.SIZE) {
       Block block = blockOf(next);
-      runs.add(block.fold(folder, block.placeOf(next), block.placeOf(until)));
+      runs.add(block.fold(window, block.placeOf(next), block.placeOf(until)));
+      isReviewDue |= block.isStale();
     }
-    return combine(folder, runs);
-  }
-
-  private static <F> Folded<F> combine(Folder<F> folder, List<Folded<F>> runs) {
-    return runs.size() == 1
-        ? runs.get(0)
-        : new Folded<>(
-            folder.combine(runs.stream().map(Folded::value).toList()),
-            runs.stream().mapToInt(Folded::steps).sum(),
-            runs.stream().mapToInt(Folded::gaps).sum(),
-            runs.stream().mapToInt(Folded::lost).sum(),
-            runs.stream().mapToInt(Folded::unloaded).sum(),
-            runs.stream().mapToInt(Folded::early).sum());
+    return Folded.combine(folder, runs);
   }
 
   private long startOf(long number) {

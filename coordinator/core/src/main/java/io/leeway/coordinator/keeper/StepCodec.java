@@ -20,7 +20,7 @@ import java.util.SortedMap;
  *
  * <pre>
  * step:  | unlisted value | count | labels' length, labels, value | ... |
- * value: | 3 and last heard (16), if it has that | flags | certain (16), unless all | reported (16), unless the same | members | missing |
+ * value: | 7, if it is disputed | 3 and last heard (16), if it has that | flags | certain (16), unless all | reported (16), unless the same | members | missing |
  * flags: | is NaN | reported differs | certain is not all | tolerated | reported exists (2) | exists (2) |
  * </pre>
  */
@@ -32,6 +32,9 @@ final class StepCodec {
 
   /** No flags have this value, so it can come before them. */
   private static final int HAS_LAST_HEARD = 3;
+
+  /** Nor have they this one. */
+  private static final int IS_DISPUTED = 7;
 
   private static final int TOLERATED = 1 << 4;
   private static final int HAS_CERTAIN = 1 << 5;
@@ -87,6 +90,9 @@ final class StepCodec {
   private static void write(Value value, WireWriter out) {
     boolean hasCertain = !value.certain().equals(Range.ALL);
     boolean hasReported = !value.reported().equals(value.certain());
+    if (value.isDisputed()) {
+      out.octet(IS_DISPUTED);
+    }
     if (value.lastHeard() != null) {
       out.octet(HAS_LAST_HEARD).range(value.lastHeard());
     }
@@ -108,6 +114,8 @@ final class StepCodec {
 
   private static Value readValue(WireReader in) {
     int first = in.octet();
+    boolean isDisputed = first == IS_DISPUTED;
+    first = isDisputed ? in.octet() : first;
     Range lastHeard = first == HAS_LAST_HEARD ? in.range() : null;
     int flags = lastHeard == null ? first : in.octet();
     Range certain = (flags & HAS_CERTAIN) == 0 ? Range.ALL : in.range();
@@ -120,6 +128,7 @@ final class StepCodec {
         in.index(),
         (flags & TOLERATED) != 0,
         (flags & IS_NAN) != 0,
-        lastHeard);
+        lastHeard,
+        isDisputed);
   }
 }

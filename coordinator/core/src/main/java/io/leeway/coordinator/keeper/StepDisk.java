@@ -1,5 +1,9 @@
 package io.leeway.coordinator.keeper;
 
+import java.nio.ByteBuffer;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.Set;
 import io.leeway.catalog.state.HistoryId;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,9 +30,27 @@ public interface StepDisk {
   /**
    * What a read has found.
    *
+   * @param onlyBrief those of the records that are stored only briefly
    * @param markUs the mark that the disk had when this process opened it
    */
-  record Reading(List<StepRecord> records, long markUs) {}
+  record Reading(List<StepRecord> records, List<StepRecord> onlyBrief, long markUs) {
+
+    /** Takes what each shelf has. A step that is on both is given once. */
+    public static Reading of(List<StepRecord> brief, List<StepRecord> lasting, long markUs) {
+      Set<List<Object>> kept = new HashSet<>();
+      if (!brief.isEmpty()) {
+        lasting.forEach(record -> kept.add(contentOf(record)));
+      }
+      List<StepRecord> onlyBrief =
+          brief.stream().filter(record -> !kept.contains(contentOf(record))).toList();
+      return new Reading(
+          Stream.concat(onlyBrief.stream(), lasting.stream()).toList(), onlyBrief, markUs);
+    }
+
+    private static List<Object> contentOf(StepRecord record) {
+      return List.of(record.timeUs(), ByteBuffer.wrap(record.body()));
+    }
+  }
 
   /** Returns the name that this coordinator's folder has for a catalog's cluster. */
   long clusterOf(HistoryId history);

@@ -76,7 +76,8 @@ public final class StepMaker {
         result.missing(),
         result.coverage().tolerated(),
         /* isNaN= */ false,
-        result.lastHeard());
+        result.lastHeard(),
+        /* isDisputed= */ false);
   }
 
   private static Value absent(Result result, boolean knowsMembers, boolean isNaN) {
@@ -90,7 +91,8 @@ public final class StepMaker {
         result.missing(),
         result.coverage().tolerated(),
         isNaN,
-        result.lastHeard());
+        result.lastHeard(),
+        /* isDisputed= */ false);
   }
 
   private static Value unknown(Result result) {

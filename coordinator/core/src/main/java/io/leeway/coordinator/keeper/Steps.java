@@ -1,5 +1,7 @@
 package io.leeway.coordinator.keeper;
 
+import java.util.LinkedHashMap;
+import io.leeway.catalog.state.Stretch;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -106,11 +108,14 @@ public final class Steps {
   private final Predicate<String> isAtHome;
   private final Consumer<FoldedWindows> listener;
   private final FailureListener failures;
-  private Map<String, List<StepKey>> keysByQuery = Map.of();
+  private Map<String, StepKey> keysByQuery = Map.of();
   private List<Wanted> wanted = List.of();
   private Report report = Report.NONE;
 
   private List<StepSources.Span> spans = List.of();
+
+  /** When the steps of some earlier hidden query will have left a window. */
+  private long firstExpiryUs = Long.MAX_VALUE;
 
   /** The way to the keeper, which is started when there is first a window. */
   private @Nullable KeeperThread keeper;
@@ -153,22 +158,20 @@ public final class Steps {
     return report;
   }
 
-  /** Replaces the sources and the windows. A source that has no window is not kept. */
-  private void want(List<Source> sources, List<Window<?>> all) {
+  /** Replaces the windows. It takes the time at which the steps of each of their keys began. */
+  private void want(Map<StepKey, Long> beginnings, List<Window<?>> all) {
     Map<StepKey, Set<Window<?>>> byKey = new HashMap<>();
     all.forEach(one -> byKey.computeIfAbsent(one.key(), key -> new LinkedHashSet<>()).add(one));
     List<Wanted> present = new ArrayList<>();
     keysByQuery = new HashMap<>();
-    for (Source source : sources) {
-      Set<Window<?>> ofKey = byKey.remove(source.key());
-      if (ofKey != null) {
-        // A step's beat may be almost a beat before its time.
-        long firstDueUs = source.sinceUs() + timetable().beatUs();
-        present.add(new Wanted(source.key(), firstDueUs, List.copyOf(ofKey)));
-        keysByQuery.computeIfAbsent(source.query(), id -> new ArrayList<>()).add(source.key());
-      }
-    }
-    present.sort(Comparator.comparingLong(Wanted::firstDueUs));
+    beginnings.forEach(
+        (key, beginningUs) -> {
+          // A step's beat may be almost a beat before its time.
+          long firstDueUs = beginningUs + timetable().beatUs();
+          present.add(new Wanted(key, firstDueUs, List.copyOf(requireNonNull(byKey.get(key)))));
+          keysByQuery.put(key.name(), key);
+        });
+    present.sort(Comparator.comparingLong(Wanted::firstDueUs).thenComparing(one -> one.key().name()));
     if (!present.equals(wanted)) {
       wanted = List.copyOf(present);
       isWantedTold = false;
@@ -224,9 +227,9 @@ public final class Steps {
     Timetable timetable = timetable();
     List<Made> made = new ArrayList<>();
     for (Answer answer : answers) {
-      List<StepKey> keys = keysByQuery.get(answer.query());
-      if (keys != null && timetable.isBeat(answer.timestampUs())) {
-        keys.forEach(key -> addSteps(key, answer, timetable.beatUs(), made));
+      StepKey key = keysByQuery.get(answer.query());
+      if (key != null && timetable.isBeat(answer.timestampUs())) {
+        addSteps(key, answer, timetable.beatUs(), made);
       }
     }
     if (!made.isEmpty()) {
@@ -241,7 +244,7 @@ public final class Steps {
 
   /** Must be called only while the catalog is loaded and the clock is trusted. */
   public long poll(TimeFix now) {
-    followCatalog();
+    followCatalog(now.time().earliestUs());
     if ((wanted.isEmpty() && isWantedTold) || isTickOpen) {
       return Long.MAX_VALUE;
     } else if (now.monotonicUs() >= tickAtUs) {
@@ -252,18 +255,28 @@ public final class Steps {
   }
 
   @SuppressWarnings("ReferenceEquality") // The catalog gives the same list until a reader changes.
-  private void followCatalog() {
+  private void followCatalog(long nowUs) {
     Catalog catalog = replica.catalog();
-    if (catalog.stepSources().spans() != spans) {
-      spans = catalog.stepSources().spans();
-      List<Source> sources = new ArrayList<>();
-      for (String id : catalog.stepSources().ids()) {
-        StandingQuery hidden = requireNonNull(catalog.queryOrQuestion(id));
-        StepKey key = new StepKey(id, hidden.query().manner().stepUs());
-        sources.add(new Source(key, id, StepSources.beginningOf(hidden)));
-      }
-      want(sources, spans.stream().<Window<?>>map(Lookups::windowOf).toList());
+    if (catalog.stepSources().spans() == spans && nowUs < firstExpiryUs) {
+      return;
     }
+    spans = catalog.stepSources().spans();
+    firstExpiryUs = Long.MAX_VALUE;
+    Map<StepKey, Long> beginnings = new LinkedHashMap<>();
+    List<Window<?>> windows = new ArrayList<>();
+    for (StepSources.Span span : spans) {
+      for (Stretch stretch : Stretch.allOf(span, catalog::queryOrQuestion)) {
+        long reachUs = span.lengthUs() + span.offsetUs() + StepTimes.UNREAD_US;
+        long expiryUs = Math.min(stretch.untilUs(), Long.MAX_VALUE - reachUs) + reachUs;
+        if (nowUs < expiryUs) {
+          firstExpiryUs = Math.min(firstExpiryUs, expiryUs);
+          Window<?> window = Lookups.windowOf(span, stretch);
+          windows.add(window);
+          beginnings.merge(window.key(), stretch.beginningUs(), Math::min);
+        }
+      }
+    }
+    want(beginnings, windows);
   }
 
   private void tick(Outlook outlook) {
@@ -290,7 +303,8 @@ public final class Steps {
         cluster(),
         limit(),
         counted,
-        counted.stream().filter(isInTouch).collect(Collectors.toUnmodifiableSet()));
+        counted.stream().filter(isInTouch).collect(Collectors.toUnmodifiableSet()),
+        replica.catalog().placement().coordinators().size());
   }
 
   /** A catalog that an earlier version restored has no name until a coordinator has brought it. */

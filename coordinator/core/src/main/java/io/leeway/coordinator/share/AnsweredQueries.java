@@ -320,12 +320,18 @@ public final class AnsweredQueries {
     roster.zones().forEach(zone -> zones.set(zone.number(), placement.serves(self, zone.number())));
     BitSet found = new BitSet();
     boolean onlyAlerts = !probesForItself();
+    Predicate<LiveQuery> isHere =
+        query -> query.terms().stream().anyMatch(term -> term.resolveMembers(roster).touches(zones));
     for (LiveQuery query : registry.queries()) {
-      found.set(
-          query.number(),
-          (!onlyAlerts || query.standing().query().alert() != null)
-              && query.terms().stream()
-                  .anyMatch(term -> term.resolveMembers(roster).touches(zones)));
+      if (!onlyAlerts || query.standing().query().alert() != null) {
+        // The servers of a window are members only of its hidden query.
+        List<LiveQuery> hidden =
+            query.stepSources().stream().map(registry::query).filter(Objects::nonNull).toList();
+        if (isHere.test(query) || hidden.stream().anyMatch(isHere)) {
+          found.set(query.number());
+          hidden.forEach(source -> found.set(source.number()));
+        }
+      }
     }
     return found;
   }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.step;
 
+import java.util.List;
 /**
  * A span of steps, summed up. Each time in the span is in exactly one of the counts.
  *
@@ -9,5 +10,33 @@ package io.leeway.coordinator.step;
  * @param lost these may have been made, but no coordinator has them now
  * @param unloaded these are still to come from a disk or from a peer
  * @param early these are from before the steps began
+ * @param holes how many of the early ones follow a step, as after a rule has been rolled back
  */
-public record Folded<F>(F value, int steps, int gaps, int lost, int unloaded, int early) {}
+public record Folded<F>(F value, int steps, int gaps, int lost, int unloaded, int early, int holes) {
+
+  /** Makes one that has no holes. */
+  public Folded(F value, int steps, int gaps, int lost, int unloaded, int early) {
+    this(value, steps, gaps, lost, unloaded, early, 0);
+  }
+
+  /** Sums up spans that follow each other, oldest first. */
+  public static <F> Folded<F> combine(Folder<F> folder, List<Folded<F>> runs) {
+    if (runs.size() == 1) {
+      return runs.get(0);
+    }
+    int steps = 0;
+    int holes = 0;
+    for (Folded<F> run : runs) {
+      holes += steps > 0 ? run.early : run.holes;
+      steps += run.steps;
+    }
+    return new Folded<>(
+        folder.combine(runs.stream().map(Folded::value).toList()),
+        steps,
+        runs.stream().mapToInt(Folded::gaps).sum(),
+        runs.stream().mapToInt(Folded::lost).sum(),
+        runs.stream().mapToInt(Folded::unloaded).sum(),
+        runs.stream().mapToInt(Folded::early).sum(),
+        holes);
+  }
+}

@@ -32,6 +32,7 @@ public record Step(List<Group> groups, Value unlisted) {
    *     says that the step {@linkplain #isCut is cut}
    * @param lastHeard its value with the missing as they last reported, if it then has one that
    *     differs
+   * @param isDisputed whether it is made of copies that contradict each other
    */
   public record Value(
       Truth exists,
@@ -42,7 +43,8 @@ public record Step(List<Group> groups, Value unlisted) {
       int missing,
       boolean tolerated,
       boolean isNaN,
-      @Nullable Range lastHeard) {
+      @Nullable Range lastHeard,
+      boolean isDisputed) {
     /** Makes one to which the last reports of the missing make no difference. */
     public Value(
         Truth exists,
@@ -53,7 +55,7 @@ public record Step(List<Group> groups, Value unlisted) {
         int missing,
         boolean tolerated,
         boolean isNaN) {
-      this(exists, certain, reportedExists, reported, members, missing, tolerated, isNaN, null);
+      this(exists, certain, reportedExists, reported, members, missing, tolerated, isNaN, null, false);
     }
 
     public static final Value UNKNOWN =
@@ -69,12 +71,12 @@ public record Step(List<Group> groups, Value unlisted) {
 
     /**
      * Copies can contradict each other if a rule or the roster was changed at that beat, or a clock
-     * was wrong. The result then allows for both.
+     * was wrong. The result then allows for both, and a further copy cannot narrow it again.
      */
     Value merge(Value other) {
       double lo = Math.max(certain.lo(), other.certain.lo());
       double hi = Math.min(certain.hi(), other.certain.hi());
-      if (lo > hi || (exists != Truth.UNKNOWN && exists == other.exists.not())) {
+      if (isDisputed || other.isDisputed || lo > hi || (exists != Truth.UNKNOWN && exists == other.exists.not())) {
         return new Value(
             exists == other.exists ? exists : Truth.UNKNOWN,
             certain.hull(other.certain),
@@ -83,7 +85,9 @@ public record Step(List<Group> groups, Value unlisted) {
             Math.min(members, other.members),
             Math.max(missing, other.missing),
             tolerated && other.tolerated,
-            /* isNaN= */ false);
+            /* isNaN= */ false,
+ /* lastHeard= */ null,
+ /* isDisputed= */ true);
       }
       Value best = BEST_REPORTED_FIRST.compare(this, other) <= 0 ? this : other;
       return new Value(
@@ -95,7 +99,8 @@ public record Step(List<Group> groups, Value unlisted) {
           best.missing,
           best.tolerated,
           best.isNaN,
-          best.lastHeard);
+          best.lastHeard,
+ /* isDisputed= */ false);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.model.query.StepSource;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Profiles;
@@ -54,6 +55,7 @@ public final class LiveQuery {
   private List<LiveTerm> terms = List.of();
   private final HiddenSeries hidden = new HiddenSeries();
   private StandingQuery standing;
+  private @Nullable List<String> stepSources;
 
   /** It begins suspended. */
   LiveQuery(StandingQuery standing, int number, TermRegistry registry) {
@@ -149,9 +151,18 @@ public final class LiveQuery {
     return expression().isGrouped() || !expression().picks().isEmpty();
   }
 
+  /** Returns the ids of the hidden queries of its windows. */
+  public List<String> stepSources() {
+    if (stepSources == null) {
+      stepSources = StepSource.allOf(standing.query()).stream().map(StepSource::id).toList();
+    }
+    return stepSources;
+  }
+
   /** The new revision must have the same expression. */
   void revise(StandingQuery revision) {
     standing = revision;
+    stepSources = null;
     terms.forEach(term -> term.statistics().onQueriesChanged());
   }
 

@@ -19,6 +19,7 @@ import java.util.Map;
  * @param overflows whether the steps have too many groups among them, so that none is kept
  */
 record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean overflows) {
+  static final Fold EMPTY = new Fold(Map.of(), Group.EMPTY, false, false);
   private static final Fold OVERFLOWING = new Fold(Map.of(), Group.EMPTY, true, true);
 
   /**

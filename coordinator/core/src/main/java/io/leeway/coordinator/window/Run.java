@@ -39,6 +39,10 @@ record Run(
     };
   }
 
+  static Run ofZeros(int steps) {
+    return steps == 0 ? EMPTY : new Run(steps, 0, ZERO, ZERO, 0, 0, ZERO);
+  }
+
   /** Returns the same run with some further steps, anywhere in it, of which nothing is known. */
   Run withUnknown(int steps) {
     return steps == 0

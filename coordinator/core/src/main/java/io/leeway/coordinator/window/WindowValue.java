@@ -25,6 +25,7 @@ final class WindowValue {
   private final Lookup.Window window;
   private final Folded<Fold> folded;
   private final boolean isTolerant;
+  private final boolean isEvenlySpaced;
   private final Map<Labels, Group> groups = new HashMap<>();
 
   /** It is null if the window has no labels, and so no other groups. */
@@ -38,7 +39,8 @@ final class WindowValue {
   /** The other steps that are not in the fold. */
   private final int unknown;
 
-  private WindowValue(Lookup.Window window, Tolerance tolerance, Folded<Fold> folded) {
+  private WindowValue(Lookup.Window window, Tolerance tolerance, Folded<Fold> folded, boolean isEvenlySpaced) {
+    this.isEvenlySpaced = isEvenlySpaced;
     this.window = window;
     this.folded = folded;
     this.isTolerant = !tolerance.isNone();
@@ -57,7 +59,13 @@ final class WindowValue {
   }
 
   static Found of(Lookup.Window window, Tolerance tolerance, Folded<Fold> folded) {
-    return new WindowValue(window, tolerance, folded).found();
+    return of(window, tolerance, folded, /* isEvenlySpaced= */ true);
+  }
+
+  /** The steps are not evenly spaced if some are from before an edit of the interval. */
+  static Found of(
+      Lookup.Window window, Tolerance tolerance, Folded<Fold> folded, boolean isEvenlySpaced) {
+    return new WindowValue(window, tolerance, folded, isEvenlySpaced).found();
   }
 
   private Found found() {
@@ -89,7 +97,20 @@ final class WindowValue {
   }
 
   private @Nullable Sample certainOf(Group group) {
-    return group.certain().withUnknown(unknown).valueOf(window.function(), length - excused);
+    int holes = excused == 0 ? 0 : folded.holes();
+    Run run = group.certain().withUnknown(unknown + holes);
+    if (countsSeries()) {
+      // The missing members of an incomplete step may have had no series to divide.
+      int surely = Math.max(0, group.undefined() - group.incomplete());
+      run = run.then(Run.ofZeros(surely)).withUnknown(group.undefined() - surely);
+    }
+    return run.valueOf(window.function(), length - excused + holes);
+  }
+
+  /** A step of 0 / 0 has no value, but it has a series. */
+  private boolean countsSeries() {
+    return window.function() == Lookup.Function.COUNT
+        || window.function() == Lookup.Function.PRESENT;
   }
 
   /**
@@ -104,7 +125,8 @@ final class WindowValue {
   /** What is certain is never tolerated away, even if only an unusable step shows it. */
   private @Nullable Sample valueOver(Run usable, int leftOut, Group group) {
     Sample certain = certainOf(group);
-    Sample reported = usable.valueOf(window.function(), length - excused - leftOut);
+    Run all = countsSeries() ? usable.then(Run.ofZeros(group.undefined())) : usable;
+    Sample reported = all.valueOf(window.function(), length - excused - leftOut);
     if (reported == null || certain == null) {
       return Sample.presenceOf(certain) == Truth.TRUE ? certain : null;
     }
@@ -134,14 +156,14 @@ final class WindowValue {
   private WindowGaps gaps() {
     int missing = unknown - (folded.early() - excused) + most(Group::unusable);
     int incomplete = most(Group::incomplete);
-    Doubt doubt = missing + incomplete > 0 ? Doubt.INCOMPLETE : Doubt.NONE;
+    Doubt doubt = missing + incomplete + folded.holes() > 0 ? Doubt.INCOMPLETE : Doubt.NONE;
     Fold fold = folded.value();
     if (fold.overflows() || (fold.hasCutStep() && !isTolerated(fold.others()))) {
       doubt = Doubt.TOO_MANY_GROUPS;
     } else if (folded.early() > excused) {
       doubt = Doubt.FILLING;
     }
-    long stepUs = window.stepUs();
+    long stepUs = isEvenlySpaced ? window.stepUs() : window.lengthUs() / Math.max(1, length);
     return new WindowGaps(
         length * stepUs,
         missing * stepUs,

@@ -1,5 +1,11 @@
 package io.leeway.coordinator.keeper;
 
+import io.leeway.protocol.time.StepTimes;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.Map;
+import io.leeway.coordinator.step.StepKey;
 import static io.leeway.coordinator.keeper.Keepers.KEY;
 import static io.leeway.coordinator.keeper.Keepers.STEP_US;
 import static io.leeway.coordinator.keeper.Keepers.windowOf;
@@ -248,7 +254,7 @@ class KeeperTest {
 
   @ParameterizedTest
   @ValueSource(ints = {20, 250})
-  void theTimeBetweenEarlierStepsAndANewBeginningIsAGap(int steps) {
+  void theTimeBetweenEarlierStepsAndANewBeginningIsAHole(int steps) {
     Keepers all = new Keepers(2, LONG);
     all.run(710);
     all.nodes.forEach(Node::stop);
@@ -259,8 +265,8 @@ class KeeperTest {
       all.nodes.forEach(Node::start);
       all.run(3);
 
-      assertWhole(all, LONG, steps);
-      assertThat(all.node(0).read(LONG).early()).isZero();
+      assertWhole(all, LONG, 0);
+      assertThat(all.node(0).read(LONG)).extracting(Folded::early, Folded::holes).containsExactly(steps, steps);
     }
   }
 
@@ -300,6 +306,109 @@ class KeeperTest {
 
     assertWhole(all, SHORT, 0);
     assertThat(all.node(1).report.troubles()).isEmpty();
+  }
+
+  /** Bug 5103. */
+  @Test
+  void theBriefStepsOfAWindowThatIsMadeLongerAreStoredAgainToLast() {
+    Keepers all = new Keepers(1, LONG);
+    all.run(600);
+    all.want(LONG, new Window<>(KEY, 2 * StepTimes.DAY_US, 0, new Keepers.Lister(0)));
+    all.run(2);
+    Node node = all.node(0);
+    node.stored.removeIf(node.brief::contains);
+    node.start();
+    all.run(2);
+
+    assertWhole(all, LONG, 0);
+    assertThat(node.stored).as("each is stored once").hasSameSizeAs(all.made);
+  }
+
+  /** Bug 5107. */
+  @Test
+  void oneKeeperOfTwoConfirmsNoGapThoughTheOtherHasBeenEvicted() {
+    Keepers all = new Keepers(2, LONG);
+    all.run(100);
+    all.node(1).stop();
+    all.run(30);
+    all.node(0).erase();
+    all.node(1).start();
+    all.run(2);
+
+    assertThat(all.node(1).read(LONG)).extracting(Folded::gaps, Folded::lost).containsExactly(0, 30);
+  }
+
+  /** Bugs 5061 and 5062. Each keeper is asked by two others, and reads its copies back. */
+  @Test
+  void theSidesOfACutCompareTheStepsThatBothMade() {
+    Keepers all = new Keepers(3, LONG);
+    all.run(10);
+    all.node(2).isCutOff = true;
+    all.run(300);
+    long number = all.made.last() - 280;
+    all.make(all.node(2), KEY, number, -1);
+    all.run(1);
+    all.node(2).isCutOff = false;
+    all.run(10);
+
+    for (int start = 0; start < 2; start++) {
+      for (Node node : all.nodes) {
+        assertThat(node.read(LONG).value()).contains(-1L).doesNotContain(number);
+      }
+      all.nodes.forEach(Node::start);
+      all.run(2);
+    }
+  }
+
+  /** Bugs 5101, 5253 and 5302. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theSidesOfAShareHaveTheSameStepsAtEveryMoment(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    StepKey other = new StepKey("y", STEP_US);
+    Window<List<Long>> left = sideOf(KEY, other);
+    Window<List<Long>> right = sideOf(other, KEY);
+    Keepers all = new Keepers(2, LONG);
+    all.run(random.nextInt(600));
+    all.want(LONG, left, right);
+    NavigableSet<Long> even = new TreeSet<>();
+    for (int round = 0; round < 12; round++) {
+      int kind = random.nextInt(6);
+      all.making = kind == 0 ? Set.of(KEY) : kind == 1 ? Set.of(other) : Set.of(KEY, other);
+      all.missing = kind == 2 ? Map.of(other, 1) : kind == 3 ? Map.of(KEY, 1, other, 1) : Map.of();
+      all.node(random.nextInt(2)).start();
+      for (int step = random.nextInt(3, 200); step > 0; step--) {
+        all.run(1);
+        if (kind > 2) {
+          even.add(all.made.last());
+        }
+        Window.Span span = left.spanAt(all.nowUs);
+        for (Node node : all.nodes) {
+          assertThat(node.read(left).value()).isEqualTo(List.copyOf(even.subSet(span.from(), span.until())));
+          assertThat(node.read(right)).isEqualTo(node.read(left));
+        }
+      }
+    }
+  }
+
+  private static Window<List<Long>> sideOf(StepKey key, StepKey partner) {
+    return new Window<>(
+        key, LONG.lengthUs(), 0, LONG.folder(), List.of(partner), Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Bug 5105. */
+  @Test
+  void aWindowOfAStretchHasOnlyItsSteps() {
+    Keepers all = new Keepers(1, LONG);
+    long fromUs = all.nowUs + 100 * STEP_US;
+    Window<List<Long>> part =
+        new Window<>(KEY, LONG.lengthUs(), 0, LONG.folder(), List.of(), fromUs, fromUs + 600 * STEP_US);
+    all.want(part);
+    for (int step = 0; step < 1_500; step++) {
+      all.run(1);
+      assertWhole(all, part, 0);
+    }
+    assertThat(all.node(0).read(part).steps()).isZero();
   }
 
   static LongStream seeds() {

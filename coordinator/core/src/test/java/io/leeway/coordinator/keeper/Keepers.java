@@ -1,5 +1,8 @@
 package io.leeway.coordinator.keeper;
 
+import java.util.stream.Stream;
+import java.util.IdentityHashMap;
+import java.util.Collections;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.coordinator.step.Folded;
 import io.leeway.coordinator.step.Folder;
@@ -50,6 +53,10 @@ final class Keepers {
   final class Node implements Keeper.Front {
     final String id;
     final List<StepRecord> stored = new ArrayList<>();
+
+    /** Those of the stored records that are on the brief shelf. */
+    final Set<StepRecord> brief = Collections.newSetFromMap(new IdentityHashMap<>());
+
     long markUs = StepDisk.NO_MARK;
     boolean isFull;
     boolean isUnreadable;
@@ -149,7 +156,8 @@ final class Keepers {
       node.markUs = node.isFull ? NO_MARK : markUs;
       if (!node.isFull) {
         node.stored.addAll(brief);
-        node.stored.addAll(lasting);
+        node.brief.addAll(brief);
+        lasting.forEach(one -> node.stored.add(new StepRecord(one.sequence(), one.timeUs(), one.body())));
       }
     }
 
@@ -161,7 +169,12 @@ final class Keepers {
               .filter(one -> one.timeUs() >= fromUs && one.timeUs() < untilUs)
               .filter(one -> one.sequence().equals(id))
               .toList();
-      node.post(() -> done.accept(node.isUnreadable ? null : new Reading(found, firstMarkUs)));
+      Reading reading =
+          Reading.of(
+              found.stream().filter(node.brief::contains).toList(),
+              found.stream().filter(one -> !node.brief.contains(one)).toList(),
+              firstMarkUs);
+      node.post(() -> done.accept(node.isUnreadable ? null : reading));
     }
   }
 
@@ -175,6 +188,13 @@ final class Keepers {
   long cluster;
   int groups = 1;
   boolean makesSteps = true;
+
+  /** The keys of the steps that are made. */
+  Set<StepKey> making = Set.of(KEY);
+
+  /** How many of a step's 20 members are missing, by its key. */
+  Map<StepKey, Integer> missing = Map.of();
+
   StepCost limit = StepCost.limit(1L << 30, 1, 1);
   long sentBytes;
   int reads;
@@ -197,7 +217,13 @@ final class Keepers {
   }
 
   void want(Window<?>... windows) {
-    wanted = List.of(new Keeper.Wanted(KEY, sinceUs, List.of(windows)));
+    wanted =
+        Stream.of(windows).map(Window::key).distinct()
+            .map(
+                key ->
+                    new Keeper.Wanted(
+                        key, sinceUs, Stream.of(windows).filter(one -> one.key().equals(key)).toList()))
+            .toList();
     nodes.forEach(node -> node.tell(keeper -> keeper.want(wanted)));
   }
 
@@ -223,15 +249,20 @@ final class Keepers {
 
   private void make(Node home) {
     long number = KEY.firstFrom(nowUs);
-    Range range = Range.exactly((double) number);
-    Step.Value value = new Step.Value(Truth.TRUE, range, Truth.TRUE, range, 1, 0, true, false);
+    made.add(number);
+    making.forEach(key -> make(home, key, number, (double) number));
+  }
+
+  void make(Node home, StepKey key, long number, double exactly) {
+    Range range = Range.exactly(exactly);
+    Step.Value value =
+        new Step.Value(Truth.TRUE, range, Truth.TRUE, range, 20, missing.getOrDefault(key, 0), true, false);
     List<Step.Group> all =
         IntStream.range(0, groups)
             .mapToObj(group -> new Step.Group(new TreeMap<>(Map.of("g", "" + group)), value))
             .toList();
     Step step = new Step(all, Step.Value.ABSENT);
-    made.add(number);
-    home.tell(keeper -> keeper.onMade(List.of(new Keeper.Made(KEY, number * STEP_US, step, true))));
+    home.tell(keeper -> keeper.onMade(List.of(new Keeper.Made(key, number * STEP_US, step, true))));
   }
 
   private Keeper.Outlook outlookOf(Node self) {
@@ -246,6 +277,7 @@ final class Keepers {
             .filter(one -> one.isCountedOn || self.reaches(one))
             .map(one -> one.id)
             .toList(),
-        Set.copyOf(others.stream().filter(self::reaches).map(one -> one.id).toList()));
+        Set.copyOf(others.stream().filter(self::reaches).map(one -> one.id).toList()),
+        nodes.size());
   }
 }

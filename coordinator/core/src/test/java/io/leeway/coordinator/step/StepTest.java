@@ -27,7 +27,11 @@ class StepTest {
     Value low = value(Range.exactly(1), Range.exactly(1), 0);
     Value high = value(Range.exactly(9), Range.exactly(9), 0);
 
-    assertThat(low.merge(high)).isEqualTo(value(new Range(1, 9), new Range(1, 9), 0));
+    Range both = new Range(1, 9);
+    Value disputed = new Value(Truth.TRUE, both, Truth.TRUE, both, 10, 0, true, false, null, true);
+    assertThat(low.merge(high)).isEqualTo(disputed);
+    assertThat(disputed.merge(low)).as("bug 5061").isEqualTo(disputed);
+    assertThat(high.merge(disputed)).isEqualTo(disputed);
     assertThat(low.merge(Value.ABSENT).exists()).isEqualTo(Truth.UNKNOWN);
   }
 

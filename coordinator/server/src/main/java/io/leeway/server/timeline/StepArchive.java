@@ -96,13 +96,15 @@ final class StepArchive {
     }
   }
 
-  List<StepRecord> read(String sequence, long fromUs, long untilUs) throws IOException {
+  /** Reads one shelf. */
+  List<StepRecord> read(boolean isBrief, String sequence, long fromUs, long untilUs)
+      throws IOException {
     List<StepRecord> found = new ArrayList<>();
     Consumer<Entry> add =
         entry -> found.add(new StepRecord(sequence, entry.fromUs(), entry.body()));
-    for (Shelf shelf : briefAndLasting) {
-      shelf.read(sequence, Archive.startingIn(fromUs, untilUs, add, onDamage));
-    }
+    briefAndLasting
+        .get(isBrief ? 0 : 1)
+        .read(sequence, Archive.startingIn(fromUs, untilUs, add, onDamage));
     return found;
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.server.timeline;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.leeway.catalog.state.HistoryId;
@@ -151,16 +152,15 @@ final class StepFiles implements StepDisk {
 
   private @Nullable Reading find(String sequence, long fromUs, long untilUs) {
     try {
-      List<StepRecord> found = new ArrayList<>(open().read(sequence, fromUs, untilUs));
+      List<StepRecord> brief = open().read(/* isBrief= */ true, sequence, fromUs, untilUs);
+      List<StepRecord> lasting = open().read(/* isBrief= */ false, sequence, fromUs, untilUs);
+      Predicate<StepRecord> isWanted =
+          one -> one.timeUs() >= fromUs && one.timeUs() < untilUs && one.sequence().equals(sequence);
       for (Batch batch : unwritten) {
-        for (List<StepRecord> records : List.of(batch.brief, batch.lasting)) {
-          records.stream()
-              .filter(one -> one.timeUs() >= fromUs && one.timeUs() < untilUs)
-              .filter(one -> one.sequence().equals(sequence))
-              .forEach(found::add);
-        }
+        batch.brief.stream().filter(isWanted).forEach(brief::add);
+        batch.lasting.stream().filter(isWanted).forEach(lasting::add);
       }
-      return new Reading(found, open().firstMarkUs());
+      return Reading.of(brief, lasting, open().firstMarkUs());
     } catch (IOException | RuntimeException e) {
       noteFailure(e);
       return null;

@@ -69,7 +69,7 @@ public final class StepLoad implements Keeper.Front {
       Window<?> month =
           Lookups.windowOf(
               new StepSources.Span(
-                  "k" + key, MINUTE_US, WINDOW_STEPS * MINUTE_US, 0, Tolerance.parse("5%")));
+                  "k" + key, MINUTE_US, WINDOW_STEPS * MINUTE_US, 0, Tolerance.parse("5%"), List.of()));
       wanted.add(new Keeper.Wanted(month.key(), nowUs, List.of(month)));
     }
   }
@@ -213,7 +213,7 @@ public final class StepLoad implements Keeper.Front {
 
   private Keeper.Outlook outlook(List<String> peers) {
     StepCost limit = StepCost.limit(8L << 30, 60_000, 4);
-    return new Keeper.Outlook(nowUs, nowUs, Timetable.DEFAULT, 0, limit, peers, Set.copyOf(peers));
+    return new Keeper.Outlook(nowUs, nowUs, Timetable.DEFAULT, 0, limit, peers, Set.copyOf(peers), 2);
   }
 
   private void tell(Keeper keeper, Consumer<Keeper> event) {

@@ -1,5 +1,7 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.coordinator.share.AnsweredQueries;
+import java.util.stream.IntStream;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -153,6 +155,26 @@ class CutRegionTest {
     threaded.cutOff(local);
     threaded.scene.run(5 * SECOND_US);
     assertBounded("series", threaded.scene.run(4 * BEAT_US), local, 4);
+  }
+
+  /** Bugs 5005 and 5058. */
+  @Test
+  void alertsOnWindowsPageInsideThoughTheQueriesAreShared() {
+    for (int index = 0; index < AnsweredQueries.FEW_QUERIES; index++) {
+      scene.put("other" + index, "sum(load{site=\"d\"}) within 5%");
+    }
+    List<String> alerts = IntStream.range(0, 12).mapToObj(index -> "Hot" + index).toList();
+    alerts.forEach(
+        id -> scene.put(id, "max_over_time(max(load{site=\"a\"})[10s:2s]) > 500 allow partial windows"));
+    sites.addServer("a3", "a");
+    scene.run(8 * BEAT_US);
+    CoordinatorHost local = scene.ownerOf("a");
+    sites.cutOff(local);
+    scene.run(5 * SECOND_US);
+    scene.set("a3", 900);
+    scene.run(6 * BEAT_US);
+
+    assertThat(alerts).allMatch(id -> !local.coordinatorApi().rowlessPagesOf(id).isEmpty());
   }
 
   @ParameterizedTest
