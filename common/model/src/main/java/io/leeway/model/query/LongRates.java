@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import org.jspecify.annotations.Nullable;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
@@ -28,6 +29,9 @@ final class LongRates {
    * time between two. Rates over two steps overlap, and every event is in at least one.
    */
   private static final int STEPS_OF_A_RATE = 2;
+
+  /** What the agents hold is taken from the latest of so many steps that is usable. */
+  private static final int STEPS_OF_AGENTS = 3;
 
   private LongRates() {}
 
@@ -93,6 +97,38 @@ final class LongRates {
         infix,
         new Infix(infix.column(), above, sum, limit, Matching.DEFAULT),
         Matching.DEFAULT);
+  }
+
+  /**
+   * Returns a window of the last values of a long rate on the agents, or null if the call is not
+   * what a long rate is rewritten as.
+   */
+  static @Nullable Apply lastOnAgents(Apply call) {
+    if (!(call.function().equals(Lookup.Function.AVG_OR_ZERO.toString())
+        && call.operands().get(0) instanceof Syntax.Subquery steps
+        && steps.name().isEmpty()
+        && steps.inner() instanceof Reduce sum
+        && addsServersUp(sum)
+        && Shapes.isCallOf(sum.operand(), "rate")
+        && sum.operand().operands().get(0) instanceof Series recent
+        && recent.offset().isZero()
+        && recent.window().equals(steps.step().multipliedBy(STEPS_OF_A_RATE))
+        && isLong(steps.window(), steps.step()))) {
+      return null;
+    }
+    int column = sum.column();
+    Series whole = new Series(column, recent.metric(), recent.selector(), steps.window(), Duration.ZERO);
+    Syntax last =
+        new Syntax.Subquery(
+            column,
+            sum.with(sum.by(), new Apply(column, "rate", List.of(whole))),
+            steps.tests(),
+            steps.step().multipliedBy(STEPS_OF_AGENTS),
+            steps.step(),
+            steps.offset(),
+            "",
+            /* isInFull= */ false);
+    return new Apply(column, Lookup.Function.LAST.toString(), List.of(last));
   }
 
   private static boolean isNumber(Syntax syntax) {

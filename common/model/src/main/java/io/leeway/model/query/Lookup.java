@@ -1,18 +1,21 @@
 package io.leeway.model.query;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 
 /** An operand that a coordinator looks up in what it has kept, and asks no server for. */
 public sealed interface Lookup {
-  /** Returns the windows among some lookups, each followed by those that are nested in it. */
+  /** Returns the windows among some lookups, each followed by those that it depends on. */
   static Stream<Window> windowsWithin(List<Lookup> lookups) {
     return lookups.stream()
         .flatMap(
             one ->
                 one instanceof Window window
-                    ? Stream.concat(Stream.of(window), windowsWithin(window.inner().lookups()))
+                    ? Stream.concat(
+                        Stream.concat(Stream.of(window), Stream.ofNullable(window.onAgents())),
+                        windowsWithin(window.inner().lookups()))
                     : Stream.empty());
   }
 
@@ -46,6 +49,8 @@ public sealed interface Lookup {
    * @param needsSeries whether an alert is unknown, and not clear, while the window has no group
    * @param partners the other windows of its <i>share</i>, which are the sums and means of the same
    *     steps' times that are divided by it or subtracted from it. It leaves out what they lack
+   * @param onAgents null unless it is a long rate. This then has the last steps of the same rate by
+   *     the agents' own windows, which count what a server gave while it was missing
    */
   record Window(
       Function function,
@@ -56,13 +61,15 @@ public sealed interface Lookup {
       long offsetUs,
       boolean mayBePartial,
       boolean needsSeries,
-      List<Window> partners)
+      List<Window> partners,
+      @Nullable Window onAgents)
       implements Lookup {
 
-    Window beside(List<Window> others) {
+    Window with(List<Window> otherPartners, @Nullable Window otherOnAgents) {
       return new Window(
-          function, inner, name, tests, lengthUs, offsetUs, mayBePartial, needsSeries, others);
+          function, inner, name, tests, lengthUs, offsetUs, mayBePartial, needsSeries, otherPartners, otherOnAgents);
     }
+
     public long stepUs() {
       return inner.schema().manner().stepUs();
     }

@@ -1,8 +1,9 @@
 package io.leeway.model.query;
 
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
 import java.util.function.Supplier;
-import java.util.IdentityHashMap;
 import java.util.Set;
 import java.util.Map;
 import io.leeway.model.formula.Formula;
@@ -31,10 +32,13 @@ final class Subqueries {
 
   private final Schema schema;
   private final List<Lookup> lookups = new ArrayList<>(0);
-  private final Map<Subquery, Expression> sources = new IdentityHashMap<>(0);
+  private final Map<Subquery, Expression> sources = new HashMap<>(0);
 
   /** The calls in the outermost division or subtraction of windows that is being split. */
   private List<Apply> shared = List.of();
+
+  /** Whether that is a division, so that a common factor of its sides cancels. */
+  private boolean isRatio;
 
   Subqueries(Schema schema) {
     this.schema = schema;
@@ -89,6 +93,7 @@ final class Subqueries {
             .flatMap(part -> Stream.ofNullable(part instanceof Apply call ? call : null))
             .filter(call -> SUMS_AND_MEANS.contains(call.function()) && isCallOfOne(call))
             .toList();
+    isRatio = infix.operator() == Operator.DIVIDE;
     Formula formula = split.get();
     shared = List.of();
     return formula;
@@ -96,18 +101,34 @@ final class Subqueries {
 
   Formula add(Apply call, Need need) {
     Lookup.Window window = windowOf(call, need);
-    List<Lookup.Window> partners =
+    List<Apply> partners =
         (shared.contains(call) ? shared : List.<Apply>of())
-            .stream()
-                .map(other -> windowOf(other, Need.OPTIONAL))
-                .filter(other -> isPartner(window, other))
-                .distinct()
-                .toList();
+            .stream().filter(other -> isPartner(window, windowOf(other, need))).toList();
+    // Until its steps have filled, a rate covers another time than the agents' windows do.
+    boolean isComparable = !window.mayBePartial() || (isRatio && !partners.isEmpty());
     Subquery subquery = (Subquery) call.operands().get(0);
     return add(
         subquery,
-        window.beside(partners),
+        window.with(windowsOf(partners), isComparable ? onAgents(call, partners) : null),
         Objects.requireNonNullElse(Shapes.labelsOf(innerOf(subquery)), ANY_LABELS));
+  }
+
+  /** Returns null unless the call and all its partners are long rates that agents can hold. */
+  private Lookup.@Nullable Window onAgents(Apply call, List<Apply> partners) {
+    Apply own = LongRates.lastOnAgents(call);
+    List<Apply> others =
+        partners.stream().map(LongRates::lastOnAgents).filter(Objects::nonNull).toList();
+    try {
+      return own == null || others.size() < partners.size()
+          ? null
+          : windowOf(own, Need.OPTIONAL).with(windowsOf(others), null);
+    } catch (QuerySyntaxException tooLongForAgents) {
+      return null;
+    }
+  }
+
+  private List<Lookup.Window> windowsOf(List<Apply> calls) {
+    return calls.stream().map(call -> windowOf(call, Need.OPTIONAL)).distinct().toList();
   }
 
   private static boolean isPartner(Lookup.Window one, Lookup.Window other) {
@@ -153,7 +174,8 @@ final class Subqueries {
         microsOf(subquery.offset()),
         manner.allowsPartialWindows() && !subquery.isInFull(),
         needsSeries,
-        List.of());
+        List.of(),
+        null);
   }
 
   private Formula add(Syntax written, Lookup lookup, List<String> labels) {
@@ -170,7 +192,7 @@ final class Subqueries {
   private static long countWindows(List<Lookup> lookups) {
     return lookups.stream()
         .flatMap(one -> Stream.ofNullable(one instanceof Lookup.Window it ? it : null))
-        .map(window -> window.beside(List.of()))
+        .map(window -> window.with(List.of(), null))
         .distinct()
         .mapToLong(window -> 1 + countWindows(window.inner().lookups()))
         .sum();

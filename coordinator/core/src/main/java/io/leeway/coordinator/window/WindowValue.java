@@ -1,5 +1,6 @@
 package io.leeway.coordinator.window;
 
+import io.leeway.protocol.number.Range;
 import io.leeway.coordinator.step.Folded;
 import io.leeway.coordinator.window.Fold.Group;
 import io.leeway.model.formula.Found;
@@ -24,6 +25,7 @@ final class WindowValue {
 
   private final Lookup.Window window;
   private final Folded<Fold> folded;
+  private final @Nullable Folded<Fold> onAgents;
   private final boolean isTolerant;
   private final boolean isEvenlySpaced;
   private final Map<Labels, Group> groups = new HashMap<>();
@@ -39,7 +41,8 @@ final class WindowValue {
   /** The other steps that are not in the fold. */
   private final int unknown;
 
-  private WindowValue(Lookup.Window window, Tolerance tolerance, Folded<Fold> folded, boolean isEvenlySpaced) {
+  private WindowValue(Lookup.Window window, Tolerance tolerance, Folded<Fold> folded, boolean isEvenlySpaced, @Nullable Folded<Fold> onAgents) {
+    this.onAgents = onAgents;
     this.isEvenlySpaced = isEvenlySpaced;
     this.window = window;
     this.folded = folded;
@@ -59,40 +62,72 @@ final class WindowValue {
   }
 
   static Found of(Lookup.Window window, Tolerance tolerance, Folded<Fold> folded) {
-    return of(window, tolerance, folded, /* isEvenlySpaced= */ true);
+    return of(window, tolerance, folded, /* isEvenlySpaced= */ true, /* onAgents= */ null);
   }
 
-  /** The steps are not evenly spaced if some are from before an edit of the interval. */
+  /**
+   * Takes what else is known of some windows.
+   *
+   * @param isEvenlySpaced false if some steps are from before an edit of the interval
+   * @param onAgents the steps of {@link Lookup.Window#onAgents}, if it has that
+   */
   static Found of(
-      Lookup.Window window, Tolerance tolerance, Folded<Fold> folded, boolean isEvenlySpaced) {
-    return new WindowValue(window, tolerance, folded, isEvenlySpaced).found();
+      Lookup.Window window,
+      Tolerance tolerance,
+      Folded<Fold> folded,
+      boolean isEvenlySpaced,
+      @Nullable Folded<Fold> onAgents) {
+    return new WindowValue(window, tolerance, folded, isEvenlySpaced, onAgents).found();
   }
 
   private Found found() {
-    Vector certain = vectorOf(this::certainOf);
+    Vector certain = vectorOf(this::certainOf, null);
     WindowGaps gaps = gaps();
-    return gaps.leaveDoubt()
+    return gaps.leaveDoubt() || (onAgents != null && excused > 0)
         ? new Found(
             certain,
-            vectorOf(group -> hasHalf(group) ? reportedOf(group) : certainOf(group)),
-            vectorOf(
-                group ->
-                    isTolerated(group)
-                        ? valueOver(group.reported(), lackedBy(group), group)
-                        : certainOf(group)),
-            vectorOf(
-                group ->
-                    isTolerated(group)
-                        ? valueOver(group.lastHeard(), lackedBy(group), group)
-                        : certainOf(group)),
+            vectorOf(group -> hasHalf(group) ? reportedOf(group) : certainOf(group), Group::reported),
+            vectorOf(group -> toleratedOf(group, group.reported()), Group::reported),
+            vectorOf(group -> toleratedOf(group, group.lastHeard()), Group::lastHeard),
             gaps)
         : new Found(certain, certain, certain, certain, gaps);
   }
 
-  private Vector vectorOf(Function<Group, @Nullable Sample> sampleOf) {
+  private @Nullable Sample toleratedOf(Group group, Run usable) {
+    return isTolerated(group) ? valueOver(usable, lackedBy(group), group) : certainOf(group);
+  }
+
+  /**
+   * Steps lack what a server counted while it was missing, and agents lack the servers that have
+   * left, so a long rate is at least the greater of the two. A ratio of two such rates is then
+   * between that of the steps and that of the agents.
+   */
+  private @Nullable Sample heldToAgents(
+      Labels labels, Group group, @Nullable Sample sample, Function<Group, Run> view) {
+    Group held = onAgents == null ? null : onAgents.value().groups().get(labels);
+    Range rate = held == null ? null : view.apply(held).last();
+    if (rate == null || sample == null || sample.range() == null || !hasHalf(group)) {
+      return sample;
+    } else if (excused > 0) {
+      // A young agent divides its rise by the whole length. All sides of the share are scaled alike.
+      Range scaled = rate.times(Range.exactly(length)).dividedBy(length - excused);
+      return new Sample(sample.range().max(scaled), sample.exists(), sample.passes());
+    } else if (lackedBy(group) + group.incomplete() == 0) {
+      return sample;
+    }
+    return new Sample(sample.range().max(rate), sample.exists(), sample.passes());
+  }
+
+  /** Takes a view of the agents' steps too, which is null for what is certain. */
+  private Vector vectorOf(
+      Function<Group, @Nullable Sample> sampleOf, @Nullable Function<Group, Run> view) {
     Map<Labels, Sample> listed = new HashMap<>();
     groups.forEach(
-        (labels, group) -> listed.compute(labels, (same, none) -> sampleOf.apply(group)));
+        (labels, group) -> {
+          Sample sample = sampleOf.apply(group);
+          listed.compute(
+              labels, (same, none) -> view == null ? sample : heldToAgents(labels, group, sample, view));
+        });
     return new Vector(listed, others == null ? null : sampleOf.apply(others));
   }
 
@@ -149,6 +184,7 @@ final class WindowValue {
   private boolean isTolerated(Group group) {
     return isTolerant
         && unknown == folded.gaps()
+        && (onAgents == null || onAgents.unloaded() == 0 || onAgents.steps() > 0)
         && hasHalf(group)
         && OF_STEPS.allows(lackedBy(group), length);
   }

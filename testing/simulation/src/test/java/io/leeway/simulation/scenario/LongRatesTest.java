@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
@@ -98,6 +99,38 @@ class LongRatesTest {
 
     run(2 * BEATS_OF_A_ROUND);
     assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
+  }
+
+  /** Bug 5264. The share is young at first, and has filled in the other cases. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "100; sum(rate(requests{k=\"bad\"}[20m])) / sum(rate(requests[20m])) > 0.0144",
+        "800; sum(rate(requests{k=\"bad\"}[20m])) / sum(rate(requests[20m])) > 0.0144",
+        "800; 1 - sum(rate(requests{k=\"good\"}[20m])) / sum(rate(requests[20m])) > 0.0144",
+        "800; 60 * sum(rate(requests{k=\"bad\"}[20m])) > 100"
+      })
+  void errorsThatAServerCountsWhileItCannotBeReadPage(int beatsBefore, String rule) {
+    List<SourceHost> all = List.of(server, fleet.addServer("b", "ams"), fleet.addServer("c", "ams"));
+    putRule(rule);
+    double bad = 0;
+    for (int beat = -beatsBefore; beat < 20 + BEATS_OF_A_ROUND; beat++) {
+      for (SourceHost one : all) {
+        double good = 100.0 * (beat + beatsBefore);
+        fleet.show(one, "requests", "k", Map.of("good", good, "bad", one.equals(server) ? bad : 0));
+      }
+      if (beat == 0) {
+        assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
+      }
+      if (beat >= 0 && beat < 20) {
+        bad += 300;
+        fleet.stopShowing(server);
+      }
+      fleet.runBeats(1);
+    }
+
+    assertThat(fleet.activePages("q")).hasSize(1);
   }
 
   private void putRule(String rule) {
