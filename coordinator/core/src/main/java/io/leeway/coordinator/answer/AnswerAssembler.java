@@ -113,7 +113,8 @@ public final class AnswerAssembler {
             once.excluded(),
             once.partial(),
             0,
-            once.gaps());
+            once.gaps(),
+ once.unreported());
     return answer(answer.result().withCoverage(coverage), answer.groups(), answer.unlisted());
   }
 

@@ -20,6 +20,8 @@ import java.util.List;
  * @param fillingUntilUs by when the missing members' windows will have filled, or 0 if that is not
  *     all that they lack
  * @param gaps those of the window over answers that lacks most, if it has any such windows
+ * @param unreported in one group of a query of steps, how many of its terms' missing members have
+ *     no last report. It is otherwise 0
  */
 public record Coverage(
     int members,
@@ -28,11 +30,12 @@ public record Coverage(
     int excluded,
     int partial,
     long fillingUntilUs,
-    WindowGaps gaps) {
+    WindowGaps gaps,
+    int unreported) {
   public static final Coverage NONE = new Coverage(0, MissingMembers.NONE, true, 0);
 
   public Coverage(int members, MissingMembers missing, boolean tolerated, int excluded) {
-    this(members, missing, tolerated, excluded, 0, 0, WindowGaps.NONE);
+    this(members, missing, tolerated, excluded, 0, 0, WindowGaps.NONE, 0);
   }
 
   static Coverage of(int members, MissingMembers missing, Tolerance tolerance) {
@@ -59,7 +62,7 @@ public record Coverage(
       partial += group.partial;
     }
     return new Coverage(
-        members, MissingMembers.ofDisjoint(missing), tolerated, excluded, partial, 0, gaps);
+        members, MissingMembers.ofDisjoint(missing), tolerated, excluded, partial, 0, gaps, 0);
   }
 
   /**
@@ -90,7 +93,7 @@ public record Coverage(
         0,
         Math.min(partial, inAny - missing.count()),
         0,
-        WindowGaps.NONE);
+        WindowGaps.NONE, 0);
   }
 
   /**
@@ -98,26 +101,30 @@ public record Coverage(
    */
   Coverage notCounting(Zone zone, BitSet positions) {
     return new Coverage(
-        members, missing.notCounting(zone, positions), tolerated, excluded, partial, 0, gaps);
+        members, missing.notCounting(zone, positions), tolerated, excluded, partial, 0, gaps, unreported);
   }
 
   /** Adds to the missing members. What is tolerated stays as it is. */
   Coverage alsoMissing(MissingMembers more) {
     MissingMembers all = MissingMembers.ofDisjoint(List.of(missing.counted(), more));
     return new Coverage(
-        Math.max(counted(), all.count()), all, tolerated, excluded, partial, fillingUntilUs, gaps);
+        Math.max(counted(), all.count()), all, tolerated, excluded, partial, fillingUntilUs, gaps, unreported);
   }
 
   Coverage notTolerated() {
-    return new Coverage(members, missing, false, excluded, partial, fillingUntilUs, gaps);
+    return new Coverage(members, missing, false, excluded, partial, fillingUntilUs, gaps, unreported);
   }
 
   Coverage fillingUntil(long untilUs) {
-    return new Coverage(members, missing, tolerated, excluded, partial, untilUs, gaps);
+    return new Coverage(members, missing, tolerated, excluded, partial, untilUs, gaps, unreported);
   }
 
   Coverage with(WindowGaps other) {
-    return new Coverage(members, missing, tolerated, excluded, partial, fillingUntilUs, other);
+    return new Coverage(members, missing, tolerated, excluded, partial, fillingUntilUs, other, unreported);
+  }
+
+  Coverage withUnreported(int count) {
+    return new Coverage(members, missing, tolerated, excluded, partial, fillingUntilUs, gaps, count);
   }
 
   /** Returns how many members it has, but for the missing ones that are counted elsewhere. */

@@ -101,6 +101,9 @@ final class FormulaResult {
     meter.charge((long) parts.size() * parts.size() / 2);
     this.found = expression.foundAt(instantUs);
     Coverage ofTerms = Coverage.ofTerms(operands, members, query);
+    if (query.manner().isOfSteps() && !ofTerms.isComplete()) {
+      ofTerms = ofTerms.withUnreported(operands.stream().mapToInt(Operand::unreported).sum());
+    }
     this.coverage =
         found.isEmpty()
             ? ofTerms

@@ -420,7 +420,7 @@ public final class MissingMembers {
   }
 
   /** Returns whether any of them is alive, and {@linkplain Reason#isLasting lastingly} missing. */
-  boolean isAnyLasting() {
+  public boolean isAnyLasting() {
     return (reasons() & LASTING) != 0;
   }
 

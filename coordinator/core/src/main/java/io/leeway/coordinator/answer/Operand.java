@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.roster.Positions;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.formula.HistogramQuantile;
@@ -141,6 +142,21 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
         result.lastReported().withoutReport().stream().mapToInt(it -> it.sources().size()).sum();
     Range count = result.counts().overReported().plus(Range.exactly(result.missing() - unheard));
     return new Reader(result, term, expression).vectorOf(values, averages ? count : null);
+  }
+
+  /** Returns how many of the missing have no last report, but for those that are warming up. */
+  int unreported() {
+    int count = 0;
+    for (LastReported.InZone some : result.lastReported().withoutReport()) {
+      Positions left = some.sources();
+      for (MissingMembers.Part part : result.missingMembers().living()) {
+        if (part.reason() == Reason.WARMING_UP && part.zone().number() == some.zone()) {
+          left = left.where(position -> !part.sources().contains(position));
+        }
+      }
+      count += left.size();
+    }
+    return count;
   }
 
   /** Returns the most that a term can have counted, if each server adds one to it or nothing. */

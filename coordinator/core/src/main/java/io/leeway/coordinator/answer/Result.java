@@ -198,7 +198,8 @@ public record Result(
                 excluded,
                 coverage.partial(),
                 0,
-                coverage.gaps()));
+                coverage.gaps(),
+ coverage.unreported()));
   }
 
   public Result withCoverage(Coverage other) {

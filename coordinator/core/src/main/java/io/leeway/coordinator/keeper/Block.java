@@ -48,6 +48,9 @@ final class Block {
 
   private boolean lacksSteps;
 
+  /** Whether a check has ended, though perhaps not everyone could tell. */
+  private boolean wasAskedFor;
+
   Block(Sequence sequence, long first) {
     this.sequence = sequence;
     this.first = first;
@@ -167,6 +170,11 @@ final class Block {
   void onChecked(int until, boolean isSure) {
     checked = isSure ? until : Math.min(checked, until);
     lacksSteps = !wantedBefore(until).isEmpty();
+    wasAskedFor = true;
+  }
+
+  boolean wasAskedFor() {
+    return wasAskedFor;
   }
 
   int checked() {
@@ -206,7 +214,8 @@ final class Block {
         count(presences, from, Presence.LOST),
         count(presences, from, Presence.UNLOADED) + used - sum.steps,
         count(presences, from, Presence.EARLY),
-        count(presences, firstStep, Presence.EARLY));
+        count(presences, firstStep, Presence.EARLY),
+        until - Math.max(from, selection.places.length()));
   }
 
   /** Returns the best that a partner's step of some {@link Turnout} can count as. */

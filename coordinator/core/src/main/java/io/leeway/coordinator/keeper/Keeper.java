@@ -67,8 +67,9 @@ final class Keeper {
    * A step that this coordinator has made.
    *
    * @param isShared whether it is for this coordinator to send it to the others
+   * @param isExtreme whether its query takes only maxima and minima over servers
    */
-  record Made(StepKey key, long timeUs, Step step, boolean isShared) {}
+  record Made(StepKey key, long timeUs, Step step, boolean isShared, boolean isExtreme) {}
 
   /** Admitted keys may grow until they take so much of the limit. */
   private static final double OVERDRAFT = 1.25;
@@ -198,8 +199,9 @@ final class Keeper {
   void onMade(List<Made> steps) {
     for (Made made : steps) {
       Sequence sequence = byKey.get(made.key);
-      if (sequence != null) {
-        StepRecord record = new StepRecord(sequence.id, made.timeUs, StepCodec.encode(made.step));
+      Step step = sequence == null ? null : withLostReports(made, sequence);
+      if (sequence != null && step != null) {
+        StepRecord record = new StepRecord(sequence.id, made.timeUs, StepCodec.encode(step));
         keep(record);
         if (made.isShared
             && (kept.contains(sequence) || made.key.firstFrom(made.timeUs) % SAMPLED == 0)) {
@@ -214,6 +216,17 @@ final class Keeper {
     letter.records().forEach(this::keep);
     letter.replies().forEach(filler::onReply);
     letter.requests().forEach(request -> serve(peer, request));
+  }
+
+  /** Returns null if that depends on the step before, which is still being looked for. */
+  private @Nullable Step withLostReports(Made made, Sequence sequence) {
+    if (!kept.contains(sequence) || !LostReports.mayConcern(made.step)) {
+      return made.step;
+    } else if (!sequence.hasLookedBack()) {
+      return null;
+    }
+    Step before = sequence.lastStepBefore(made.timeUs);
+    return before == null ? made.step : LostReports.carriedInto(made.step, before, made.isExtreme);
   }
 
   private void work() {

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.keeper;
 
+import io.leeway.coordinator.step.Step;
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.coordinator.step.Folded;
@@ -35,6 +38,9 @@ final class Sequence {
   /** All but the ends of a window is folded only once in so many steps. */
   private static final int STRIDE = 16;
 
+  /** A step may be made again after later ones of the same beat have been. */
+  private static final int LAST_STEPS = 4;
+
   private static final int ID_BYTES = 12;
 
   /** Most of a window, which serves until the window's start has come to it. */
@@ -59,6 +65,7 @@ final class Sequence {
 
   private final NavigableMap<Long, Block> blocks = new TreeMap<>();
   private final Map<Window<?>, Map<Span, Folded<?>>> folded = new HashMap<>();
+  private final NavigableMap<Long, Step> lastSteps = new TreeMap<>();
   private final Map<Window<?>, Middle> middles = new HashMap<>();
   private List<Window<?>> windows = List.of();
 
@@ -86,6 +93,7 @@ final class Sequence {
 
   private long answeredUntilUs;
   private boolean isReviewDue;
+  private boolean hasLookedBack;
   private int stepBytes = 1_000;
   private long measuredUs = Long.MIN_VALUE;
   private int groups;
@@ -218,6 +226,7 @@ final class Sequence {
     if (!block.put(block.placeOf(number), codec.decode(record.body()))) {
       return null;
     }
+    remember(block, block.placeOf(number));
     forgetFolds(number, number + 1);
     return block;
   }
@@ -227,8 +236,34 @@ final class Sequence {
       measure(record);
       block.put(block.placeOf(key.firstFrom(record.timeUs())), codec.decode(record.body()));
     }
+    IntStream.range(0, Block.SIZE).forEach(place -> remember(block, place));
     block.onRead();
     forgetFolds(block.first, block.first + Block.SIZE);
+  }
+
+  private void remember(Block block, int place) {
+    Step step = block.get(place);
+    if (step != null && !StepCodec.isGap(step) && block.first <= overdueUntil + READ_AHEAD) {
+      lastSteps.put(block.timeOf(place), step);
+      if (lastSteps.size() > LAST_STEPS) {
+        lastSteps.pollFirstEntry();
+      }
+    }
+  }
+
+  /** Returns whether the disk and the peers have been asked for its last two blocks. */
+  boolean hasLookedBack() {
+    hasLookedBack =
+        hasLookedBack
+            || LongStream.of(overdueUntil, overdueUntil - Block.SIZE)
+                .mapToObj(number -> blocks.get(startOf(number)))
+                .allMatch(block -> block == null || block.wasAskedFor());
+    return hasLookedBack;
+  }
+
+  @Nullable Step lastStepBefore(long timeUs) {
+    Map.Entry<Long, Step> last = lastSteps.lowerEntry(timeUs);
+    return last == null ? null : last.getValue();
   }
 
   /** Moves on to the present, and shows the blocks that must be read, checked or closed. */
@@ -242,9 +277,11 @@ final class Sequence {
     }
     overdueUntil = overdue;
     isReviewDue = false;
-    blocks.headMap(startOf(firstNeeded)).clear();
+    // However short its windows are, a new step goes on from the last.
+    long firstHeld = startOf(Math.min(firstNeeded, overdue - Block.SIZE));
+    blocks.headMap(firstHeld).clear();
     blocks.tailMap(overdue + 2 * Block.SIZE).clear();
-    long oldest = Math.max(firstSought, startOf(firstNeeded));
+    long oldest = Math.max(firstSought, firstHeld);
     for (long first = startOf(overdue + READ_AHEAD); first >= oldest; first -= Block.SIZE) {
       if (needsWork(blockOf(first))) {
         needsWork.accept(blockOf(first));

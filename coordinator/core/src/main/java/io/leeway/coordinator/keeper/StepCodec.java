@@ -1,5 +1,6 @@
 package io.leeway.coordinator.keeper;
 
+import io.leeway.coordinator.step.Unreported;
 import io.leeway.coordinator.step.Step;
 import io.leeway.coordinator.step.Step.Group;
 import io.leeway.coordinator.step.Step.Value;
@@ -20,7 +21,7 @@ import java.util.SortedMap;
  *
  * <pre>
  * step:  | unlisted value | count | labels' length, labels, value | ... |
- * value: | 7, if it is disputed | 3 and last heard (16), if it has that | flags | certain (16), unless all | reported (16), unless the same | members | missing |
+ * value: | 7, if it is disputed | 11, count, flag and any effect (16), if some are unreported | 3 and last heard (16), if it has that | flags | certain (16), unless all | reported (16), unless the same | members | missing |
  * flags: | is NaN | reported differs | certain is not all | tolerated | reported exists (2) | exists (2) |
  * </pre>
  */
@@ -33,8 +34,10 @@ final class StepCodec {
   /** No flags have this value, so it can come before them. */
   private static final int HAS_LAST_HEARD = 3;
 
-  /** Nor have they this one. */
+  /** Nor have they these. */
   private static final int IS_DISPUTED = 7;
+
+  private static final int HAS_UNREPORTED = 11;
 
   private static final int TOLERATED = 1 << 4;
   private static final int HAS_CERTAIN = 1 << 5;
@@ -93,6 +96,13 @@ final class StepCodec {
     if (value.isDisputed()) {
       out.octet(IS_DISPUTED);
     }
+    Unreported unreported = value.unreported();
+    if (!unreported.equals(Unreported.NONE)) {
+      out.octet(HAS_UNREPORTED).unsigned(unreported.count()).flag(unreported.isCarried());
+      if (unreported.isCarried()) {
+        out.range(Range.exactly(unreported.effect()));
+      }
+    }
     if (value.lastHeard() != null) {
       out.octet(HAS_LAST_HEARD).range(value.lastHeard());
     }
@@ -116,6 +126,11 @@ final class StepCodec {
     int first = in.octet();
     boolean isDisputed = first == IS_DISPUTED;
     first = isDisputed ? in.octet() : first;
+    Unreported unreported = Unreported.NONE;
+    if (first == HAS_UNREPORTED) {
+      unreported = new Unreported(in.index(), in.flag() ? in.range().lo() : Double.NaN);
+      first = in.octet();
+    }
     Range lastHeard = first == HAS_LAST_HEARD ? in.range() : null;
     int flags = lastHeard == null ? first : in.octet();
     Range certain = (flags & HAS_CERTAIN) == 0 ? Range.ALL : in.range();
@@ -129,6 +144,7 @@ final class StepCodec {
         (flags & TOLERATED) != 0,
         (flags & IS_NAN) != 0,
         lastHeard,
-        isDisputed);
+        isDisputed,
+ unreported);
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.keeper;
 
+import io.leeway.coordinator.step.Unreported;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
@@ -76,8 +77,9 @@ public final class StepMaker {
         result.missing(),
         result.coverage().tolerated(),
         /* isNaN= */ false,
-        result.lastHeard(),
-        /* isDisputed= */ false);
+        lastHeardOf(result),
+        /* isDisputed= */ false,
+        new Unreported(result.coverage().unreported(), Double.NaN));
   }
 
   private static Value absent(Result result, boolean knowsMembers, boolean isNaN) {
@@ -91,8 +93,14 @@ public final class StepMaker {
         result.missing(),
         result.coverage().tolerated(),
         isNaN,
-        result.lastHeard(),
-        /* isDisputed= */ false);
+        lastHeardOf(result),
+        /* isDisputed= */ false,
+        new Unreported(result.coverage().unreported(), Double.NaN));
+  }
+
+  /** As in a plain alert, no tolerance speaks for a member that is alive and cannot answer. */
+  private static @Nullable Range lastHeardOf(Result result) {
+    return result.coverage().missing().isAnyLasting() ? Range.ALL : result.lastHeard();
   }
 
   private static Value unknown(Result result) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.keeper;
 
+import io.leeway.model.query.Aggregate;
 import java.util.LinkedHashMap;
 import io.leeway.catalog.state.Stretch;
 import static java.util.Objects.requireNonNull;
@@ -317,12 +318,19 @@ public final class Steps {
 
   /** Steps that are shorter than a beat share its answer. */
   private void addSteps(StepKey key, Answer answer, long beatUs, List<Made> made) {
+    String id = answer.query();
     long first = key.firstFrom(answer.timestampUs());
     long until = key.firstFrom(answer.timestampUs() + beatUs);
     Step step = first < until ? StepMaker.of(answer) : null;
     for (long number = first; step != null && number < until; number++) {
-      made.add(new Made(key, number * key.stepUs(), step, isAtHome.test(answer.query())));
+      made.add(new Made(key, number * key.stepUs(), step, isAtHome.test(id), isExtreme(id)));
     }
+  }
+
+  private boolean isExtreme(String query) {
+    StandingQuery hidden = replica.catalog().queryOrQuestion(query);
+    Aggregate first = hidden == null ? null : hidden.query().expression().uses().get(0).aggregate();
+    return first == Aggregate.MAX || first == Aggregate.MIN;
   }
 
   private void post(Consumer<Keeper> event) {

@@ -1,7 +1,6 @@
 package io.leeway.coordinator.keeper;
 
 import io.leeway.coordinator.step.Step;
-import io.leeway.model.formula.Truth;
 import java.util.List;
 
 /**
@@ -31,11 +30,11 @@ final class Turnout {
     }
     List<Step.Group> groups = step.groups();
     Step.Value first = groups.isEmpty() ? step.unlisted() : groups.get(0).value();
-    boolean isAnyUsable = isUsable(first);
+    boolean isAnyUsable = first.isUsable();
     boolean areAlike = first.members() > 0;
     for (Step.Group group : groups) {
       Step.Value value = group.value();
-      isAnyUsable |= isUsable(value);
+      isAnyUsable |= value.isUsable();
       areAlike &= value.members() == first.members() && value.missing() == first.missing();
     }
     if (!isAnyUsable) {
@@ -54,7 +53,4 @@ final class Turnout {
         && Math.abs(own - partners) > members / MEMBERS_PER_LATE_REPORT;
   }
 
-  private static boolean isUsable(Step.Value value) {
-    return value.tolerated() && value.reportedExists() != Truth.UNKNOWN;
-  }
 }

@@ -11,12 +11,13 @@ import java.util.List;
  * @param unloaded these are still to come from a disk or from a peer
  * @param early these are from before the steps began
  * @param holes how many of the early ones follow a step, as after a rule has been rolled back
+ * @param unseen how many times at its end have no step
  */
-public record Folded<F>(F value, int steps, int gaps, int lost, int unloaded, int early, int holes) {
+public record Folded<F>(F value, int steps, int gaps, int lost, int unloaded, int early, int holes, int unseen) {
 
-  /** Makes one that has no holes. */
+  /** Makes one that has no holes, and ends with a step if it has any. */
   public Folded(F value, int steps, int gaps, int lost, int unloaded, int early) {
-    this(value, steps, gaps, lost, unloaded, early, 0);
+    this(value, steps, gaps, lost, unloaded, early, 0, steps > 0 ? 0 : gaps + lost + unloaded + early);
   }
 
   /** Sums up spans that follow each other, oldest first. */
@@ -26,8 +27,10 @@ public record Folded<F>(F value, int steps, int gaps, int lost, int unloaded, in
     }
     int steps = 0;
     int holes = 0;
+    int unseen = 0;
     for (Folded<F> run : runs) {
       holes += steps > 0 ? run.early : run.holes;
+      unseen = run.unseen + (run.steps > 0 ? 0 : unseen);
       steps += run.steps;
     }
     return new Folded<>(
@@ -37,6 +40,7 @@ public record Folded<F>(F value, int steps, int gaps, int lost, int unloaded, in
         runs.stream().mapToInt(Folded::lost).sum(),
         runs.stream().mapToInt(Folded::unloaded).sum(),
         runs.stream().mapToInt(Folded::early).sum(),
-        holes);
+        holes,
+        unseen);
   }
 }

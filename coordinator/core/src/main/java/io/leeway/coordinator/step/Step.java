@@ -31,7 +31,7 @@ public record Step(List<Group> groups, Value unlisted) {
    * @param isNaN whether it is known to be no number, as 0/0 is. If nothing is known of it, this
    *     says that the step {@linkplain #isCut is cut}
    * @param lastHeard its value with the missing as they last reported, if it then has one that
-   *     differs
+   *     differs. It is open if their reports had yet to come, or one is alive and cannot answer
    * @param isDisputed whether it is made of copies that contradict each other
    */
   public record Value(
@@ -44,7 +44,8 @@ public record Step(List<Group> groups, Value unlisted) {
       boolean tolerated,
       boolean isNaN,
       @Nullable Range lastHeard,
-      boolean isDisputed) {
+      boolean isDisputed,
+      Unreported unreported) {
     /** Makes one to which the last reports of the missing make no difference. */
     public Value(
         Truth exists,
@@ -55,7 +56,19 @@ public record Step(List<Group> groups, Value unlisted) {
         int missing,
         boolean tolerated,
         boolean isNaN) {
-      this(exists, certain, reportedExists, reported, members, missing, tolerated, isNaN, null, false);
+      this(exists, certain, reportedExists, reported, members, missing, tolerated, isNaN, null, false, Unreported.NONE);
+    }
+
+    /** Returns whether it has a value, or certainly none, over as many members as its query needs. */
+    public boolean isUsable() {
+      return tolerated
+          && reportedExists != Truth.UNKNOWN
+          && !(reportedExists == Truth.TRUE && reported.isOpen());
+    }
+
+    public Value with(@Nullable Range otherLastHeard, Unreported otherUnreported) {
+      return new Value(
+          exists, certain, reportedExists, reported, members, missing, tolerated, isNaN, otherLastHeard, isDisputed, otherUnreported);
     }
 
     public static final Value UNKNOWN =
@@ -67,6 +80,9 @@ public record Step(List<Group> groups, Value unlisted) {
         Comparator.comparing((Value value) -> value.reportedExists == Truth.UNKNOWN)
             .thenComparing(value -> !value.tolerated)
             .thenComparingInt(Value::missing)
+            .thenComparing(value -> !value.unreported.isCarried())
+            .thenComparing(value -> value.lastHeard == null)
+            .thenComparing(value -> value.lastHeard != null && value.lastHeard.isOpen())
             .thenComparingDouble(value -> value.reported.width());
 
     /**
@@ -87,7 +103,8 @@ public record Step(List<Group> groups, Value unlisted) {
             tolerated && other.tolerated,
             /* isNaN= */ false,
  /* lastHeard= */ null,
- /* isDisputed= */ true);
+ /* isDisputed= */ true,
+ Unreported.NONE);
       }
       Value best = BEST_REPORTED_FIRST.compare(this, other) <= 0 ? this : other;
       return new Value(
@@ -100,7 +117,8 @@ public record Step(List<Group> groups, Value unlisted) {
           best.tolerated,
           best.isNaN,
           best.lastHeard,
- /* isDisputed= */ false);
+ /* isDisputed= */ false,
+ best.unreported);
     }
   }
 

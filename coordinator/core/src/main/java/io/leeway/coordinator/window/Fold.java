@@ -26,38 +26,36 @@ record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean
    * One group over the run.
    *
    * @param reported is over the usable steps only
-   * @param lastHeard is over those too, and also allows for the missing to be as they last reported
+   * @param lastHeard is over those too, with the missing as they last reported
    * @param unusable how many steps lacked more members than is tolerated, or had no reported value
    * @param incomplete how many of the others leave the truth in doubt
    * @param undefined how many were 0 / 0
+   * @param unheard how many usable steps are not in {@code lastHeard}, since nothing spoke for some
+   *     of their missing
+   * @param unseen how many steps at the end are unusable or unheard
+   * @param isAnySeen whether any step is neither
    */
   record Group(
-      Run certain, Run reported, Run lastHeard, int unusable, int incomplete, int undefined) {
-    static final Group EMPTY = new Group(Run.EMPTY, Run.EMPTY, Run.EMPTY, 0, 0, 0);
+      Run certain, Run reported, Run lastHeard, int unusable, int incomplete, int undefined, int unheard, int unseen, boolean isAnySeen) {
+    static final Group EMPTY = new Group(Run.EMPTY, Run.EMPTY, Run.EMPTY, 0, 0, 0, 0, 0, false);
 
     static Group of(Step.Value value, Tolerance tolerance) {
       Run certain = Run.of(value.exists(), value.certain());
-      if (!value.tolerated()
-          || !tolerance.allows(value.missing(), value.members())
-          || value.reportedExists() == Truth.UNKNOWN
-          || (value.reportedExists() == Truth.TRUE && value.reported().isOpen())) {
-        return new Group(certain, Run.EMPTY, Run.EMPTY, 1, 0, 0);
+      if (!value.isUsable() || !tolerance.allows(value.missing(), value.members())) {
+        return new Group(certain, Run.EMPTY, Run.EMPTY, 1, 0, 0, 0, 1, false);
       }
       boolean isCertain =
           value.exists() == value.reportedExists() && value.certain().equals(value.reported());
       Run reported = isCertain ? certain : Run.of(value.reportedExists(), value.reported());
-      Range heard = value.lastHeard();
+      Range heard = isCertain ? null : value.lastHeard();
+      int unheard = heard != null && heard.isOpen() ? 1 : 0;
       Run lastHeard = reported;
-      if (heard != null && heard.isOpen()) {
-        // Some last reports had yet to come, so the steps around this one speak for it.
-        lastHeard = Run.EMPTY;
-      } else if (heard != null) {
-        lastHeard =
-            value.reportedExists() == Truth.TRUE
-                ? Run.of(Truth.TRUE, heard.hull(value.reported()))
-                : Run.of(Truth.UNKNOWN, heard);
+      if (heard != null) {
+        Truth exists = value.reportedExists() == Truth.TRUE ? Truth.TRUE : Truth.UNKNOWN;
+        lastHeard = heard.isOpen() ? Run.EMPTY : Run.of(exists, heard);
       }
-      return new Group(certain, reported, lastHeard, 0, isCertain ? 0 : 1, value.isNaN() ? 1 : 0);
+      return new Group(
+          certain, reported, lastHeard, 0, isCertain ? 0 : 1, value.isNaN() ? 1 : 0, unheard, unheard, unheard == 0);
     }
 
     Group then(Group later) {
@@ -69,7 +67,10 @@ record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean
           isCertain ? both : lastHeard.then(later.lastHeard),
           unusable + later.unusable,
           incomplete + later.incomplete,
-          undefined + later.undefined);
+          undefined + later.undefined,
+          unheard + later.unheard,
+          later.unseen + (later.isAnySeen ? 0 : unseen),
+          isAnySeen || later.isAnySeen);
     }
   }
 

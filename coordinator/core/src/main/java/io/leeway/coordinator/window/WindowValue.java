@@ -23,6 +23,9 @@ final class WindowValue {
   /** A query that has any tolerance may lack this share of a window's steps. */
   private static final Tolerance OF_STEPS = Tolerance.parse("5% or 1");
 
+  /** One missed step must not leave an alert unknown for long enough to raise a page of its own. */
+  private static final int MOST_UNSEEN = 1;
+
   private final Lookup.Window window;
   private final Folded<Fold> folded;
   private final @Nullable Folded<Fold> onAgents;
@@ -87,14 +90,27 @@ final class WindowValue {
         ? new Found(
             certain,
             vectorOf(group -> hasHalf(group) ? reportedOf(group) : certainOf(group), Group::reported),
-            vectorOf(group -> toleratedOf(group, group.reported()), Group::reported),
-            vectorOf(group -> toleratedOf(group, group.lastHeard()), Group::lastHeard),
+            vectorOf(this::toleratedOf, Group::reported),
+            vectorOf(this::lastHeardOf, Group::lastHeard),
             gaps)
         : new Found(certain, certain, certain, certain, gaps);
   }
 
-  private @Nullable Sample toleratedOf(Group group, Run usable) {
-    return isTolerated(group) ? valueOver(usable, lackedBy(group), group) : certainOf(group);
+  private @Nullable Sample toleratedOf(Group group) {
+    return isTolerated(group) ? valueOver(group.reported(), lackedBy(group), group) : certainOf(group);
+  }
+
+  /**
+   * The steps that are unheard are taken to be like the others. But a window that sees nothing now
+   * clears no alert, however small a part of it that is.
+   */
+  private @Nullable Sample lastHeardOf(Group group) {
+    if (!isTolerated(group) || !group.isAnySeen() || folded.unseen() + group.unseen() > MOST_UNSEEN) {
+      return certainOf(group);
+    }
+    return window.function() == Lookup.Function.SUM || window.function() == Lookup.Function.COUNT
+        ? valueOver(group.lastHeard().withLike(group.unheard()), lackedBy(group), group)
+        : valueOver(group.lastHeard(), lackedBy(group) + group.unheard(), group);
   }
 
   /**

@@ -262,7 +262,7 @@ final class Keepers {
             .mapToObj(group -> new Step.Group(new TreeMap<>(Map.of("g", "" + group)), value))
             .toList();
     Step step = new Step(all, Step.Value.ABSENT);
-    home.tell(keeper -> keeper.onMade(List.of(new Keeper.Made(key, number * STEP_US, step, true))));
+    home.tell(keeper -> keeper.onMade(List.of(new Keeper.Made(key, number * STEP_US, step, true, false))));
   }
 
   private Keeper.Outlook outlookOf(Node self) {

@@ -147,7 +147,7 @@ public final class StepLoad implements Keeper.Front {
   /** Returns the processor time of its slowest tick, in seconds. */
   private double liveAMinute(Keeper keeper) {
     List<Keeper.Made> made =
-        wanted.stream().map(one -> new Keeper.Made(one.key(), nowUs, newStep(), true)).toList();
+        wanted.stream().map(one -> new Keeper.Made(one.key(), nowUs, newStep(), true, false)).toList();
     tell(keeper, own -> own.onMade(made));
     double[] slowest = {0};
     for (long untilUs = nowUs + MINUTE_US; nowUs < untilUs; nowUs += StepTimes.TICK_US) {
