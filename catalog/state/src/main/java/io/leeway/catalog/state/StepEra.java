@@ -1,13 +1,13 @@
 package io.leeway.catalog.state;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -28,7 +28,9 @@ record StepEra(String source, long stepUs, long putUs, long beginningUs, long un
 
   /** Throws {@link IllegalArgumentException} unless {@link #toText} could have made the text. */
   static List<StepEra> parse(String text) {
-    return text.isEmpty() ? List.of() : Arrays.stream(text.split(";")).map(StepEra::parseOne).toList();
+    return text.isEmpty()
+        ? List.of()
+        : Arrays.stream(text.split(";")).map(StepEra::parseOne).toList();
   }
 
   private static StepEra parseOne(String text) {
@@ -57,7 +59,17 @@ record StepEra(String source, long stepUs, long putUs, long beginningUs, long un
       kept.set(shortest, kept.get(shortest).between(beginningUs, kept.get(shortest).untilUs));
     }
     return kept.stream()
-        .map(it -> it.source + " " + it.stepUs + " " + it.putUs + " " + it.beginningUs + " " + it.untilUs)
+        .map(
+            it ->
+                it.source
+                    + " "
+                    + it.stepUs
+                    + " "
+                    + it.putUs
+                    + " "
+                    + it.beginningUs
+                    + " "
+                    + it.untilUs)
         .collect(joining(";"));
   }
 

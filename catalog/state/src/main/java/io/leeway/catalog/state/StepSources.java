@@ -1,8 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.Collection;
 import static java.util.Comparator.comparing;
 
 import io.leeway.model.query.Lookup;
@@ -11,15 +8,18 @@ import io.leeway.model.query.Query;
 import io.leeway.model.query.StepSource;
 import io.leeway.model.query.Tolerance;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +96,7 @@ public final class StepSources {
 
   static StandingQuery withAnnotations(StandingQuery hidden, Map<String, String> restored) {
     Map<String, String> annotations = new HashMap<>(hidden.metadata().annotations());
+    annotations.remove(EARLIER);
     annotations.putAll(restored);
     return new StandingQuery(
         hidden.id(),
@@ -246,7 +247,8 @@ public final class StepSources {
     Map<String, String> annotations =
         new HashMap<>(Map.of(FIRST_PUT, Long.toString(firstPutUs), REACH, Long.toString(reachUs)));
     StandingQuery forerunner = old == null ? forerunnerOf(byReader.values(), present) : old;
-    List<StepEra> earlier = forerunner == null ? List.of() : erasLeftBy(forerunner, old == null, stampUs);
+    List<StepEra> earlier =
+        forerunner == null ? List.of() : erasLeftBy(forerunner, old == null, stampUs);
     if (!earlier.isEmpty()) {
       annotations.put(EARLIER, StepEra.toText(earlier));
     }

@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param beginningUs the steps are owed from this time on
  */
 public record Stretch(
-    String source, long stepUs, List<String> partners, long fromUs, long untilUs, long beginningUs) {
+    String source,
+    long stepUs,
+    List<String> partners,
+    long fromUs,
+    long untilUs,
+    long beginningUs) {
 
   /**
    * Returns a window's stretches, oldest first, or none if a hidden query is not there. The sides
@@ -31,7 +36,8 @@ public record Stretch(
     }
     List<List<StepEra>> sides =
         ids.stream()
-            .<List<StepEra>>map(id -> new ArrayList<>(StepSources.erasOf(requireNonNull(hidden.apply(id)))))
+            .<List<StepEra>>map(
+                id -> new ArrayList<>(StepSources.erasOf(requireNonNull(hidden.apply(id)))))
             .toList();
     List<Stretch> all = new ArrayList<>();
     for (long untilUs = Long.MAX_VALUE; untilUs > Long.MIN_VALUE; ) {
@@ -41,7 +47,8 @@ public record Stretch(
       StepEra own = eras.get(0);
       if (fromUs < untilUs && eras.stream().allMatch(era -> era.stepUs() == own.stepUs())) {
         List<String> partners = eras.stream().skip(1).map(StepEra::source).toList();
-        all.add(new Stretch(own.source(), own.stepUs(), partners, fromUs, untilUs, own.beginningUs()));
+        all.add(
+            new Stretch(own.source(), own.stepUs(), partners, fromUs, untilUs, own.beginningUs()));
       }
       sides.stream()
           .filter(side -> startOfLast(side) == eraFromUs)

@@ -1,6 +1,5 @@
 package io.leeway.model.query;
 
-import org.jspecify.annotations.Nullable;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
@@ -13,6 +12,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a rule's long sums of rates as windows over a short one. An agent's window goes when its
@@ -117,7 +117,8 @@ final class LongRates {
       return null;
     }
     int column = sum.column();
-    Series whole = new Series(column, recent.metric(), recent.selector(), steps.window(), Duration.ZERO);
+    Series whole =
+        new Series(column, recent.metric(), recent.selector(), steps.window(), Duration.ZERO);
     Syntax last =
         new Syntax.Subquery(
             column,

@@ -1,9 +1,9 @@
 package io.leeway.model.query;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An operand that a coordinator looks up in what it has kept, and asks no server for. */
 public sealed interface Lookup {
@@ -67,7 +67,16 @@ public sealed interface Lookup {
 
     Window with(List<Window> otherPartners, @Nullable Window otherOnAgents) {
       return new Window(
-          function, inner, name, tests, lengthUs, offsetUs, mayBePartial, needsSeries, otherPartners, otherOnAgents);
+          function,
+          inner,
+          name,
+          tests,
+          lengthUs,
+          offsetUs,
+          mayBePartial,
+          needsSeries,
+          otherPartners,
+          otherOnAgents);
     }
 
     public long stepUs() {

@@ -1,11 +1,5 @@
 package io.leeway.model.query;
 
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.Set;
-import java.util.Map;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
@@ -15,8 +9,14 @@ import io.leeway.protocol.expression.PackedLabels;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Collects what one expression reads besides its terms: windows over steps, and the alerts. */
 final class Subqueries {

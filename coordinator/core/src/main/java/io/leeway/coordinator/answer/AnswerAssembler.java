@@ -114,7 +114,7 @@ public final class AnswerAssembler {
             once.partial(),
             0,
             once.gaps(),
- once.unreported());
+            once.unreported());
     return answer(answer.result().withCoverage(coverage), answer.groups(), answer.unlisted());
   }
 

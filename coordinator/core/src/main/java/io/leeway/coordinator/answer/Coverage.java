@@ -93,7 +93,8 @@ public record Coverage(
         0,
         Math.min(partial, inAny - missing.count()),
         0,
-        WindowGaps.NONE, 0);
+        WindowGaps.NONE,
+        0);
   }
 
   /**
@@ -101,18 +102,33 @@ public record Coverage(
    */
   Coverage notCounting(Zone zone, BitSet positions) {
     return new Coverage(
-        members, missing.notCounting(zone, positions), tolerated, excluded, partial, 0, gaps, unreported);
+        members,
+        missing.notCounting(zone, positions),
+        tolerated,
+        excluded,
+        partial,
+        0,
+        gaps,
+        unreported);
   }
 
   /** Adds to the missing members. What is tolerated stays as it is. */
   Coverage alsoMissing(MissingMembers more) {
     MissingMembers all = MissingMembers.ofDisjoint(List.of(missing.counted(), more));
     return new Coverage(
-        Math.max(counted(), all.count()), all, tolerated, excluded, partial, fillingUntilUs, gaps, unreported);
+        Math.max(counted(), all.count()),
+        all,
+        tolerated,
+        excluded,
+        partial,
+        fillingUntilUs,
+        gaps,
+        unreported);
   }
 
   Coverage notTolerated() {
-    return new Coverage(members, missing, false, excluded, partial, fillingUntilUs, gaps, unreported);
+    return new Coverage(
+        members, missing, false, excluded, partial, fillingUntilUs, gaps, unreported);
   }
 
   Coverage fillingUntil(long untilUs) {
@@ -120,11 +136,13 @@ public record Coverage(
   }
 
   Coverage with(WindowGaps other) {
-    return new Coverage(members, missing, tolerated, excluded, partial, fillingUntilUs, other, unreported);
+    return new Coverage(
+        members, missing, tolerated, excluded, partial, fillingUntilUs, other, unreported);
   }
 
   Coverage withUnreported(int count) {
-    return new Coverage(members, missing, tolerated, excluded, partial, fillingUntilUs, gaps, count);
+    return new Coverage(
+        members, missing, tolerated, excluded, partial, fillingUntilUs, gaps, count);
   }
 
   /** Returns how many members it has, but for the missing ones that are counted elsewhere. */

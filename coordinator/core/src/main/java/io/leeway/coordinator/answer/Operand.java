@@ -1,6 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.roster.Positions;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.formula.HistogramQuantile;
@@ -16,6 +15,7 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.TopK;
+import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.ReportedNaN;

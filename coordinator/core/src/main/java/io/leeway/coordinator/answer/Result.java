@@ -199,7 +199,7 @@ public record Result(
                 coverage.partial(),
                 0,
                 coverage.gaps(),
- coverage.unreported()));
+                coverage.unreported()));
   }
 
   public Result withCoverage(Coverage other) {

@@ -1,15 +1,14 @@
 package io.leeway.coordinator.keeper;
 
-import io.leeway.coordinator.step.Window;
 import io.leeway.coordinator.step.Folded;
 import io.leeway.coordinator.step.Folder;
 import io.leeway.coordinator.step.Step;
+import io.leeway.coordinator.step.Window;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

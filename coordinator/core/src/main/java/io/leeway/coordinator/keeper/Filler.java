@@ -18,9 +18,9 @@ import java.util.Set;
 
 /**
  * Checks blocks. A check reads a block from the disk, and asks each other keeper in turn for what
- * it lacks. A step that nobody has is a confirmed gap if all have replied, and more than half of all that are listed vouch
- * that they never had it. Otherwise it is lost, or is looked for again if some keeper could not
- * tell.
+ * it lacks. A step that nobody has is a confirmed gap if all have replied, and more than half of
+ * all that are listed vouch that they never had it. Otherwise it is lost, or is looked for again if
+ * some keeper could not tell.
  */
 final class Filler {
   /** A reply has one step more than fits in this, so that it holds up no partial for long. */

@@ -167,7 +167,8 @@ final class Keeper {
     } else if (present.monotonicUs >= reviewAtUs) {
       review();
     }
-    boolean havePeersChanged = filler.onTick(present.monotonicUs, present.peers, present.inTouch, present.listed);
+    boolean havePeersChanged =
+        filler.onTick(present.monotonicUs, present.peers, present.inTouch, present.listed);
     List<Absences.Absence> over = absences.onTick(present.nowUs, present.inTouch);
     for (Sequence sequence : kept) {
       sequence.advance(present.nowUs, present.timetable, filler::add);
@@ -175,7 +176,9 @@ final class Keeper {
         sequence.blocks().stream().filter(Block::lacksSteps).forEach(filler::add);
       }
       for (Absences.Absence absence : over) {
-        sequence.compareWith(absence.peer(), absence.fromUs(), absence.untilUs()).forEach(filler::add);
+        sequence
+            .compareWith(absence.peer(), absence.fromUs(), absence.untilUs())
+            .forEach(filler::add);
       }
     }
     work();

@@ -4,8 +4,8 @@ import io.leeway.coordinator.step.Step;
 import io.leeway.coordinator.step.Step.Group;
 import io.leeway.coordinator.step.Step.Value;
 import io.leeway.coordinator.step.Unreported;
-import io.leeway.protocol.number.Range;
 import io.leeway.model.formula.Truth;
+import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,7 +44,9 @@ final class LostReports {
     for (Group group : step.groups()) {
       Value last = earlier.remove(group.labels());
       groups.add(
-          last == null ? group : new Group(group.labels(), carriedInto(group.value(), last, isExtreme)));
+          last == null
+              ? group
+              : new Group(group.labels(), carriedInto(group.value(), last, isExtreme)));
     }
     earlier.forEach(
         (labels, last) -> {

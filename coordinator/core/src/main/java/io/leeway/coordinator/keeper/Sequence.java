@@ -1,12 +1,10 @@
 package io.leeway.coordinator.keeper;
 
-import io.leeway.coordinator.step.Step;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.coordinator.step.Folded;
 import io.leeway.coordinator.step.Folder;
+import io.leeway.coordinator.step.Step;
 import io.leeway.coordinator.step.StepKey;
 import io.leeway.coordinator.step.Window;
 import io.leeway.coordinator.step.Window.Span;
@@ -25,6 +23,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -310,7 +310,8 @@ final class Sequence {
   Collection<Block> compareWith(String peer, long fromUs, long untilUs) {
     long from = key.firstFrom(fromUs);
     long until = key.firstFrom(untilUs);
-    Collection<Block> some = from < until ? blocks.subMap(startOf(from), until).values() : List.of();
+    Collection<Block> some =
+        from < until ? blocks.subMap(startOf(from), until).values() : List.of();
     some.forEach(block -> block.compareWith(peer, from, until));
     return some;
   }

@@ -1,9 +1,9 @@
 package io.leeway.coordinator.keeper;
 
-import io.leeway.coordinator.step.Unreported;
 import io.leeway.coordinator.step.Step;
 import io.leeway.coordinator.step.Step.Group;
 import io.leeway.coordinator.step.Step.Value;
+import io.leeway.coordinator.step.Unreported;
 import io.leeway.model.formula.Truth;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
@@ -145,6 +145,6 @@ final class StepCodec {
         (flags & IS_NAN) != 0,
         lastHeard,
         isDisputed,
- unreported);
+        unreported);
   }
 }

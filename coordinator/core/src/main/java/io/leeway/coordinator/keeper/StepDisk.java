@@ -1,12 +1,12 @@
 package io.leeway.coordinator.keeper;
 
-import java.nio.ByteBuffer;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
 import io.leeway.catalog.state.HistoryId;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

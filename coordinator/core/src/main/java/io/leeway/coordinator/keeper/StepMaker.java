@@ -1,6 +1,5 @@
 package io.leeway.coordinator.keeper;
 
-import io.leeway.coordinator.step.Unreported;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
@@ -9,6 +8,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.step.Step;
 import io.leeway.coordinator.step.Step.Group;
 import io.leeway.coordinator.step.Step.Value;
+import io.leeway.coordinator.step.Unreported;
 import io.leeway.model.formula.Truth;
 import io.leeway.protocol.number.Range;
 import java.util.Collections;

@@ -1,8 +1,5 @@
 package io.leeway.coordinator.keeper;
 
-import io.leeway.model.query.Aggregate;
-import java.util.LinkedHashMap;
-import io.leeway.catalog.state.Stretch;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -11,6 +8,7 @@ import io.leeway.catalog.state.Origin;
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.StepSources;
+import io.leeway.catalog.state.Stretch;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.failure.FailureListener;
@@ -25,6 +23,7 @@ import io.leeway.coordinator.step.StepKey;
 import io.leeway.coordinator.step.Window;
 import io.leeway.coordinator.thread.Mailbox;
 import io.leeway.coordinator.window.Lookups;
+import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.StepTimes;
 import io.leeway.protocol.time.TimeFix;
@@ -33,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -172,7 +172,8 @@ public final class Steps {
           present.add(new Wanted(key, firstDueUs, List.copyOf(requireNonNull(byKey.get(key)))));
           keysByQuery.put(key.name(), key);
         });
-    present.sort(Comparator.comparingLong(Wanted::firstDueUs).thenComparing(one -> one.key().name()));
+    present.sort(
+        Comparator.comparingLong(Wanted::firstDueUs).thenComparing(one -> one.key().name()));
     if (!present.equals(wanted)) {
       wanted = List.copyOf(present);
       isWantedTold = false;

@@ -52,5 +52,4 @@ final class Turnout {
     return members == partners >> Integer.SIZE
         && Math.abs(own - partners) > members / MEMBERS_PER_LATE_REPORT;
   }
-
 }

@@ -321,7 +321,8 @@ public final class AnsweredQueries {
     BitSet found = new BitSet();
     boolean onlyAlerts = !probesForItself();
     Predicate<LiveQuery> isHere =
-        query -> query.terms().stream().anyMatch(term -> term.resolveMembers(roster).touches(zones));
+        query ->
+            query.terms().stream().anyMatch(term -> term.resolveMembers(roster).touches(zones));
     for (LiveQuery query : registry.queries()) {
       if (!onlyAlerts || query.standing().query().alert() != null) {
         // The servers of a window are members only of its hidden query.

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.step;
 
 import java.util.List;
+
 /**
  * A span of steps, summed up. Each time in the span is in exactly one of the counts.
  *
@@ -13,11 +14,20 @@ import java.util.List;
  * @param holes how many of the early ones follow a step, as after a rule has been rolled back
  * @param unseen how many times at its end have no step
  */
-public record Folded<F>(F value, int steps, int gaps, int lost, int unloaded, int early, int holes, int unseen) {
+public record Folded<F>(
+    F value, int steps, int gaps, int lost, int unloaded, int early, int holes, int unseen) {
 
   /** Makes one that has no holes, and ends with a step if it has any. */
   public Folded(F value, int steps, int gaps, int lost, int unloaded, int early) {
-    this(value, steps, gaps, lost, unloaded, early, 0, steps > 0 ? 0 : gaps + lost + unloaded + early);
+    this(
+        value,
+        steps,
+        gaps,
+        lost,
+        unloaded,
+        early,
+        0,
+        steps > 0 ? 0 : gaps + lost + unloaded + early);
   }
 
   /** Sums up spans that follow each other, oldest first. */

@@ -56,10 +56,23 @@ public record Step(List<Group> groups, Value unlisted) {
         int missing,
         boolean tolerated,
         boolean isNaN) {
-      this(exists, certain, reportedExists, reported, members, missing, tolerated, isNaN, null, false, Unreported.NONE);
+      this(
+          exists,
+          certain,
+          reportedExists,
+          reported,
+          members,
+          missing,
+          tolerated,
+          isNaN,
+          null,
+          false,
+          Unreported.NONE);
     }
 
-    /** Returns whether it has a value, or certainly none, over as many members as its query needs. */
+    /**
+     * Returns whether it has a value, or certainly none, over as many members as its query needs.
+     */
     public boolean isUsable() {
       return tolerated
           && reportedExists != Truth.UNKNOWN
@@ -68,7 +81,17 @@ public record Step(List<Group> groups, Value unlisted) {
 
     public Value with(@Nullable Range otherLastHeard, Unreported otherUnreported) {
       return new Value(
-          exists, certain, reportedExists, reported, members, missing, tolerated, isNaN, otherLastHeard, isDisputed, otherUnreported);
+          exists,
+          certain,
+          reportedExists,
+          reported,
+          members,
+          missing,
+          tolerated,
+          isNaN,
+          otherLastHeard,
+          isDisputed,
+          otherUnreported);
     }
 
     public static final Value UNKNOWN =
@@ -92,7 +115,10 @@ public record Step(List<Group> groups, Value unlisted) {
     Value merge(Value other) {
       double lo = Math.max(certain.lo(), other.certain.lo());
       double hi = Math.min(certain.hi(), other.certain.hi());
-      if (isDisputed || other.isDisputed || lo > hi || (exists != Truth.UNKNOWN && exists == other.exists.not())) {
+      if (isDisputed
+          || other.isDisputed
+          || lo > hi
+          || (exists != Truth.UNKNOWN && exists == other.exists.not())) {
         return new Value(
             exists == other.exists ? exists : Truth.UNKNOWN,
             certain.hull(other.certain),
@@ -102,9 +128,9 @@ public record Step(List<Group> groups, Value unlisted) {
             Math.max(missing, other.missing),
             tolerated && other.tolerated,
             /* isNaN= */ false,
- /* lastHeard= */ null,
- /* isDisputed= */ true,
- Unreported.NONE);
+            /* lastHeard= */ null,
+            /* isDisputed= */ true,
+            Unreported.NONE);
       }
       Value best = BEST_REPORTED_FIRST.compare(this, other) <= 0 ? this : other;
       return new Value(
@@ -117,8 +143,8 @@ public record Step(List<Group> groups, Value unlisted) {
           best.tolerated,
           best.isNaN,
           best.lastHeard,
- /* isDisputed= */ false,
- best.unreported);
+          /* isDisputed= */ false,
+          best.unreported);
     }
   }
 

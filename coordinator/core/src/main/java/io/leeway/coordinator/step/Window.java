@@ -1,6 +1,7 @@
 package io.leeway.coordinator.step;
 
 import java.util.List;
+
 /**
  * The steps that an answer reads. At the instant T they are those whose times are from {@code T -
  * offsetUs - lengthUs} until before {@code T - offsetUs}. So each is of an earlier beat than T, and

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.model.query.StepSource;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Profiles;
@@ -8,6 +7,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.FillingWindows;
 import io.leeway.coordinator.membership.PinnedOutZones;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.StepSource;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;

@@ -36,7 +36,15 @@ record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean
    * @param isAnySeen whether any step is neither
    */
   record Group(
-      Run certain, Run reported, Run lastHeard, int unusable, int incomplete, int undefined, int unheard, int unseen, boolean isAnySeen) {
+      Run certain,
+      Run reported,
+      Run lastHeard,
+      int unusable,
+      int incomplete,
+      int undefined,
+      int unheard,
+      int unseen,
+      boolean isAnySeen) {
     static final Group EMPTY = new Group(Run.EMPTY, Run.EMPTY, Run.EMPTY, 0, 0, 0, 0, 0, false);
 
     static Group of(Step.Value value, Tolerance tolerance) {
@@ -55,7 +63,15 @@ record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean
         lastHeard = heard.isOpen() ? Run.EMPTY : Run.of(exists, heard);
       }
       return new Group(
-          certain, reported, lastHeard, 0, isCertain ? 0 : 1, value.isNaN() ? 1 : 0, unheard, unheard, unheard == 0);
+          certain,
+          reported,
+          lastHeard,
+          0,
+          isCertain ? 0 : 1,
+          value.isNaN() ? 1 : 0,
+          unheard,
+          unheard,
+          unheard == 0);
     }
 
     Group then(Group later) {

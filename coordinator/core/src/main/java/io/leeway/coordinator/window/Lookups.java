@@ -1,11 +1,8 @@
 package io.leeway.coordinator.window;
 
-import java.util.stream.IntStream;
-import io.leeway.catalog.state.Stretch;
 import io.leeway.catalog.state.Catalog;
-import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.StepSources;
-import io.leeway.coordinator.step.Folded;
+import io.leeway.catalog.state.Stretch;
 import io.leeway.coordinator.step.FoldedWindows;
 import io.leeway.coordinator.step.StepKey;
 import io.leeway.coordinator.step.Window;

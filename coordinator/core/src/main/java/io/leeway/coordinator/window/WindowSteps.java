@@ -1,24 +1,18 @@
 package io.leeway.coordinator.window;
 
-import java.util.stream.IntStream;
-import io.leeway.catalog.state.Stretch;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.StepSources;
+import io.leeway.catalog.state.Stretch;
 import io.leeway.coordinator.step.Folded;
 import io.leeway.coordinator.step.FoldedWindows;
 import io.leeway.coordinator.step.StepKey;
 import io.leeway.coordinator.step.Window;
-import io.leeway.model.formula.Found;
 import io.leeway.model.query.Lookup;
-import io.leeway.model.query.Query;
 import io.leeway.model.query.Tolerance;
-import io.leeway.model.work.WorkMeter;
-import io.leeway.protocol.time.StepTimes;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the steps of one query's window, which may be those of several hidden queries in turn. */
@@ -67,54 +61,59 @@ final class WindowSteps {
     return Folded.combine(new Fold.ForReaders(span.tolerance()), runs);
   }
 
-    /** Another reader may have given the same name to another expression, whose steps these are. */
-    private List<Window<Fold>> partsIn(Catalog catalog) {
-      StandingQuery source = catalog.queryOrQuestion(span.source());
-      return source != null && source.query().expression().toString().equals(lookup.inner().toString())
-          ? Stretch.allOf(span, catalog::queryOrQuestion).stream().map(it -> partOf(span, it)).toList()
-          : List.of();
-    }
+  /** Another reader may have given the same name to another expression, whose steps these are. */
+  private List<Window<Fold>> partsIn(Catalog catalog) {
+    StandingQuery source = catalog.queryOrQuestion(span.source());
+    return source != null
+            && source.query().expression().toString().equals(lookup.inner().toString())
+        ? Stretch.allOf(span, catalog::queryOrQuestion).stream()
+            .map(it -> partOf(span, it))
+            .toList()
+        : List.of();
+  }
 
-    /** The time that no part covers is early. */
-    private List<Folded<Fold>> runsAt(long beatUs, FoldedWindows windows) {
-      if (parts.isEmpty()) {
-        return List.of(new Folded<>(Fold.EMPTY, 0, 0, 0, stepsBetween(beatUs, Long.MIN_VALUE, Long.MAX_VALUE), 0));
+  /** The time that no part covers is early. */
+  private List<Folded<Fold>> runsAt(long beatUs, FoldedWindows windows) {
+    if (parts.isEmpty()) {
+      return List.of(
+          new Folded<>(
+              Fold.EMPTY, 0, 0, 0, stepsBetween(beatUs, Long.MIN_VALUE, Long.MAX_VALUE), 0));
+    }
+    List<Folded<Fold>> all = new ArrayList<>(parts.size());
+    long coveredUntilUs = Long.MIN_VALUE;
+    for (Window<Fold> part : parts) {
+      int early = stepsBetween(beatUs, coveredUntilUs, part.fromUs());
+      if (early > 0) {
+        all.add(new Folded<>(Fold.EMPTY, 0, 0, 0, 0, early));
       }
-      List<Folded<Fold>> all = new ArrayList<>(parts.size());
-      long coveredUntilUs = Long.MIN_VALUE;
-      for (Window<Fold> part : parts) {
-        int early = stepsBetween(beatUs, coveredUntilUs, part.fromUs());
-        if (early > 0) {
-          all.add(new Folded<>(Fold.EMPTY, 0, 0, 0, 0, early));
-        }
-        Window.Span steps = part.spanAt(beatUs);
-        if (steps.from() < steps.until()) {
-          all.add(windows.at(part, beatUs));
-        }
-        coveredUntilUs = part.untilUs();
+      Window.Span steps = part.spanAt(beatUs);
+      if (steps.from() < steps.until()) {
+        all.add(windows.at(part, beatUs));
       }
-      return all;
+      coveredUntilUs = part.untilUs();
     }
+    return all;
+  }
 
-    boolean isEvenlySpaced(long beatUs) {
-      long startUs = beatUs - span.offsetUs() - span.lengthUs();
-      return parts.stream()
-          .allMatch(part -> part.key().stepUs() == span.stepUs() || part.untilUs() <= startUs);
-    }
+  boolean isEvenlySpaced(long beatUs) {
+    long startUs = beatUs - span.offsetUs() - span.lengthUs();
+    return parts.stream()
+        .allMatch(part -> part.key().stepUs() == span.stepUs() || part.untilUs() <= startUs);
+  }
 
-    /** Returns how many of the window's steps, as they are spaced now, are between two times. */
-    private int stepsBetween(long beatUs, long fromUs, long untilUs) {
-      long endUs = beatUs - span.offsetUs();
-      long startUs = Math.max(fromUs, endUs - span.lengthUs());
-      if (startUs >= Math.min(endUs, untilUs)) {
-        return 0;
-      }
-      StepKey key = new StepKey(span.source(), span.stepUs());
-      return (int) (key.firstFrom(Math.min(endUs, untilUs)) - key.firstFrom(startUs));
+  /** Returns how many of the window's steps, as they are spaced now, are between two times. */
+  private int stepsBetween(long beatUs, long fromUs, long untilUs) {
+    long endUs = beatUs - span.offsetUs();
+    long startUs = Math.max(fromUs, endUs - span.lengthUs());
+    if (startUs >= Math.min(endUs, untilUs)) {
+      return 0;
     }
+    StepKey key = new StepKey(span.source(), span.stepUs());
+    return (int) (key.firstFrom(Math.min(endUs, untilUs)) - key.firstFrom(startUs));
+  }
 
-    @SuppressWarnings("ReferenceEquality") // Comparing the groups would cost as much as it saves.
-    private static boolean isSame(Folded<Fold> one, Folded<Fold> other) {
-      return one == other || (one.value() == other.value() && one.equals(other));
-    }
+  @SuppressWarnings("ReferenceEquality") // Comparing the groups would cost as much as it saves.
+  private static boolean isSame(Folded<Fold> one, Folded<Fold> other) {
+    return one == other || (one.value() == other.value() && one.equals(other));
+  }
 }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.window;
 
-import io.leeway.protocol.number.Range;
 import io.leeway.coordinator.step.Folded;
 import io.leeway.coordinator.window.Fold.Group;
 import io.leeway.model.formula.Found;
@@ -12,6 +11,7 @@ import io.leeway.model.formula.WindowGaps;
 import io.leeway.model.formula.WindowGaps.Doubt;
 import io.leeway.model.query.Lookup;
 import io.leeway.model.query.Tolerance;
+import io.leeway.protocol.number.Range;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -44,7 +44,12 @@ final class WindowValue {
   /** The other steps that are not in the fold. */
   private final int unknown;
 
-  private WindowValue(Lookup.Window window, Tolerance tolerance, Folded<Fold> folded, boolean isEvenlySpaced, @Nullable Folded<Fold> onAgents) {
+  private WindowValue(
+      Lookup.Window window,
+      Tolerance tolerance,
+      Folded<Fold> folded,
+      boolean isEvenlySpaced,
+      @Nullable Folded<Fold> onAgents) {
     this.onAgents = onAgents;
     this.isEvenlySpaced = isEvenlySpaced;
     this.window = window;
@@ -89,7 +94,8 @@ final class WindowValue {
     return gaps.leaveDoubt() || (onAgents != null && excused > 0)
         ? new Found(
             certain,
-            vectorOf(group -> hasHalf(group) ? reportedOf(group) : certainOf(group), Group::reported),
+            vectorOf(
+                group -> hasHalf(group) ? reportedOf(group) : certainOf(group), Group::reported),
             vectorOf(this::toleratedOf, Group::reported),
             vectorOf(this::lastHeardOf, Group::lastHeard),
             gaps)
@@ -97,7 +103,9 @@ final class WindowValue {
   }
 
   private @Nullable Sample toleratedOf(Group group) {
-    return isTolerated(group) ? valueOver(group.reported(), lackedBy(group), group) : certainOf(group);
+    return isTolerated(group)
+        ? valueOver(group.reported(), lackedBy(group), group)
+        : certainOf(group);
   }
 
   /**
@@ -105,7 +113,9 @@ final class WindowValue {
    * clears no alert, however small a part of it that is.
    */
   private @Nullable Sample lastHeardOf(Group group) {
-    if (!isTolerated(group) || !group.isAnySeen() || folded.unseen() + group.unseen() > MOST_UNSEEN) {
+    if (!isTolerated(group)
+        || !group.isAnySeen()
+        || folded.unseen() + group.unseen() > MOST_UNSEEN) {
       return certainOf(group);
     }
     return window.function() == Lookup.Function.SUM || window.function() == Lookup.Function.COUNT
@@ -125,7 +135,8 @@ final class WindowValue {
     if (rate == null || sample == null || sample.range() == null || !hasHalf(group)) {
       return sample;
     } else if (excused > 0) {
-      // A young agent divides its rise by the whole length. All sides of the share are scaled alike.
+      // A young agent divides its rise by the whole length. All sides of the share are scaled
+      // alike.
       Range scaled = rate.times(Range.exactly(length)).dividedBy(length - excused);
       return new Sample(sample.range().max(scaled), sample.exists(), sample.passes());
     } else if (lackedBy(group) + group.incomplete() == 0) {
@@ -142,7 +153,8 @@ final class WindowValue {
         (labels, group) -> {
           Sample sample = sampleOf.apply(group);
           listed.compute(
-              labels, (same, none) -> view == null ? sample : heldToAgents(labels, group, sample, view));
+              labels,
+              (same, none) -> view == null ? sample : heldToAgents(labels, group, sample, view));
         });
     return new Vector(listed, others == null ? null : sampleOf.apply(others));
   }

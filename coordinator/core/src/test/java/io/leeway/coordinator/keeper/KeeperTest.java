@@ -1,11 +1,5 @@
 package io.leeway.coordinator.keeper;
 
-import io.leeway.protocol.time.StepTimes;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Map;
-import io.leeway.coordinator.step.StepKey;
 import static io.leeway.coordinator.keeper.Keepers.KEY;
 import static io.leeway.coordinator.keeper.Keepers.STEP_US;
 import static io.leeway.coordinator.keeper.Keepers.windowOf;
@@ -13,9 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.keeper.Keepers.Node;
 import io.leeway.coordinator.step.Folded;
+import io.leeway.coordinator.step.StepKey;
 import io.leeway.coordinator.step.Window;
+import io.leeway.protocol.time.StepTimes;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -266,7 +266,9 @@ class KeeperTest {
       all.run(3);
 
       assertWhole(all, LONG, 0);
-      assertThat(all.node(0).read(LONG)).extracting(Folded::early, Folded::holes).containsExactly(steps, steps);
+      assertThat(all.node(0).read(LONG))
+          .extracting(Folded::early, Folded::holes)
+          .containsExactly(steps, steps);
     }
   }
 
@@ -335,7 +337,9 @@ class KeeperTest {
     all.node(1).start();
     all.run(2);
 
-    assertThat(all.node(1).read(LONG)).extracting(Folded::gaps, Folded::lost).containsExactly(0, 30);
+    assertThat(all.node(1).read(LONG))
+        .extracting(Folded::gaps, Folded::lost)
+        .containsExactly(0, 30);
   }
 
   /** Bugs 5061 and 5062. Each keeper is asked by two others, and reads its copies back. */
@@ -384,7 +388,8 @@ class KeeperTest {
         }
         Window.Span span = left.spanAt(all.nowUs);
         for (Node node : all.nodes) {
-          assertThat(node.read(left).value()).isEqualTo(List.copyOf(even.subSet(span.from(), span.until())));
+          assertThat(node.read(left).value())
+              .isEqualTo(List.copyOf(even.subSet(span.from(), span.until())));
           assertThat(node.read(right)).isEqualTo(node.read(left));
         }
       }
@@ -402,7 +407,8 @@ class KeeperTest {
     Keepers all = new Keepers(1, LONG);
     long fromUs = all.nowUs + 100 * STEP_US;
     Window<List<Long>> part =
-        new Window<>(KEY, LONG.lengthUs(), 0, LONG.folder(), List.of(), fromUs, fromUs + 600 * STEP_US);
+        new Window<>(
+            KEY, LONG.lengthUs(), 0, LONG.folder(), List.of(), fromUs, fromUs + 600 * STEP_US);
     all.want(part);
     for (int step = 0; step < 1_500; step++) {
       all.run(1);

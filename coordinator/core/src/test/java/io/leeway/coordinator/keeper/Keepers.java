@@ -1,8 +1,5 @@
 package io.leeway.coordinator.keeper;
 
-import java.util.stream.Stream;
-import java.util.IdentityHashMap;
-import java.util.Collections;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.coordinator.step.Folded;
 import io.leeway.coordinator.step.Folder;
@@ -15,7 +12,9 @@ import io.leeway.protocol.time.StepTimes;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -24,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,7 +157,8 @@ final class Keepers {
       if (!node.isFull) {
         node.stored.addAll(brief);
         node.brief.addAll(brief);
-        lasting.forEach(one -> node.stored.add(new StepRecord(one.sequence(), one.timeUs(), one.body())));
+        lasting.forEach(
+            one -> node.stored.add(new StepRecord(one.sequence(), one.timeUs(), one.body())));
       }
     }
 
@@ -218,11 +219,15 @@ final class Keepers {
 
   void want(Window<?>... windows) {
     wanted =
-        Stream.of(windows).map(Window::key).distinct()
+        Stream.of(windows)
+            .map(Window::key)
+            .distinct()
             .map(
                 key ->
                     new Keeper.Wanted(
-                        key, sinceUs, Stream.of(windows).filter(one -> one.key().equals(key)).toList()))
+                        key,
+                        sinceUs,
+                        Stream.of(windows).filter(one -> one.key().equals(key)).toList()))
             .toList();
     nodes.forEach(node -> node.tell(keeper -> keeper.want(wanted)));
   }
@@ -256,13 +261,16 @@ final class Keepers {
   void make(Node home, StepKey key, long number, double exactly) {
     Range range = Range.exactly(exactly);
     Step.Value value =
-        new Step.Value(Truth.TRUE, range, Truth.TRUE, range, 20, missing.getOrDefault(key, 0), true, false);
+        new Step.Value(
+            Truth.TRUE, range, Truth.TRUE, range, 20, missing.getOrDefault(key, 0), true, false);
     List<Step.Group> all =
         IntStream.range(0, groups)
             .mapToObj(group -> new Step.Group(new TreeMap<>(Map.of("g", "" + group)), value))
             .toList();
     Step step = new Step(all, Step.Value.ABSENT);
-    home.tell(keeper -> keeper.onMade(List.of(new Keeper.Made(key, number * STEP_US, step, true, false))));
+    home.tell(
+        keeper ->
+            keeper.onMade(List.of(new Keeper.Made(key, number * STEP_US, step, true, false))));
   }
 
   private Keeper.Outlook outlookOf(Node self) {

@@ -28,7 +28,9 @@ class StepTest {
     Value high = value(Range.exactly(9), Range.exactly(9), 0);
 
     Range both = new Range(1, 9);
-    Value disputed = new Value(Truth.TRUE, both, Truth.TRUE, both, 10, 0, true, false, null, true, Unreported.NONE);
+    Value disputed =
+        new Value(
+            Truth.TRUE, both, Truth.TRUE, both, 10, 0, true, false, null, true, Unreported.NONE);
     assertThat(low.merge(high)).isEqualTo(disputed);
     assertThat(disputed.merge(low)).as("bug 5061").isEqualTo(disputed);
     assertThat(high.merge(disputed)).isEqualTo(disputed);

@@ -1,6 +1,5 @@
 package io.leeway.server.timeline;
 
-import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.leeway.catalog.state.HistoryId;
@@ -11,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -155,7 +154,8 @@ final class StepFiles implements StepDisk {
       List<StepRecord> brief = open().read(/* isBrief= */ true, sequence, fromUs, untilUs);
       List<StepRecord> lasting = open().read(/* isBrief= */ false, sequence, fromUs, untilUs);
       Predicate<StepRecord> isWanted =
-          one -> one.timeUs() >= fromUs && one.timeUs() < untilUs && one.sequence().equals(sequence);
+          one ->
+              one.timeUs() >= fromUs && one.timeUs() < untilUs && one.sequence().equals(sequence);
       for (Batch batch : unwritten) {
         batch.brief.stream().filter(isWanted).forEach(brief::add);
         batch.lasting.stream().filter(isWanted).forEach(lasting::add);

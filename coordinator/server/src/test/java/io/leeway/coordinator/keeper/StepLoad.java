@@ -69,7 +69,12 @@ public final class StepLoad implements Keeper.Front {
       Window<?> month =
           Lookups.windowOf(
               new StepSources.Span(
-                  "k" + key, MINUTE_US, WINDOW_STEPS * MINUTE_US, 0, Tolerance.parse("5%"), List.of()));
+                  "k" + key,
+                  MINUTE_US,
+                  WINDOW_STEPS * MINUTE_US,
+                  0,
+                  Tolerance.parse("5%"),
+                  List.of()));
       wanted.add(new Keeper.Wanted(month.key(), nowUs, List.of(month)));
     }
   }
@@ -147,7 +152,9 @@ public final class StepLoad implements Keeper.Front {
   /** Returns the processor time of its slowest tick, in seconds. */
   private double liveAMinute(Keeper keeper) {
     List<Keeper.Made> made =
-        wanted.stream().map(one -> new Keeper.Made(one.key(), nowUs, newStep(), true, false)).toList();
+        wanted.stream()
+            .map(one -> new Keeper.Made(one.key(), nowUs, newStep(), true, false))
+            .toList();
     tell(keeper, own -> own.onMade(made));
     double[] slowest = {0};
     for (long untilUs = nowUs + MINUTE_US; nowUs < untilUs; nowUs += StepTimes.TICK_US) {
@@ -213,7 +220,8 @@ public final class StepLoad implements Keeper.Front {
 
   private Keeper.Outlook outlook(List<String> peers) {
     StepCost limit = StepCost.limit(8L << 30, 60_000, 4);
-    return new Keeper.Outlook(nowUs, nowUs, Timetable.DEFAULT, 0, limit, peers, Set.copyOf(peers), 2);
+    return new Keeper.Outlook(
+        nowUs, nowUs, Timetable.DEFAULT, 0, limit, peers, Set.copyOf(peers), 2);
   }
 
   private void tell(Keeper keeper, Consumer<Keeper> event) {

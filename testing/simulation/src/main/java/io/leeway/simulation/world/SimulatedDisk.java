@@ -71,7 +71,8 @@ public final class SimulatedDisk {
             () -> {
               List<StepRecord> found = new ArrayList<>();
               recordsOf(id).subMap(fromUs, untilUs).values().forEach(found::addAll);
-              Reading reading = state == State.FAILING ? null : Reading.of(List.of(), found, firstMarkUs);
+              Reading reading =
+                  state == State.FAILING ? null : Reading.of(List.of(), found, firstMarkUs);
               keeper.post(() -> done.accept(reading));
             });
       }

@@ -1,7 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.coordinator.share.AnsweredQueries;
-import java.util.stream.IntStream;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -21,6 +19,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.frame.WitnessedZones;
+import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.coordinator.survey.Survey;
 import io.leeway.link.RequirementAsked;
 import io.leeway.model.membership.Pins;
@@ -37,6 +36,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -165,7 +165,9 @@ class CutRegionTest {
     }
     List<String> alerts = IntStream.range(0, 12).mapToObj(index -> "Hot" + index).toList();
     alerts.forEach(
-        id -> scene.put(id, "max_over_time(max(load{site=\"a\"})[10s:2s]) > 500 allow partial windows"));
+        id ->
+            scene.put(
+                id, "max_over_time(max(load{site=\"a\"})[10s:2s]) > 500 allow partial windows"));
     sites.addServer("a3", "a");
     scene.run(8 * BEAT_US);
     CoordinatorHost local = scene.ownerOf("a");

@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rules whose long sums of rates have been written as windows over answers, as apply does. */
@@ -112,7 +112,8 @@ class LongRatesTest {
         "800; 60 * sum(rate(requests{k=\"bad\"}[20m])) > 100"
       })
   void errorsThatAServerCountsWhileItCannotBeReadPage(int beatsBefore, String rule) {
-    List<SourceHost> all = List.of(server, fleet.addServer("b", "ams"), fleet.addServer("c", "ams"));
+    List<SourceHost> all =
+        List.of(server, fleet.addServer("b", "ams"), fleet.addServer("c", "ams"));
     putRule(rule);
     double bad = 0;
     for (int beat = -beatsBefore; beat < 20 + BEATS_OF_A_ROUND; beat++) {

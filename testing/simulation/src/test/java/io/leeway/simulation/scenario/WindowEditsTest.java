@@ -23,7 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WindowEditsTest {
   private static final int BEATS_OF_THREE_MINUTES = 100;
   private static final String ALL = "sum(rate(requests[1h]))";
-  private static final String AS_RULE = " tolerate 5% or 1 missing allow partial windows, no series";
+  private static final String AS_RULE =
+      " tolerate 5% or 1 missing allow partial windows, no series";
   private static final Metadata OF_RULE = Metadata.of(Map.of(), Map.of(Metadata.RULE_FILE, "f"));
 
   private final ExporterFleet fleet = new ExporterFleet(2);
@@ -54,7 +55,8 @@ class WindowEditsTest {
   /** Bugs 5111 and 5256. */
   @Test
   void aShareOfTwoRecordedRatesPagesWithinThreeMinutes() {
-    rules.add("slow", "sum(rate(requests{k=\"slow\"}[6h]))", new TreeMap<>(), Duration.ofMinutes(1));
+    rules.add(
+        "slow", "sum(rate(requests{k=\"slow\"}[6h]))", new TreeMap<>(), Duration.ofMinutes(1));
     rules.add("all", "sum(rate(requests[6h]))", new TreeMap<>(), Duration.ofMinutes(1));
     serve(100, 1);
     putRule("q", "slow / all > 0.09");
@@ -94,7 +96,8 @@ class WindowEditsTest {
     showLoad(900);
     fleet.put(
         "q",
-        "max_over_time(sum(load)[1d:2s]) > 600" + AS_RULE
+        "max_over_time(sum(load)[1d:2s]) > 600"
+            + AS_RULE
             + " recorded (total) else (max_over_time((sum(load) or sum(total))[1d:2s]) > 600)");
     fleet.runBeats(20);
     showLoad(300);
@@ -105,7 +108,8 @@ class WindowEditsTest {
       assertThat(answer.result().alert()).isNotEqualTo(AlertState.CLEAR);
     }
     assertThat(
-            requireNonNull(fleet.world.coordinators().get(0).coordinatorApi().catalog().queries().get("q"))
+            requireNonNull(
+                    fleet.world.coordinators().get(0).coordinatorApi().catalog().queries().get("q"))
                 .query()
                 .usesFallback())
         .isTrue();
@@ -156,11 +160,17 @@ class WindowEditsTest {
   }
 
   private void putPeak(String interval) {
-    fleet.put("q", "max_over_time(sum(load)[10m:" + interval + "] as \"total\") > 600" + AS_RULE, OF_RULE);
+    fleet.put(
+        "q",
+        "max_over_time(sum(load)[10m:" + interval + "] as \"total\") > 600" + AS_RULE,
+        OF_RULE);
   }
 
   private void putRule(String id, String rule) {
-    fleet.put(id, rules.writtenOut(rule, new TreeMap<>(), Duration.ofMinutes(1), /* rewritesRates= */ true) + AS_RULE);
+    fleet.put(
+        id,
+        rules.writtenOut(rule, new TreeMap<>(), Duration.ofMinutes(1), /* rewritesRates= */ true)
+            + AS_RULE);
   }
 
   private AlertState stateOf(String id) {
@@ -174,7 +184,11 @@ class WindowEditsTest {
   private void serve(double perBeat, int beats) {
     for (int beat = 0; beat < beats; beat++) {
       served += perBeat;
-      fleet.show(server, "requests", "k", Map.of("fast", 0.9 * served, "slow", 0.1 * served, "failed", 0.0));
+      fleet.show(
+          server,
+          "requests",
+          "k",
+          Map.of("fast", 0.9 * served, "slow", 0.1 * served, "failed", 0.0));
       fleet.runBeats(1);
     }
   }

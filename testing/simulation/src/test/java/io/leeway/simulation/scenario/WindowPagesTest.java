@@ -107,7 +107,9 @@ class WindowPagesTest {
   void aShareOfGoodRequestsIsClearBesideADeadServer() {
     String mean = "avg_over_time(sum(load%s)[1m:2s])";
     showAll(100);
-    fleet.put("q", "1 - " + mean.formatted("{k=\"a\"}") + " / " + mean.formatted("") + " > 0.01" + AS_RULE);
+    fleet.put(
+        "q",
+        "1 - " + mean.formatted("{k=\"a\"}") + " / " + mean.formatted("") + " > 0.01" + AS_RULE);
     fleet.runBeats(10);
     servers.get(0).kill();
     fleet.runBeats(50);

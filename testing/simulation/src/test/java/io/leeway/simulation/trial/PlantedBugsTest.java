@@ -86,7 +86,10 @@ class PlantedBugsTest {
 
     A_KEEPER_ASKS_ITS_PEERS_FOR_NOTHING(
         "TrueWindows",
-        new Patch("coordinator.keeper.Filler", "if (check.unasked.stream()", "if (true || check.unasked.stream()")),
+        new Patch(
+            "coordinator.keeper.Filler",
+            "if (check.unasked.stream()",
+            "if (true || check.unasked.stream()")),
 
     A_STEP_IS_MADE_FROM_THE_BEAT_BEFORE_ITS_OWN(
         "TrueWindows",
