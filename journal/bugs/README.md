@@ -872,3 +872,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5254](bug-5254-a-renamed-metric-counts-samples.md) | `sum_over_time` of a renamed metric counted the agent's samples, and not the rule's. |
 | [5257](bug-5257-a-dead-host-under-a-window.md) | A dead host was clear under a window over `up`. |
 | [5558](bug-5558-a-dead-host-rule-with-a-job.md) | The dead-host rule was clear for ever if it tested a label that no server has. |
+| [5504](bug-5504-a-living-server-pages-as-dead.md) | While over 6,000 servers were silent, one that was back still paged as dead. |
+| [5505](bug-5505-a-large-zone-fills-the-relay.md) | A zone of 20,000 servers filled the packaged relay's heap. |
+| [5555](bug-5555-a-ranking-raises-a-shipped-rule.md) | Leeway's own ranking raised the shipped `LeewayQueriesNotUsable`. |
+| [5559](bug-5559-a-repair-pages-too-wide.md) | Mending an exporter opened a page that said `too_wide`. |
+| [5266](bug-5266-a-page-names-the-innocent.md) | A page named only the innocent if the server at fault was new. |

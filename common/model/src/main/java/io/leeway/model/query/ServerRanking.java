@@ -92,14 +92,20 @@ public final class ServerRanking {
                     .culprits()
                     .map(
                         culprits ->
-                            "%s(%d, %s)%s %s"
+                            "%s(%d, %s)%s %s%s"
                                 .formatted(
                                     cause.direction(),
                                     SERVERS,
                                     ofEachServer(cause.withinAServer(), culprits, alert),
                                     groupingOf(alert),
-                                    BOUND)))
+                                    BOUND,
+                                    allowanceOf(alert))))
         .flatMap(ServerRanking::parse);
+  }
+
+  /** A new server that can fire the alert must be ranked too. */
+  private static String allowanceOf(Query alert) {
+    return alert.manner().allowsPartialWindows() ? " allow partial windows" : "";
   }
 
   /**
@@ -280,11 +286,19 @@ public final class ServerRanking {
             && isOfSingleServers(reduce.operand(), alert.expression().schema());
     boolean isKnown = Double.isFinite(value.width()) && value.width() <= BOUND.allowedWidth(value);
     if (!isOfAnyOne) {
-      return isKnown;
+      return isKnown && !addsNothing(alert, value);
     }
     boolean lowPasses = requireNonNull(threshold).passes(value.lo());
     boolean highPasses = threshold.passes(value.hi());
     return isKnown ? lowPasses || highPasses : lowPasses && highPasses;
+  }
+
+  private static boolean addsNothing(Query alert, Range value) {
+    return value.lo() == 0
+        && value.hi() == 0
+        && causeOf(alert)
+            .filter(cause -> cause.isUpward() && cause.reduce().aggregate() == Aggregate.SUM)
+            .isPresent();
   }
 
   /** Whether a ranked server's own value may be beyond the threshold of a plain aggregate. */

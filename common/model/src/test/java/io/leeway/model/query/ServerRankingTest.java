@@ -23,6 +23,7 @@ class ServerRankingTest {
           sum(rate(bad[1m])) / sum(rate(all[1m])) > 0.1 | topk(10, sum by (instance) (rate(bad[1m]))) within 5%
           count(free / size < 0.1) > 0 | topk(10, count by (instance) (free / size < 0.1)) within 5%
           count(m > 1) < 3 | topk(10, m unless m > 1) within 5%
+          sum(rate(m[1m])) > 5 allow partial windows | topk(10, sum by (instance) (rate(m[1m]))) within 5% allow partial windows
           5 > sum(m) | bottomk(10, m) within 5%
           1 - sum(good) / sum(all) > 0.1 | bottomk(10, good) within 5%
           sum(m) < 5 and sum(n) > 1 | bottomk(10, m) within 5%
@@ -31,6 +32,13 @@ class ServerRankingTest {
   void ranksWhatTheFirstAggregateTakesIn(String alert, String ranking) {
     assertThat(ServerRanking.of(Query.parse(alert)).map(Query::toString))
         .contains(Query.parse(ranking).toString());
+  }
+
+  /** Bug 5266. */
+  @Test
+  void aServerThatAddsNothingIsAtFaultOnlyForAShortfall() {
+    assertThat(ServerRanking.isAtFault(Query.parse("sum(m) > 5"), Range.exactly(0))).isFalse();
+    assertThat(ServerRanking.isAtFault(Query.parse("sum(m) < 5"), Range.exactly(0))).isTrue();
   }
 
   @ParameterizedTest

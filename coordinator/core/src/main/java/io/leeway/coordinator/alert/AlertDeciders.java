@@ -285,7 +285,10 @@ public final class AlertDeciders {
   private static Predicate<String> instancesThatMayHold(
       Expression expression, Value rest, @Nullable Silence silence) {
     MissingMembers missing = rest.result().coverage().missing();
-    if (expression.replacedLabels().contains(Schema.INSTANCE)
+    Set<String> unheard = silence == null ? null : silence.unheard();
+    if (unheard != null && expression.formula() instanceof Formula.Leaf leaf && leaf.term() == 0) {
+      return server -> unheard.contains(server) || missing.mayInclude(server);
+    } else if (expression.replacedLabels().contains(Schema.INSTANCE)
         || rest.condition() == null
         || rest.condition().overReported() != Truth.FALSE
         || !(leavesOf(expression.formula()).size() == 1

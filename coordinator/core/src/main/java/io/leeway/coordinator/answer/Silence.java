@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -99,6 +100,7 @@ public final class Silence {
   private final Supplier<List<Witnesses>> witnesses;
   private final Supplier<List<List<Witnesses>>> withLenders;
   private final Map<Excused, Outcome> outcomes = new HashMap<>(0);
+  private @Nullable Set<String> unheard;
   private final Map<MissingMembers, Outcome> byKnownReports = new HashMap<>(0);
 
   /**
@@ -149,6 +151,17 @@ public final class Silence {
         picks,
         witnesses,
         () -> witnesses.get().stream().map(List::of).toList());
+  }
+
+  /** Takes all the members of heard zones that may be silent, of which its term lists only some. */
+  public Silence withUnheard(Set<String> all) {
+    unheard = all;
+    return this;
+  }
+
+  /** Returns those, or null if the alert is not one whose list of the silent has been cut. */
+  public @Nullable Set<String> unheard() {
+    return unheard;
   }
 
   /** Returns those of some missing members that have let their leases run out, by id. */

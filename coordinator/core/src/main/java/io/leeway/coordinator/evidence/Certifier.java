@@ -799,7 +799,18 @@ public final class Certifier {
           evaluation = evaluation.withoutDataOf(index);
         }
       }
-      return asked.alert() == null ? evaluation : evaluation.with(silence.get());
+      if (asked.alert() == null) {
+        return evaluation;
+      }
+      boolean omitsSomeSilent =
+          !terms.isEmpty()
+              && group.terms().get(0).isOfLeases
+              && terms.get(0).overReported().hasRest()
+              && Liveness.listsTheSilent(expression.terms().get(0));
+      return evaluation.with(
+          omitsSomeSilent
+              ? silence.get().withUnheard(results.unheardOf(group.terms().get(0)))
+              : silence.get());
     }
 
     /** Returns whether a server that is now in maintenance last reported a term's series. */

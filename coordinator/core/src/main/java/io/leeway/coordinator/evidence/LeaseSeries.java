@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingInt;
 
@@ -14,12 +15,15 @@ import io.leeway.model.query.Term;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -89,6 +93,18 @@ final class LeaseSeries {
         Double.NaN,
         true,
         undecided);
+  }
+
+  /** Returns the members that a term's evidence does not show to have been heard. */
+  static Set<String> unheardIn(TermSummary evidence, Roster roster) {
+    Set<String> ids = new HashSet<>();
+    for (Absence absence : evidence.absences()) {
+      if (absence.reason() == Reason.SOURCE_SILENT || UNDECIDED.contains(absence.reason())) {
+        Zone zone = requireNonNull(roster.zone(absence.zone()));
+        absence.sources().stream().forEach(position -> ids.add(zone.member(position).id()));
+      }
+    }
+    return ids;
   }
 
   private static void mark(Absence absence, Map<Integer, BitSet> byZone) {

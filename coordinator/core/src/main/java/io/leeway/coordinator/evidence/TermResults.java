@@ -30,6 +30,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,11 @@ final class TermResults {
     return term.isOfLeases
         ? LeaseSeries.of(term.term(), scope.slicesIn(merger.coveredZones()), merged)
         : merged;
+  }
+
+  /** Returns the members of a term of leases that may be silent, in the zones that are heard. */
+  Set<String> unheardOf(ResolvedTerm term) {
+    return LeaseSeries.unheardIn(merger.mergeNamingAll(term, term.resolveMembers(roster)), roster);
   }
 
   /** The same with some more missing members, of which nothing is assumed. */

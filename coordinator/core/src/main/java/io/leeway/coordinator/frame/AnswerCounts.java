@@ -1,5 +1,6 @@
 package io.leeway.coordinator.frame;
 
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
@@ -12,7 +13,8 @@ import java.util.stream.Stream;
  * How many of some queries have a current answer of each kind. As a frame, they are the queries of
  * which the sender is the home.
  *
- * @param usable those that may be acted on, bounded or not. An alert may be once it is decided
+ * @param usable those that may be acted on, bounded or not. An alert may be once it is decided.
+ *     Nobody acts on a ranking of an alert's servers, so one counts whatever its answer
  */
 public record AnswerCounts(int bounded, int widened, int usable) implements Frame {
 
@@ -48,9 +50,14 @@ public record AnswerCounts(int bounded, int widened, int usable) implements Fram
 
   private static AnswerCounts ofOne(Answer answer) {
     AlertState alert = answer.result().alert();
+    boolean isUsable =
+        answer.mayBeActedOn()
+            || alert == AlertState.CLEAR
+            || alert == AlertState.FIRING
+            || answer.query().startsWith(StandingQuery.RANKING_PREFIX);
     return new AnswerCounts(
         answer.status() == Status.BOUNDED ? 1 : 0,
         answer.status() == Status.WIDENED ? 1 : 0,
-        answer.mayBeActedOn() || alert == AlertState.CLEAR || alert == AlertState.FIRING ? 1 : 0);
+        isUsable ? 1 : 0);
   }
 }

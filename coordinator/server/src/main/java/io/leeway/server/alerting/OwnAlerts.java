@@ -172,7 +172,7 @@ final class OwnAlerts {
       Query query = alert.query().query();
       Undecided last =
           undecided.getOrDefault(alert.query().id(), new Undecided(now, Reason.TOO_WIDE, now, now));
-      Undecided current = last.after(causes, isOverdue(last.dueAt(query), now), now);
+      Undecided current = last.after(causes, isOverdue(last.dueAt(query), now), query, now);
       List<RestingHolders> resting = snapshot.resting().getOrDefault(alert.query().id(), List.of());
       current =
           MaintenanceExcuses.explain(alert, current, resting) ? current.excusedUntil(now) : current;

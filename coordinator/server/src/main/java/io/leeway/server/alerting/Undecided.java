@@ -48,12 +48,15 @@ record Undecided(Instant since, Reason cause, Instant causedAt, Instant excusedA
   }
 
   /** Until the alert is overdue, the gravest of the recent causes is taken. */
-  Undecided after(Set<Reason> causes, boolean isOverdue, Instant now) {
+  Undecided after(Set<Reason> causes, boolean isOverdue, Query query, Instant now) {
     Reason gravest = Collections.max(causes);
     boolean isOutdone = !isOverdue && gravest.compareTo(cause) > 0;
     Instant lastSeen = causes.contains(cause) ? now : causedAt;
+    // An answer that only waits out its "for" has no reason, and so looks too wide.
+    long waitUs = gravest == Reason.TOO_WIDE ? requireNonNull(query.alert()).forUs() : 0;
+    Instant forgotten = lastSeen.plus(CAUSE_MEMORY).plus(waitUs, ChronoUnit.MICROS);
     // A zone that has gone dark will soon have a page of its own.
-    boolean hasPassed = lastSeen.plus(CAUSE_MEMORY).isBefore(now) && gravest != Reason.ZONE_SILENT;
+    boolean hasPassed = forgotten.isBefore(now) && gravest != Reason.ZONE_SILENT;
     return isOutdone || hasPassed
         ? new Undecided(since, gravest, now, excusedAt)
         : new Undecided(since, cause, lastSeen, excusedAt);

@@ -139,6 +139,19 @@ class OwnAlertsTest {
     assertThat(raisedWhileUnknown(Reason.TOO_WIDE, 120)).isEmpty();
   }
 
+  /** Bug 5559. */
+  @Test
+  void theWaitAfterARepairOpensNoSecondAlert() {
+    assertThat(raisedWhileUnknown(Reason.VALUE_UNKNOWN, 200)).hasSize(1);
+
+    assertThat(raisedWhileUnknown(Reason.TOO_WIDE, 125))
+        .extracting(labels -> labels.get("reason"))
+        .containsExactly("value_unknown");
+    assertThat(raisedWhileUnknown(Reason.TOO_WIDE, 20))
+        .extracting(labels -> labels.get("reason"))
+        .contains("too_wide");
+  }
+
   /** A silent zone has an alert of its own, and a late source's answer is as good as any. */
   @ParameterizedTest
   @EnumSource(
