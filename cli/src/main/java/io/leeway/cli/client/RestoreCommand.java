@@ -1,5 +1,7 @@
 package io.leeway.cli.client;
 
+import java.util.Map;
+import picocli.CommandLine.Option;
 import io.leeway.cli.Exit;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.Restored;
@@ -15,14 +17,31 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = "Load a backup into a new cluster. If it breaks off, run it again.")
 public final class RestoreCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "FILE", description = "What 'leeway backup' wrote.")
+  @Parameters(paramLabel = "FILE", description = "What 'leeway backup' wrote. FILE.steps is restored too, if it is there.")
   Path file;
+
+  @Option(
+      names = "--steps-only",
+      description =
+          "FILE is a file of steps. Give them to a running cluster whose coordinators have all lost their disks.")
+  boolean stepsOnly;
 
   @Mixin ClientOptions options;
 
   @Override
   public Integer call() throws IOException {
     LeewayClient client = options.patientClient();
+    if (stepsOnly) {
+      client.restoreSteps(file);
+      options.print(
+          Map.of("steps", file.toString()),
+          () -> "Restored the steps. Restart the coordinators one at a time, so that windows read them.");
+      return Exit.OK.code();
+    }
+    Path steps = BackupFiles.stepsOf(file);
+    if (Files.exists(steps)) {
+      client.restoreSteps(steps);
+    }
     // A pipe can be read only once, and an attempt may have to be repeated.
     Restored restored =
         Files.isRegularFile(file) ? client.restore(file) : client.restore(Files.readString(file));

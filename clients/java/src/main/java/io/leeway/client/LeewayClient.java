@@ -319,6 +319,16 @@ public final class LeewayClient implements AutoCloseable {
     return requests.upload("/v1/backup", BodyPublishers.ofFile(file), Restored.class);
   }
 
+  /** Writes the steps of windows to a file, and returns whether there are any. */
+  public boolean backUpSteps(Path file) throws IOException {
+    return StepFile.save(requests, file);
+  }
+
+  /** Gives such a file back. Do that before {@link #restore}, when the windows look for steps. */
+  public void restoreSteps(Path file) throws IOException {
+    StepFile.restore(requests, file);
+  }
+
   /** Has a coordinator hand its zones to the others, so that it can be stopped unnoticed. */
   public void drain(String coordinator) {
     requests.put(path("coordinators", coordinator) + "/drain", Map.of(), Object.class);

@@ -56,6 +56,7 @@ public final class CoordinatorHost implements AutoCloseable {
       api =
           new HttpApi(
               timeline.timeline(),
+              timeline,
               registry -> {
                 new TrafficMetrics(meter, loops.malformedInput()).bindTo(registry);
                 alerting.bindTo(registry);

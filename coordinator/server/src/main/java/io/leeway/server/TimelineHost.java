@@ -1,5 +1,8 @@
 package io.leeway.server;
 
+import io.leeway.server.timeline.StepBackup;
+import org.jspecify.annotations.Nullable;
+import java.io.IOException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.leeway.catalog.state.CoordinatorEntry;
@@ -28,7 +31,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Joins the timeline and the steps to a coordinator, which shows their troubles. */
-final class TimelineHost implements MeterBinder, AutoCloseable {
+final class TimelineHost implements MeterBinder, StepBackup, AutoCloseable {
   private static final long POLL_MS = 500;
 
   private final PeerLinks links;
@@ -37,6 +40,7 @@ final class TimelineHost implements MeterBinder, AutoCloseable {
   private volatile Steps.Report report = Steps.Report.NONE;
   private volatile Supplier<HistoryId> history = () -> HistoryId.UNKNOWN;
   private volatile boolean isClosed;
+  private volatile boolean mayHaveWindows = true;
 
   /** Whether a write of the cluster's name is under way. It belongs to the coordinator's thread. */
   private boolean isNaming;
@@ -69,6 +73,27 @@ final class TimelineHost implements MeterBinder, AutoCloseable {
     history = ofCatalog;
     thread.execute(() -> poll(coordinator, thread));
     return PeerLinks.serving(timeline::serve, thread, rest);
+  }
+
+  /** A coordinator that is still fetching steps would save a backup with holes. */
+  @Override
+  public CompletableFuture<Part> save(@Nullable String from) {
+    StepBackup folder = steps.backup();
+    Steps.Report present = report;
+    if (folder == null || !mayHaveWindows) {
+      return CompletableFuture.completedFuture(Part.NONE);
+    } else if (present.equals(Steps.Report.NONE) || present.loading() > 0) {
+      return CompletableFuture.failedFuture(new IOException("it is still loading some"));
+    }
+    return folder.save(from).thenApply(part -> part.lackingSome(present.lost() > 0));
+  }
+
+  @Override
+  public CompletableFuture<Void> restore(byte[] part) {
+    StepBackup folder = steps.backup();
+    return folder == null
+        ? CompletableFuture.failedFuture(new IOException("it has no state_dir"))
+        : folder.restore(part);
   }
 
   @Override
@@ -117,6 +142,7 @@ final class TimelineHost implements MeterBinder, AutoCloseable {
     }
     followName(api);
     report = coordinator.stepReport();
+    mayHaveWindows = api.catalog().revision() == 0 || !api.catalog().stepSources().spans().isEmpty();
     api.setHistoryTroubles(troubles());
     if (!isClosed) {
       CompletableFuture.delayedExecutor(POLL_MS, MILLISECONDS, thread)

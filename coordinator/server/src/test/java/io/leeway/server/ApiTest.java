@@ -118,7 +118,7 @@ class ApiTest implements ClusterMode {
   @Test
   void aCoordinatorThatIsStartingSaysSoAsItWouldAnyError() throws Exception {
     try (TimelineHost history = new TimelineHost(cluster.options("starting"), cluster.meter);
-        HttpApi starting = new HttpApi(history.timeline(), registry -> {})) {
+        HttpApi starting = new HttpApi(history.timeline(), history, registry -> {})) {
       int port = starting.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
 
       Reply reply = new Http(URI.create("http://127.0.0.1:" + port)).get("/v1/queries/q/answer");

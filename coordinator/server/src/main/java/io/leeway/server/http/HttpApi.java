@@ -1,5 +1,7 @@
 package io.leeway.server.http;
 
+import io.leeway.server.http.catalog.StepEndpoints;
+import io.leeway.server.timeline.StepBackup;
 import io.leeway.catalog.zookeeper.MemberHealth;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -121,6 +123,7 @@ public final class HttpApi implements AutoCloseable {
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("history", true));
   private final Connections connections = new Connections(HELD_BYTES, newcomers);
   private final Timeline history;
+  private final StepBackup steps;
   private final TimelineGateway timeline;
   private final Meters meters;
   private final AnswerFeed feed;
@@ -134,9 +137,10 @@ public final class HttpApi implements AutoCloseable {
    *
    * @param moreMetrics what else to show at {@code /metrics}
    */
-  public HttpApi(Timeline history, MeterBinder moreMetrics) {
+  public HttpApi(Timeline history, StepBackup steps, MeterBinder moreMetrics) {
     meters = new Meters(clock, moreMetrics);
     this.history = history;
+    this.steps = steps;
     timeline = new TimelineGateway(history, loop);
     feed =
         new AnswerFeed(
@@ -223,6 +227,7 @@ public final class HttpApi implements AutoCloseable {
     new AnswerEndpoints(gateway, freshReads).addTo(table);
     new HistoryEndpoints(gateway, timeline, table).addRoutes();
     new BackupEndpoints(gateway, history, new FairQueue(1, loop, Clock.SYSTEM)).addTo(table);
+    new StepEndpoints(steps, new FairQueue(1, loop, Clock.SYSTEM)).addTo(table);
     new ClusterEndpoints(gateway, redundancy, clock).addTo(table);
     new MaintenanceEndpoints(gateway).addTo(table);
     new InventoryEndpoints(gateway, table).addRoutes();

@@ -182,12 +182,17 @@ final class Archive {
 
   /** Returns those of some entries that a shelf does not have yet. */
   List<Entry> newAmong(Kind kind, List<Entry> entries) throws IOException {
+    return newAmong(shelf(kind), entries, file -> troubles.note(Troubles.Kind.DAMAGED, file));
+  }
+
+  static List<Entry> newAmong(Shelf shelf, List<Entry> entries, Consumer<String> onDamage)
+      throws IOException {
     Set<Entry> fresh = new LinkedHashSet<>(entries);
     Map<String, LongSummaryStatistics> starts =
         entries.stream().collect(groupingBy(Entry::key, summarizingLong(Entry::fromUs)));
     for (Map.Entry<String, LongSummaryStatistics> ofKey : starts.entrySet()) {
       LongSummaryStatistics span = ofKey.getValue();
-      shelf(kind).read(ofKey.getKey(), startingIn(span.getMin(), span.getMax() + 1, fresh::remove));
+      shelf.read(ofKey.getKey(), startingIn(span.getMin(), span.getMax() + 1, fresh::remove, onDamage));
     }
     return List.copyOf(fresh);
   }

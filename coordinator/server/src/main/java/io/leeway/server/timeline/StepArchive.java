@@ -71,16 +71,26 @@ final class StepArchive {
   /** Erases the mark if it fails, which takes no room on the disk. */
   void append(List<StepRecord> brief, List<StepRecord> lasting, long nowUs) throws IOException {
     try {
-      // The timeline stops at twice this, so steps are the last history to be given up.
-      if (disk.getUsableSpace() < Archive.reserveOf(disk.getTotalSpace()) / 4) {
-        throw new IOException("it is full");
-      }
+      requireRoom();
       append(briefAndLasting.get(0), brief, nowUs);
       append(briefAndLasting.get(1), lasting, nowUs);
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(mark.path());
       throw e;
     }
+  }
+
+  /** Stores steps of a backup durably. It seals them too, so the thread that tidies must call. */
+  void restore(boolean isBrief, List<Entry> steps, long nowUs) throws IOException {
+    requireRoom();
+    shelf(isBrief).advanceTo(nowUs);
+    shelf(isBrief).append(steps);
+    shelf(isBrief).sync();
+    tidy(nowUs);
+  }
+
+  Shelf shelf(boolean isBrief) {
+    return briefAndLasting.get(isBrief ? 0 : 1);
   }
 
   /** Stores the mark, once all that has been appended would outlast a loss of power. */
@@ -131,6 +141,13 @@ final class StepArchive {
       for (Shelf shelf : briefAndLasting) {
         shelf.close();
       }
+    }
+  }
+
+  /** The timeline stops at twice this, so steps are the last history to be given up. */
+  private void requireRoom() throws IOException {
+    if (disk.getUsableSpace() < Archive.reserveOf(disk.getTotalSpace()) / 4) {
+      throw new IOException("it is full");
     }
   }
 

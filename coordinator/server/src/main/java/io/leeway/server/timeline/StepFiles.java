@@ -25,17 +25,23 @@ import org.jspecify.annotations.Nullable;
  * The only threads that touch the {@link StepArchive}, so that the keeper never waits for the disk.
  * Steps that cannot be written wait in memory, up to a limit, and are read from there meanwhile.
  */
-final class StepFiles implements StepDisk {
+final class StepFiles implements StepDisk, StepBackup {
   /** With a large heap, this is two hours of 5,000 groups. */
   private static final long MAX_WAITING_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private static final int BYTES_PER_RECORD = 100;
   private static final long PATIENCE_MS = 5_000;
+  private static final long COPY_PATIENCE_MS = 30_000;
   private static final long TIDY_MS = 10_000;
 
   private record Batch(List<StepRecord> brief, List<StepRecord> lasting, long nowUs, long bytes) {}
 
+  private interface Copying<T> {
+    T with(StepArchive archive) throws IOException;
+  }
+
+  private final StepParts parts;
   private final Path folder;
   private final Executor keeper;
   private final ToLongFunction<HistoryId> clusters;
@@ -66,6 +72,7 @@ final class StepFiles implements StepDisk {
     this.clusters = clusters;
     this.troubles = troubles;
     this.clock = clock;
+    this.parts = new StepParts(file -> troubles.note(Troubles.Kind.DAMAGED, file));
     tidier.scheduleWithFixedDelay(this::tidy, TIDY_MS, TIDY_MS, MILLISECONDS);
   }
 
@@ -106,6 +113,21 @@ final class StepFiles implements StepDisk {
     result.completeOnTimeout(null, PATIENCE_MS, MILLISECONDS).thenAcceptAsync(done, keeper);
   }
 
+  @Override
+  public CompletableFuture<Part> save(@Nullable String from) {
+    return copy(open -> parts.read(open, from));
+  }
+
+  @Override
+  public CompletableFuture<Void> restore(byte[] steps) {
+    return copy(
+            open -> {
+              parts.store(open, StepParts.Contents.of(steps), clock.wallUs());
+              return true;
+            })
+        .thenAccept(stored -> {});
+  }
+
   long bytes() {
     StepArchive open = archive;
     return open == null ? 0 : open.bytes();
@@ -124,6 +146,35 @@ final class StepFiles implements StepDisk {
         .join();
     worker.shutdown();
     tidier.shutdown();
+  }
+
+  /** The work is the tidier's, so that no new step waits for a backup. */
+  private <T> CompletableFuture<T> copy(Copying<T> work) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    run(
+        () -> {
+          try {
+            StepArchive open = open();
+            flush();
+            if (!unwritten.isEmpty()) {
+              throw new IOException("its disk has yet to take the latest");
+            }
+            tidier.execute(() -> copyInto(result, work, open));
+          } catch (IOException | RuntimeException e) {
+            result.completeExceptionally(e);
+          }
+        });
+    return result.orTimeout(COPY_PATIENCE_MS, MILLISECONDS);
+  }
+
+  private static <T> void copyInto(CompletableFuture<T> result, Copying<T> work, StepArchive open) {
+    try {
+      if (!result.isDone()) {
+        result.complete(work.with(open));
+      }
+    } catch (IOException | RuntimeException e) {
+      result.completeExceptionally(e);
+    }
   }
 
   private boolean isStuck() {

@@ -23,6 +23,11 @@ public final class StepHost implements AutoCloseable {
     return new Steps.Host(keeper::execute, files == null ? new MemoryDisk() : files);
   }
 
+  /** Returns null if it has no folder. */
+  public @Nullable StepBackup backup() {
+    return files;
+  }
+
   public long bytes() {
     return files == null ? 0 : files.bytes();
   }

@@ -785,6 +785,38 @@ paths:
                   queries: {type: integer}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/backup/steps:
+    get:
+      operationId: backUpSteps
+      summary: One part of the steps of windows. Any coordinator can go on from another's part.
+      parameters:
+        - {name: from, in: query, description: The `next` of the part before., schema: {type: string}}
+      responses:
+        "200":
+          description: The part.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  steps: {type: string, description: "Its steps, encoded, if it has any."}
+                  next: {type: string, description: The last part has none.}
+                  lacks_some: {type: boolean, description: "Whether windows have lost steps, which an earlier backup may have."}
+        default: {$ref: "#/components/responses/Refusal"}
+    post:
+      operationId: restoreSteps
+      summary: Store the steps of one part, before the catalog is restored. It is safe to repeat.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [steps], properties: {steps: {type: string}}}
+      responses:
+        "200":
+          description: They are on this coordinator's disk, from which the others will fetch them.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/coordinators/{id}:
     parameters: [$ref: "#/components/parameters/Id"]
     delete:

@@ -1,5 +1,8 @@
 package io.leeway.server.timeline;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.stream.LongStream;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -122,6 +125,38 @@ class StepFilesTest {
 
     assertThat(read("a")).isNull();
     assertThat(troubles.current()).hasSize(1);
+  }
+
+  @Test
+  void aBackupInPartsGivesEveryStepToAnEmptyFolderOnceHoweverOftenItIsRestored() {
+    List<StepRecord> large =
+        LongStream.range(1, 500).mapToObj(at -> new StepRecord("b", at, new byte[10_000])).toList();
+    files.write(List.of(record("a", 1)), large.subList(200, 499), 0, clock.wallUs());
+    pass(4);
+    files.write(List.of(), large.subList(0, 200), 0, clock.wallUs());
+    files.write(List.of(), List.of(record("c", 2)), 0, clock.wallUs());
+    List<byte[]> parts = new ArrayList<>();
+    String next = null;
+    do {
+      StepBackup.Part part = files.save(next).join();
+      parts.add(requireNonNull(part.steps()));
+      next = part.next();
+    } while (next != null);
+    folder = folder.resolveSibling("new");
+    restart();
+
+    for (int round = 0; round < 2; round++) {
+      parts.forEach(part -> files.restore(part).join());
+    }
+    restart();
+
+    assertThat(parts).hasSize(4);
+    assertThat(timesOf("b")).containsExactlyElementsOf(LongStream.range(1, 500).boxed().toList());
+    assertThat(timesOf("a")).containsExactly(1L);
+    assertThat(timesOf("c")).containsExactly(2L);
+    assertThat(requireNonNull(read("a")).markUs()).isEqualTo(StepDisk.NO_MARK);
+    parts.get(0)[9] ^= 1;
+    assertThatThrownBy(() -> files.restore(parts.get(0)).join()).hasMessageContaining("damaged");
   }
 
   private StepFiles newFiles() {
