@@ -1,8 +1,8 @@
 package io.leeway.cli.client;
 
-import io.leeway.client.LeewayException;
-import io.leeway.client.LeewayClient;
 import io.leeway.cli.Exit;
+import io.leeway.client.LeewayClient;
+import io.leeway.client.LeewayException;
 import io.leeway.protocol.seal.WholeFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,7 +14,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "backup",
-    description = "Save the queries, metrics, sources and settings to FILE, and the steps of windows to FILE.steps, while all runs on.")
+    description =
+        "Save the queries, metrics, sources and settings to FILE, and the steps of windows to FILE.steps, while all runs on.")
 public final class BackupCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "Replaced only once the new backup is whole.")
   Path file;
@@ -46,7 +47,9 @@ public final class BackupCommand implements Callable<Integer> {
     return Exit.OK.code();
   }
 
-  /** Returns whether there are any. An earlier file stays unless a whole one with steps replaces it. */
+  /**
+   * Returns whether there are any. An earlier file stays unless a whole one with steps replaces it.
+   */
   private boolean saveSteps(LeewayClient client, Path steps) throws IOException {
     try {
       WholeFiles.writeDurably(
@@ -70,7 +73,8 @@ public final class BackupCommand implements Callable<Integer> {
         options.remark("warning: the coordinators are of a release that cannot back up steps");
         return false;
       }
-      options.remark("The catalog is saved to %s, but the steps of windows are not.".formatted(file));
+      options.remark(
+          "The catalog is saved to %s, but the steps of windows are not.".formatted(file));
       throw e;
     }
   }

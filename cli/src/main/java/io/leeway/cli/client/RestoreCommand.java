@@ -1,23 +1,25 @@
 package io.leeway.cli.client;
 
-import java.util.Map;
-import picocli.CommandLine.Option;
 import io.leeway.cli.Exit;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.Restored;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "restore",
     description = "Load a backup into a new cluster. If it breaks off, run it again.")
 public final class RestoreCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "FILE", description = "What 'leeway backup' wrote. FILE.steps is restored too, if it is there.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "What 'leeway backup' wrote. FILE.steps is restored too, if it is there.")
   Path file;
 
   @Option(
@@ -35,7 +37,8 @@ public final class RestoreCommand implements Callable<Integer> {
       client.restoreSteps(file);
       options.print(
           Map.of("steps", file.toString()),
-          () -> "Restored the steps. Restart the coordinators one at a time, so that windows read them.");
+          () ->
+              "Restored the steps. Restart the coordinators one at a time, so that windows read them.");
       return Exit.OK.code();
     }
     Path steps = BackupFiles.stepsOf(file);

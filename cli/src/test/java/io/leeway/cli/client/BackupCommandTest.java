@@ -60,7 +60,8 @@ class BackupCommandTest {
 
     assertThat(run("backup")).isZero();
 
-    assertThat(dir.toFile().list()).containsOnly("saved", "saved.earlier-1", "saved.earlier-1.steps");
+    assertThat(dir.toFile().list())
+        .containsOnly("saved", "saved.earlier-1", "saved.earlier-1.steps");
     assertThat(dir.resolve("saved.earlier-1")).content().contains("\"cluster\":1");
   }
 

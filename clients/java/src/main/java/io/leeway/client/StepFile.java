@@ -61,7 +61,8 @@ final class StepFile {
     return new LeewayException(
         LeewayException.Kind.BAD_REQUEST,
         "bad_request",
-        file + " is damaged or cut short; use another copy, or move it away to go without its steps",
+        file
+            + " is damaged or cut short; use another copy, or move it away to go without its steps",
         0);
   }
 }

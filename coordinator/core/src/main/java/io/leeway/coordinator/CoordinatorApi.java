@@ -563,8 +563,8 @@ public final class CoordinatorApi {
   }
 
   /** Says what has lately cost this coordinator history, for the cluster's status. */
-  public void setHistoryTroubles(List<String> troubles) {
-    surveyor.setHistoryTroubles(troubles);
+  public void setHistoryTroubles(List<String> troubles, boolean mayLackCopies) {
+    surveyor.setHistoryTroubles(troubles, mayLackCopies);
   }
 
   public ClusterOverview overview() {

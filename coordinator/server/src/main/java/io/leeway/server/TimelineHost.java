@@ -1,8 +1,5 @@
 package io.leeway.server;
 
-import io.leeway.server.timeline.StepBackup;
-import org.jspecify.annotations.Nullable;
-import java.io.IOException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.leeway.catalog.state.CoordinatorEntry;
@@ -16,11 +13,13 @@ import io.leeway.link.Link;
 import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.time.Clock;
 import io.leeway.server.timeline.PeerLinks;
+import io.leeway.server.timeline.StepBackup;
 import io.leeway.server.timeline.StepHost;
 import io.leeway.server.timeline.Timeline;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SortedMap;
@@ -29,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Joins the timeline and the steps to a coordinator, which shows their troubles. */
 final class TimelineHost implements MeterBinder, StepBackup, AutoCloseable {
@@ -142,8 +142,9 @@ final class TimelineHost implements MeterBinder, StepBackup, AutoCloseable {
     }
     followName(api);
     report = coordinator.stepReport();
-    mayHaveWindows = api.catalog().revision() == 0 || !api.catalog().stepSources().spans().isEmpty();
-    api.setHistoryTroubles(troubles());
+    mayHaveWindows =
+        api.catalog().revision() == 0 || !api.catalog().stepSources().spans().isEmpty();
+    api.setHistoryTroubles(troubles(), timeline.mayLackCopies());
     if (!isClosed) {
       CompletableFuture.delayedExecutor(POLL_MS, MILLISECONDS, thread)
           .execute(() -> poll(coordinator, thread));

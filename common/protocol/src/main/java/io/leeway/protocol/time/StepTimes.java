@@ -25,5 +25,10 @@ public final class StepTimes {
 
   public static final long DAY_US = 86_400_000_000L;
 
+  /**
+   * A backup lacks its last steps for up to this long, and keepers start as long after a restore.
+   */
+  public static final long AROUND_BACKUP_US = 15_000_000;
+
   private StepTimes() {}
 }

@@ -15,6 +15,7 @@ import java.util.List;
  * @param failingInputs those of some of the servers of its zones
  * @param deliveryProblems why it cannot deliver pages, for each Alertmanager that it cannot
  * @param historyTroubles what has lately cost it history
+ * @param mayLackCopies whether a lost disk may have left history that has yet to be copied again
  */
 public record SurveyReply(
     long requestId,
@@ -23,7 +24,8 @@ public record SurveyReply(
     List<ZoneRelays> zones,
     List<FailingInputs> failingInputs,
     List<String> deliveryProblems,
-    List<String> historyTroubles)
+    List<String> historyTroubles,
+    boolean mayLackCopies)
     implements Frame {
   /** The relays of a zone that its owner hears from. */
   public record ZoneRelays(String zone, List<RelayReport> relays) {
@@ -72,6 +74,7 @@ public record SurveyReply(
   public void write(WireWriter out) {
     out.unsigned(requestId).flag(healthy).list(keys, Expiry::write).list(zones, ZoneRelays::write);
     out.list(failingInputs, FailingInputs::write).texts(deliveryProblems).texts(historyTroubles);
+    out.flag(mayLackCopies);
   }
 
   static SurveyReply read(WireReader in) {
@@ -82,6 +85,7 @@ public record SurveyReply(
         in.list(ZoneRelays::read),
         in.list(FailingInputs::read),
         in.texts(),
-        in.texts());
+        in.texts(),
+        in.flag());
   }
 }

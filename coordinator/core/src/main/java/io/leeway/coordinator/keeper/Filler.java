@@ -45,6 +45,9 @@ final class Filler {
     /** Returns the places at which this keeper knows that it has never had a step. */
     BitSet vouchedIn(Block block);
 
+    /** Returns whether a time is between a restored backup and its restore. */
+    boolean isSinceBackup(long timeUs);
+
     void onGap(StepRecord gap);
 
     Letter letterTo(String peer);
@@ -255,11 +258,15 @@ final class Filler {
   private void finish(Check check) {
     Block block = check.block;
     check.votes.add(context.vouchedIn(block));
+    boolean areAllRead = check.areAllSure && block.isRead();
+    boolean haveAllLooked = check.haveAllReplied && areAllRead && check.votes.size() >= listed;
     boolean isAnyEmpty = false;
     boolean isAnyLacking = false;
     for (int place = 0; place < check.until; place++) {
       boolean isDue = block.first + place >= block.sequence.firstDue();
-      if (block.get(place) == null && isDue && check.confirmsGapAt(place, listed)) {
+      // A restore gives up all that came after its backup, or no long window could be used again.
+      boolean isGivenUp = haveAllLooked && context.isSinceBackup(block.timeOf(place));
+      if (block.get(place) == null && isDue && (isGivenUp || check.confirmsGapAt(place, listed))) {
         context.onGap(new StepRecord(block.sequence.id, block.timeOf(place), new byte[0]));
       } else if (block.get(place) == null) {
         isAnyEmpty = true;
@@ -267,7 +274,6 @@ final class Filler {
       }
     }
     // A disk that cannot be read holds up no new window, but may yet turn out to have older steps.
-    boolean areAllRead = check.areAllSure && block.isRead();
     block.onChecked(check.until, check.haveAllReplied && (areAllRead || !isAnyLacking));
     if (!check.haveAllReplied || (isAnyEmpty && !areAllRead)) {
       unsure.add(block);

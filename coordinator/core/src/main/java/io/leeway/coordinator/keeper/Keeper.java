@@ -2,6 +2,7 @@ package io.leeway.coordinator.keeper;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.Origin;
 import io.leeway.coordinator.keeper.Letter.Reply;
 import io.leeway.coordinator.keeper.Letter.Request;
 import io.leeway.coordinator.step.Folded;
@@ -61,7 +62,21 @@ final class Keeper {
       StepCost limit,
       List<String> peers,
       Set<String> inTouch,
-      int listed) {}
+      int listed,
+      SinceBackup sinceBackup) {}
+
+  /** The time from a restored backup until its restore. */
+  record SinceBackup(long fromUs, long untilUs) {
+    static final SinceBackup NONE = new SinceBackup(0, 0);
+
+    static SinceBackup of(Origin origin) {
+      return origin.hasRestored() && origin.savedAtUs() != 0
+          ? new SinceBackup(
+              origin.savedAtUs() - StepTimes.AROUND_BACKUP_US,
+              origin.restoredAtUs() + StepTimes.AROUND_BACKUP_US)
+          : NONE;
+    }
+  }
 
   /**
    * A step that this coordinator has made.
@@ -160,6 +175,7 @@ final class Keeper {
 
   void onTick(Outlook present) {
     boolean isOtherCluster = present.cluster != outlook.cluster;
+    boolean isJustRestored = !present.sinceBackup.equals(outlook.sinceBackup);
     outlook = present;
     if (isOtherCluster) {
       byKey.clear();
@@ -172,7 +188,7 @@ final class Keeper {
     List<Absences.Absence> over = absences.onTick(present.nowUs, present.inTouch);
     for (Sequence sequence : kept) {
       sequence.advance(present.nowUs, present.timetable, filler::add);
-      if (havePeersChanged) {
+      if (havePeersChanged || isJustRestored) {
         sequence.blocks().stream().filter(Block::lacksSteps).forEach(filler::add);
       }
       for (Absences.Absence absence : over) {
@@ -356,6 +372,11 @@ final class Keeper {
     @Override
     public BitSet vouchedIn(Block block) {
       return block.neverHadFrom(block.isRead() ? wholeFromUs : startedUs);
+    }
+
+    @Override
+    public boolean isSinceBackup(long timeUs) {
+      return timeUs >= outlook.sinceBackup.fromUs && timeUs < outlook.sinceBackup.untilUs;
     }
 
     @Override

@@ -306,7 +306,8 @@ public final class Steps {
         limit(),
         counted,
         counted.stream().filter(isInTouch).collect(Collectors.toUnmodifiableSet()),
-        replica.catalog().placement().coordinators().size());
+        replica.catalog().placement().coordinators().size(),
+        Keeper.SinceBackup.of(replica.catalog().origin()));
   }
 
   /** A catalog that an earlier version restored has no name until a coordinator has brought it. */

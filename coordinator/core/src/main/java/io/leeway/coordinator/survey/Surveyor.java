@@ -54,6 +54,7 @@ public final class Surveyor {
   private long lastId;
   private List<String> deliveryProblems = List.of();
   private List<String> historyTroubles = List.of();
+  private boolean mayLackCopies;
 
   public Surveyor(
       String self,
@@ -157,7 +158,8 @@ public final class Surveyor {
         ownRelays(nowUs),
         failingInputs(),
         deliveryProblems,
-        historyTroubles);
+        historyTroubles,
+        mayLackCopies);
   }
 
   /** Takes what the replies to surveys are to say of the delivery of pages. */
@@ -166,7 +168,8 @@ public final class Surveyor {
   }
 
   /** Sets what has lately cost this coordinator history. */
-  public void setHistoryTroubles(List<String> troubles) {
+  public void setHistoryTroubles(List<String> troubles, boolean mayLackCopies) {
+    this.mayLackCopies = mayLackCopies;
     historyTroubles = troubles;
   }
 

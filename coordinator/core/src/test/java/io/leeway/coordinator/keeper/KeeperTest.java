@@ -273,6 +273,30 @@ class KeeperTest {
   }
 
   @Test
+  void aBackupsStepsOnOneNewDiskFillTheWindowAndTheTimeSinceIsAGap() {
+    Keepers all = new Keepers(2, LONG);
+    all.run(710);
+    long savedAtUs = all.nowUs;
+    List<StepRecord> saved = List.copyOf(all.node(0).stored);
+    all.run(40);
+    all.nodes.forEach(Node::erase);
+    all.run(300);
+    all.node(1).stored.addAll(saved);
+    all.nodes.forEach(Node::start);
+    all.run(3);
+    assertThat(all.node(0).read(LONG).lost()).isEqualTo(340);
+
+    all.sinceBackup = new Keeper.SinceBackup(savedAtUs, all.nowUs);
+    all.run(3);
+
+    for (Node node : all.nodes) {
+      assertThat(node.read(LONG))
+          .extracting(Folded::steps, Folded::gaps, Folded::lost)
+          .containsExactly(360, 340, 0);
+    }
+  }
+
+  @Test
   void aNewWindowReadsTheStepsThatAreKept() {
     Keepers all = new Keepers(2, SHORT);
     all.run(600);

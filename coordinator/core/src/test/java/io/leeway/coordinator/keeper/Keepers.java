@@ -187,6 +187,7 @@ final class Keepers {
   long nowUs = 1_000_000 * STEP_US + STEP_US / 2;
   long sinceUs = nowUs;
   long cluster;
+  Keeper.SinceBackup sinceBackup = Keeper.SinceBackup.NONE;
   int groups = 1;
   boolean makesSteps = true;
 
@@ -286,6 +287,7 @@ final class Keepers {
             .map(one -> one.id)
             .toList(),
         Set.copyOf(others.stream().filter(self::reaches).map(one -> one.id).toList()),
-        nodes.size());
+        nodes.size(),
+        sinceBackup);
   }
 }

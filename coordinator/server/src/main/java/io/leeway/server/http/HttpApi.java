@@ -1,7 +1,5 @@
 package io.leeway.server.http;
 
-import io.leeway.server.http.catalog.StepEndpoints;
-import io.leeway.server.timeline.StepBackup;
 import io.leeway.catalog.zookeeper.MemberHealth;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -22,6 +20,7 @@ import io.leeway.server.http.catalog.ExplainEndpoints;
 import io.leeway.server.http.catalog.InventoryEndpoints;
 import io.leeway.server.http.catalog.MaintenanceEndpoints;
 import io.leeway.server.http.catalog.QueryWarnings;
+import io.leeway.server.http.catalog.StepEndpoints;
 import io.leeway.server.http.cluster.ClusterEndpoints;
 import io.leeway.server.http.console.ConsoleEndpoints;
 import io.leeway.server.http.console.ConsoleFiles;
@@ -47,6 +46,7 @@ import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.http.watch.Heartbeats;
 import io.leeway.server.http.watch.WatchEndpoints;
 import io.leeway.server.http.watch.WatchStreams;
+import io.leeway.server.timeline.StepBackup;
 import io.leeway.server.timeline.Timeline;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.netty.util.concurrent.DefaultThreadFactory;

@@ -62,6 +62,7 @@ final class RestartRules {
                         firstNotReady(others(coordinators, one)),
                         lackOfSuccessor(one, surveyed),
                         strandedZone(one, zones),
+                        lackOfCopies(surveyed),
                         obstacleOfOwnRelay(one, relays))))
         .toList();
   }
@@ -111,6 +112,17 @@ final class RestartRules {
 
   private static @Nullable String first(@Nullable String... obstacles) {
     return Stream.of(obstacles).filter(Objects::nonNull).findFirst().orElse(null);
+  }
+
+  /**
+   * Disks are replaced in turn by this verdict, and a restart would also begin the copying anew.
+   */
+  private static @Nullable String lackOfCopies(List<Survey.Coordinator> all) {
+    return all.stream()
+            .map(Survey.Coordinator::reply)
+            .anyMatch(one -> one != null && one.mayLackCopies())
+        ? "some history may be on one disk only, until the coordinators have copied it again"
+        : null;
   }
 
   private static @Nullable String obstacleOfOwnRelay(

@@ -192,7 +192,8 @@ final class Archive {
         entries.stream().collect(groupingBy(Entry::key, summarizingLong(Entry::fromUs)));
     for (Map.Entry<String, LongSummaryStatistics> ofKey : starts.entrySet()) {
       LongSummaryStatistics span = ofKey.getValue();
-      shelf.read(ofKey.getKey(), startingIn(span.getMin(), span.getMax() + 1, fresh::remove, onDamage));
+      shelf.read(
+          ofKey.getKey(), startingIn(span.getMin(), span.getMax() + 1, fresh::remove, onDamage));
     }
     return List.copyOf(fresh);
   }

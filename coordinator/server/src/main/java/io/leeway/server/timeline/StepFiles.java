@@ -120,11 +120,10 @@ final class StepFiles implements StepDisk, StepBackup {
 
   @Override
   public CompletableFuture<Void> restore(byte[] steps) {
-    return copy(
-            open -> {
-              parts.store(open, StepParts.Contents.of(steps), clock.wallUs());
-              return true;
-            })
+    return copy(open -> {
+          parts.store(open, StepParts.Contents.of(steps), clock.wallUs());
+          return true;
+        })
         .thenAccept(stored -> {});
   }
 

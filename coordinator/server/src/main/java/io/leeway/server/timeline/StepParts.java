@@ -9,8 +9,6 @@ import io.leeway.server.timeline.StepBackup.Part;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -160,7 +158,8 @@ final class StepParts {
   private static Part partOf(Place place, List<Entry> found, @Nullable Place next) {
     return new Part(
         found.isEmpty() ? null : new Contents(place.isBrief, found).toBytes(),
-        next == null ? null : next.text(), /* lacksSome= */ false);
+        next == null ? null : next.text(),
+        /* lacksSome= */ false);
   }
 
   private NavigableSet<String> sequencesOf(Shelf shelf, boolean isBrief) throws IOException {

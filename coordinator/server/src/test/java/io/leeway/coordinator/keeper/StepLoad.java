@@ -221,7 +221,15 @@ public final class StepLoad implements Keeper.Front {
   private Keeper.Outlook outlook(List<String> peers) {
     StepCost limit = StepCost.limit(8L << 30, 60_000, 4);
     return new Keeper.Outlook(
-        nowUs, nowUs, Timetable.DEFAULT, 0, limit, peers, Set.copyOf(peers), 2);
+        nowUs,
+        nowUs,
+        Timetable.DEFAULT,
+        0,
+        limit,
+        peers,
+        Set.copyOf(peers),
+        2,
+        Keeper.SinceBackup.NONE);
   }
 
   private void tell(Keeper keeper, Consumer<Keeper> event) {

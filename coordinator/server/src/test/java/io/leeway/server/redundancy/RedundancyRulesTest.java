@@ -57,6 +57,16 @@ class RedundancyRulesTest {
     assertThat(found.warnings()).singleElement().asString().contains("no coordinator but c1");
   }
 
+  /** Bug 5114. */
+  @Test
+  void noCoordinatorIsSafeWhileALostDisksHistoryIsBeingCopiedAgain() {
+    SurveyReply copying =
+        new SurveyReply(1, true, List.of(), List.of(), List.of(), List.of(), List.of(), true);
+    Survey.Coordinator c2 = new Survey.Coordinator(entry("c2"), true, copying);
+
+    assertThat(safe(judge(CATALOG, List.of(replying("c1"), c2)), Role.COORDINATOR)).isEmpty();
+  }
+
   @Test
   void aSingleHostIsWarnedAndHasNoProblem() {
     Redundancy found =
@@ -102,7 +112,8 @@ class RedundancyRulesTest {
         new Survey.Coordinator(
             entry("c1"),
             true,
-            new SurveyReply(1, false, List.of(), List.of(), List.of(), List.of(), List.of()));
+            new SurveyReply(
+                1, false, List.of(), List.of(), List.of(), List.of(), List.of(), false));
 
     assertThat(judge(CATALOG, List.of(self, replying("c2"))).processes())
         .allMatch(process -> process.obstacle() != null);
@@ -204,7 +215,7 @@ class RedundancyRulesTest {
     return new Survey.Coordinator(
         entry(id),
         true,
-        new SurveyReply(1, true, List.of(), List.of(), List.of(), List.of(), List.of()));
+        new SurveyReply(1, true, List.of(), List.of(), List.of(), List.of(), List.of(), false));
   }
 
   private static CoordinatorEntry entry(String id) {

@@ -1,10 +1,8 @@
 package io.leeway.server.timeline;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.stream.LongStream;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.coordinator.keeper.StepDisk;
 import io.leeway.coordinator.keeper.StepDisk.Reading;
@@ -14,8 +12,10 @@ import io.leeway.protocol.time.StepTimes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;

@@ -57,13 +57,16 @@ public final class StepEndpoints {
     return Future.fromCompletionStage(work, Vertx.currentContext())
         .recover(
             failure -> {
-              Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+              Throwable cause =
+                  failure instanceof CompletionException ? failure.getCause() : failure;
               return Future.failedFuture(
                   cause instanceof IllegalArgumentException
                       ? cause
                       : ApiException.unavailable(
                           "this coordinator's steps cannot be used: "
-                              + (cause == null || cause.getMessage() == null ? "its disk does not answer" : cause.getMessage())));
+                              + (cause == null || cause.getMessage() == null
+                                  ? "its disk does not answer"
+                                  : cause.getMessage())));
             });
   }
 }
