@@ -1,6 +1,6 @@
 # Relays as witnesses of the catalog
 
-[A later entry](positions-name-their-history.md) makes peers witnesses too, and compares positions whose entries have been dropped.
+[A later entry](positions-name-their-history.md) makes peers witnesses too, and compares positions whose entries have been dropped. Since [bug 5460](bugs/bug-5460-an-old-catalog-was-served-until-a-relay-dialled.md), a coordinator does wait for witnesses.
 
 ## The problem
 

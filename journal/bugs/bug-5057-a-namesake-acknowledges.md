@@ -8,11 +8,12 @@ With both coordinators running after healing, the two evicted the healthy ones a
 **Cause.** A coordinator's position and a relay's requirement were credited to an id, whichever process had it.
 
 **Fix.** A coordinator that announces a new address forgets its former process, which is named `ID@ADDRESS` until every zone's witnesses have outdated it. It tells no position until the catalog lists it at its own address.
-The former process stops once it reads of that. A relay's hello has a hash of its host's name and its address, which is recorded with its id, so one that starts elsewhere is another witness.
+It is a newcomer, so it acknowledges nothing until an established one has read of it. The former process falls silent once it reads of that. After 8 s it stops if the new one is active, and otherwise takes its id back.
+At first it stopped at once, which left nobody when the replacement had been stopped before the healing.
+ A relay's hello has a hash of its host's name and its address, which is recorded with its id, so one that starts elsewhere is another witness.
 
-**Cost.** After a coordinator has moved, writes wait for witnesses until one of each zone has been told. If both relays of a zone move while a coordinator is dead, that zone's writes are pending until it is forgotten, as with new ids.
+**Cost.** After a coordinator has moved, writes wait for witnesses until one of each zone has been told. If all the others are down, it acknowledges nothing until one returns or they are forgotten. If both relays of a zone move while a coordinator is dead, that zone's writes are pending until it is forgotten, as with new ids.
 
-**What is left.** A coordinator on another machine that takes over the old one's advertised name is taken for the same. One that has moved is not made a newcomer, since it could then acknowledge nothing while the others are down.
-So it can acknowledge a write that all the others lack, if they are cut off from the catalog together with its former process.
+**What is left.** A coordinator on another machine that takes over the old one's advertised name is taken for the same.
 
 **Tests.** `PendingWritesTest.aCoordinatorThatStartsElsewhereDoesNotSpeakForOneThatIsCutOff`, its twin for a relay, and `WitnessesTest.aCoordinatorStopsOnceAnotherHasStartedUnderItsId`.

@@ -205,6 +205,9 @@ public final class CoordinatorApi {
 
   /** The others ask only such a coordinator how far it has read before they answer. */
   private boolean isEstablishedIn(Catalog catalog) {
+    if (health.isListedElsewhere()) {
+      return false;
+    }
     return catalog.placement().isEstablished(id);
   }
 
@@ -226,8 +229,14 @@ public final class CoordinatorApi {
     }
   }
 
-  /** Passes on an outcome once no coordinator can answer without the write. */
+  /** Passes on an outcome once a loss of the write would be noticed. */
   private void acknowledge(WriteKey key, Command command, Outcome outcome, Consumer<Outcome> done) {
+    replica.whenRemembered(() -> acknowledgeOnceItCounts(key, command, outcome, done));
+  }
+
+  /** Passes on an outcome once no coordinator can answer without the write. */
+  private void acknowledgeOnceItCounts(
+      WriteKey key, Command command, Outcome outcome, Consumer<Outcome> done) {
     // A second removal finds nothing, which would tell its client that the first is done.
     boolean isFinal =
         outcome.kind() == Outcome.Kind.DONE

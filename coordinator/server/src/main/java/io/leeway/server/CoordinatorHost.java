@@ -129,6 +129,9 @@ public final class CoordinatorHost implements AutoCloseable {
             options,
             links.listen(options.listen()),
             api.listen(options.http(), options.credentials()));
+    Path folder =
+        Objects.requireNonNullElse(
+            options.stateDir(), Path.of(System.getProperty("java.io.tmpdir")));
     SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
     Coordinator coordinator =
         runner.call(
@@ -147,8 +150,11 @@ public final class CoordinatorHost implements AutoCloseable {
                       timeline.forKeeper());
               made.keepOutliersOn(outliers);
               alerting.restorePages(made.coordinatorApi());
+              Path waiver = folder.resolve(WitnessWait.WAIVER_FILE).toAbsolutePath();
+              WitnessWait wait =
+                  new WitnessWait(log.requireClearance(waiver), made::catalog, runner);
               log.start(made.logListener());
-              Witnesses witnesses = new Witnesses(made, runner, log, options.credentials());
+              Witnesses witnesses = new Witnesses(made, runner, log, wait, options.credentials());
               closers.push(witnesses::close);
               witnesses.start();
               links.start(timeline.start(made, runner, log::history, witnesses));
@@ -159,9 +165,6 @@ public final class CoordinatorHost implements AutoCloseable {
     alerting.start(
         coordinator.coordinatorApi(), runner, httpScheme + "://" + identity.httpAddress());
     closers.push(alerting::close);
-    Path folder =
-        Objects.requireNonNullElse(
-            options.stateDir(), Path.of(System.getProperty("java.io.tmpdir")));
     log.abandoned()
         .thenAcceptAsync(
             reason -> {

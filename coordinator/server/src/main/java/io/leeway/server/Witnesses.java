@@ -14,6 +14,7 @@ import io.leeway.security.Role;
 import io.leeway.security.Signatures;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ final class Witnesses implements Link.Listener, AutoCloseable {
   private final Link.Listener coordinator;
   private final Executor coordinatorThread;
   private final ZooKeeperLog log;
+  private final WitnessWait wait;
   private final @Nullable Signatures signatures;
   private final Thread thread = new Thread(this::run, "catalog-witnesses");
   private final Map<Link, CatalogPosition> unchecked = new ConcurrentHashMap<>();
@@ -58,8 +60,10 @@ final class Witnesses implements Link.Listener, AutoCloseable {
   /** The next to be told comes first. It belongs to the coordinator's thread. */
   private final Map<Link, Witness> inTurn = new LinkedHashMap<>();
 
-  /** The set is weak, since nobody is told of a link that the coordinator closes. */
-  private final Set<Link> ofRelays = Collections.newSetFromMap(new WeakHashMap<>());
+  /**
+   * By relay's link. The map is weak, since nobody is told of a link that the coordinator closes.
+   */
+  private final Map<Link, String> zones = Collections.synchronizedMap(new WeakHashMap<>());
 
   /** Whether some witness may lack the latest position. */
   private volatile boolean isAnyBehind;
@@ -72,10 +76,12 @@ final class Witnesses implements Link.Listener, AutoCloseable {
       Link.Listener coordinator,
       Executor coordinatorThread,
       ZooKeeperLog log,
+      WitnessWait wait,
       @Nullable Credentials credentials) {
     this.coordinator = coordinator;
     this.coordinatorThread = coordinatorThread;
     this.log = log;
+    this.wait = wait;
     this.signatures =
         credentials == null ? null : new Signatures(credentials, "leeway catalog position");
   }
@@ -95,8 +101,8 @@ final class Witnesses implements Link.Listener, AutoCloseable {
     if (frame instanceof CatalogPosition shown) {
       unchecked.put(link, shown);
       return;
-    } else if (frame instanceof RelayHello) {
-      ofRelays.add(link);
+    } else if (frame instanceof RelayHello hello) {
+      zones.put(link, hello.zone());
     } else if (frame instanceof PeerHello && !latest.position().isEmpty()) {
       link.send(latest);
     }
@@ -119,7 +125,9 @@ final class Witnesses implements Link.Listener, AutoCloseable {
       while (true) {
         Thread.sleep(TURN_MS);
         checkShown();
-        if (signLatest() || isAnyBehind) {
+        wait.poll();
+        // A relay would pass for a witness if it were told a position that nobody has cleared.
+        if (wait.isOver() && (signLatest() || isAnyBehind)) {
           CatalogPosition position = latest;
           coordinatorThread.execute(() -> tellNext(position));
         }
@@ -142,6 +150,7 @@ final class Witnesses implements Link.Listener, AutoCloseable {
       LOG.debug("The relays' positions cannot be checked yet", e);
       return;
     }
+    Map<Link, CatalogPosition> sound = new HashMap<>();
     shown.forEach(
         (link, position) -> {
           unchecked.remove(link, position);
@@ -149,9 +158,24 @@ final class Witnesses implements Link.Listener, AutoCloseable {
             LOG.warn("A relay or a peer has seen a write that the catalog seems to lack");
             log.demand(position.position());
           } else {
-            coordinatorThread.execute(() -> add(link));
+            sound.put(link, position);
           }
         });
+    // One position must not clear a catalog that another is about to have marked.
+    boolean mayClear = sound.size() == shown.size();
+    sound.forEach((link, position) -> onSound(link, position, mayClear));
+  }
+
+  private void onSound(Link link, CatalogPosition shown, boolean mayClear) {
+    String zone = zones.get(link);
+    if (!wait.isOver() && mayClear && log.isOfThisHistory(shown.position()) && isAuthentic(shown)) {
+      wait.onWitness();
+    } else if (zone != null) {
+      wait.onRelayWithoutPosition(zone);
+    }
+    if (zone != null) {
+      coordinatorThread.execute(() -> add(link));
+    }
   }
 
   private boolean isAuthentic(CatalogPosition shown) {
@@ -172,10 +196,8 @@ final class Witnesses implements Link.Listener, AutoCloseable {
   }
 
   private void add(Link link) {
-    if (ofRelays.contains(link)) {
-      inTurn.putIfAbsent(link, new Witness());
-      isAnyBehind = true;
-    }
+    inTurn.putIfAbsent(link, new Witness());
+    isAnyBehind = true;
   }
 
   private void tellNext(CatalogPosition position) {

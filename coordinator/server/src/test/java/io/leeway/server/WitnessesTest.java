@@ -3,8 +3,10 @@ package io.leeway.server;
 import static io.leeway.server.Cluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Command;
 import io.leeway.catalog.zookeeper.CatalogMember;
 import io.leeway.catalog.zookeeper.MemberConfig;
+import io.leeway.client.LeewayClient;
 import io.leeway.link.CatalogPosition;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
@@ -12,21 +14,26 @@ import io.leeway.link.RelayHello;
 import io.leeway.network.MachineRunner;
 import io.leeway.network.TcpLinks;
 import io.leeway.network.TrafficMeter;
+import io.leeway.relay.host.RelayHost;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.security.Signatures;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Relays show a catalog's position when nothing else is left to show it (bugs 1601 and 1602). */
 class WitnessesTest {
@@ -62,6 +69,68 @@ class WitnessesTest {
       await(
           cluster.client(cluster.forgetfulCoordinator(listen))::status,
           status -> status.problems().toString().contains("has lost acknowledged writes"));
+    }
+  }
+
+  /** Bug 5460. Nothing tells the coordinator whether these disks are current. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterEverythingHasRestartedItServesOnlyOnceEachZoneIsHeardOrWaived(boolean waives)
+      throws Exception {
+    try (Cluster cluster = new Cluster(dir.resolve("present"))) {
+      CoordinatorHost first = cluster.coordinator("c1");
+      RelayHost relay = cluster.relay("ams", first);
+      cluster.agent("a", relay.address(), 1);
+      await(
+          () -> new Http(first.httpAddress()).get("/v1/sources").text(),
+          text -> text.contains("ams"));
+      try (DirectWriter writer = new DirectWriter(cluster)) {
+        writer.write(new Command.RecordRelays(Map.of("ams", List.of("r"))), 1);
+      }
+      first.close();
+      relay.close();
+      CoordinatorHost second = cluster.coordinator("c1");
+      cluster.client(second).putQuery("while the catalog runs", "sum(load) within 1");
+      second.close();
+      cluster.catalog.close();
+      startMember(cluster, "present");
+
+      CoordinatorHost third = cluster.coordinator("c1");
+
+      Http http = new Http(third.httpAddress());
+      await(
+          () -> http.get("/readyz").text(), text -> text.contains("waits for a relay of zone ams"));
+      assertThat(http.get("/v1/queries").status()).isEqualTo(503);
+      Path waiver = cluster.stateDir("c1").resolve(WitnessWait.WAIVER_FILE);
+      if (waives) {
+        Files.createFile(waiver);
+      } else {
+        cluster.relay("ams", third);
+      }
+      cluster.client(third).putQuery("after", "sum(load) within 1");
+      await(() -> Files.exists(waiver), exists -> !exists);
+    }
+  }
+
+  /** Bug 6100. */
+  @Test
+  void theStateDirKnowsOfAWriteBeforeItsClientDoes() throws Exception {
+    try (Cluster cluster = new Cluster(dir.resolve("present"))) {
+      LeewayClient client = cluster.client(cluster.coordinator("c1"));
+      client.putQuery("first", "sum(load) within 1");
+
+      for (int write = 0; write < 20; write++) {
+        long before = rememberedIndex(cluster.stateDir("c1"));
+        client.putQuery("q" + write, "sum(load) within 1");
+        assertThat(rememberedIndex(cluster.stateDir("c1"))).isGreaterThan(before);
+      }
+    }
+  }
+
+  private static long rememberedIndex(Path stateDir) throws IOException {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(stateDir, "catalog-position-*[0-9]")) {
+      return Long.parseLong(Files.readAllLines(files.iterator().next()).get(1).split(" ", -1)[2]);
     }
   }
 

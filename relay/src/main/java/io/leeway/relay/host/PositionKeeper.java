@@ -2,6 +2,7 @@ package io.leeway.relay.host;
 
 import io.leeway.link.CatalogPosition;
 import io.leeway.link.Frame;
+import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.Route;
 import java.util.Collections;
@@ -30,7 +31,7 @@ final class PositionKeeper implements Link.Listener {
       kept = position;
       return;
     }
-    if (frame instanceof Route && shownOn.add(link)) {
+    if ((frame instanceof Route || frame instanceof Heartbeat) && shownOn.add(link)) {
       link.send(kept);
     }
     relay.onFrame(link, frame);

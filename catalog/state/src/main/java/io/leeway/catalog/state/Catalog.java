@@ -469,7 +469,8 @@ public final class Catalog {
       }
       if (request.command() instanceof Command.Announce announce
           && request.version() >= Versions.OLDEST_WITH_NEWCOMERS) {
-        boolean isNew = placement.coordinator(announce.coordinator()) == null;
+        CoordinatorEntry listed = placement.coordinator(announce.coordinator());
+        boolean isNew = listed == null || !listed.address().equals(announce.address());
         Outcome outcome = apply(announce, stampUs);
         if (isNew && outcome.kind() == Kind.DONE) {
           placement.addNewcomer(announce.coordinator(), revision);

@@ -1,6 +1,7 @@
 package io.leeway.catalog.state;
 
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable, totally ordered log from which the catalog is built, as one coordinator sees it.
@@ -46,6 +47,19 @@ public interface CatalogLog {
 
   /** The listener has copied entries from a peer whose view had this {@link #position}. */
   default void onCopied(String position) {}
+
+  /**
+   * Calls back, on the listener's thread, once this process has a record that outlasts it of how
+   * far it has read. A log that can lose writes is then found out after a restart too.
+   */
+  default void whenRemembered(Runnable done) {
+    done.run();
+  }
+
+  /** Returns why it confirms nothing though it reaches a quorum, or null. */
+  default @Nullable String whyUnconfirmed() {
+    return null;
+  }
 
   /** The listener has found that it must stop, and says why in words for the operator. */
   default void abandon(String reason) {

@@ -247,6 +247,11 @@ public final class CatalogReplica implements CatalogLog.Listener {
     }
   }
 
+  /** See {@link CatalogLog#whenRemembered}. */
+  public void whenRemembered(Runnable done) {
+    log.whenRemembered(done);
+  }
+
   /** Calls back with the outcome once the beat from which it counts is settled. */
   public void whenSettled(Outcome outcome, Consumer<Outcome> done) {
     if (outcome.effectiveUs() == 0) {

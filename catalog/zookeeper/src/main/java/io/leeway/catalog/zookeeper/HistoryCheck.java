@@ -104,7 +104,11 @@ final class HistoryCheck {
 
   /** Has every later check demand the entries that were copied from a peer at a position. */
   void onCopied(Position position) {
-    copied = position;
+    Reading before = copied.reading();
+    if (position.reading().index() > before.index() || !before.binds(history())) {
+      copied = position;
+      remember();
+    }
   }
 
   /** Has every later check demand what was read at a position. */
@@ -132,6 +136,11 @@ final class HistoryCheck {
 
   private void onRead(Reading reading) {
     last = reading;
+    remember();
+  }
+
+  private synchronized void remember() {
+    Reading reading = position().reading();
     Reading remembered = memory.recall(reading.history());
     if (reading.index() > remembered.index() || !remembered.binds(reading.history())) {
       memory.saveLater(reading, holders);

@@ -16,6 +16,7 @@ import org.apache.zookeeper.data.Stat;
  * /leeway/snapshot/40_AUTHOR_0      the first chunk of a snapshot as of entry 40
  * /leeway/rolled-back               see {@link RollbackMark}
  * /leeway/given-up-FOUNDING         set with a mark, if that is for a later catalog's writes
+ * /leeway/cleared                   see {@link Clearance}
  * </pre>
  *
  * <p>ZooKeeper numbers the children of a node in 31 bits, so the log is cut into volumes of a fixed
@@ -28,6 +29,7 @@ final class Nodes {
   static final String LATER_VOLUMES = ROOT + "/volumes";
   static final String SNAPSHOT = ROOT + "/snapshot";
   static final String ROLLED_BACK = ROOT + "/rolled-back";
+  static final String CLEARED = ROOT + "/cleared";
   static final List<String> FIXED = List.of(ROOT, SNAPSHOT, LOG);
   static final int ANY_VERSION = -1;
 

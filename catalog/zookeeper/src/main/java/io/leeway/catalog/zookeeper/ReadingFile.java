@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a coordinator's last {@link Reading}, so that it knows a catalog on old disks even after a
  * restart of its own. Each catalog has its file, so that reading a new one erases nothing. A file
- * that is missing, late or damaged only shows less, so nothing waits for it. Any thread may call.
+ * that is missing, late or damaged only shows less, so nothing waits long for it. Any thread may
+ * call.
  */
 final class ReadingFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReadingFile.class);
@@ -32,6 +34,9 @@ final class ReadingFile implements AutoCloseable {
   /** A busy log has many entries in this time, and each save takes about a millisecond's work. */
   private static final long REST_MS = 100;
 
+  /** A disk that takes longer is not waited for, or its failure would stop all writes. */
+  private static final long PATIENCE_MS = 500;
+
   private final @Nullable Path folder;
 
   /** What each file held before this process first wrote it, by its catalog's founding. */
@@ -40,6 +45,10 @@ final class ReadingFile implements AutoCloseable {
   private final ScheduledExecutorService writer = Threads.loop("catalog-reading");
   private final AtomicReference<@Nullable Position> unsaved = new AtomicReference<>();
   private volatile long restUntilNs = System.nanoTime();
+
+  /** Whether a wait has run out, and no save has ended since. */
+  private volatile boolean isStuck;
+
   private boolean isFailing;
 
   /** With no folder, nothing is kept. */
@@ -71,6 +80,30 @@ final class ReadingFile implements AutoCloseable {
     }
   }
 
+  /**
+   * Completes once the latest reading is on the disk, or the disk has failed to take it in time.
+   */
+  CompletableFuture<?> saveNow() {
+    if (folder == null || isStuck || writer.isShutdown()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Boolean> inTime = new CompletableFuture<>();
+    writer.execute(
+        () -> {
+          save();
+          inTime.complete(true);
+        });
+    return inTime
+        .completeOnTimeout(false, PATIENCE_MS, TimeUnit.MILLISECONDS)
+        .thenAccept(
+            wasInTime -> {
+              if (!wasInTime) {
+                isStuck = true;
+                writer.execute(() -> isStuck = false);
+              }
+            });
+  }
+
   @Override
   public void close() {
     writer.shutdown();
@@ -96,8 +129,11 @@ final class ReadingFile implements AutoCloseable {
   }
 
   private void save() {
+    Position position = unsaved.getAndSet(null);
+    if (position == null) {
+      return;
+    }
     restUntilNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(REST_MS);
-    Position position = Objects.requireNonNull(unsaved.getAndSet(null));
     Path file = fileOf(position.reading().history().foundedAtMs());
     try {
       WholeFiles.createParents(file);

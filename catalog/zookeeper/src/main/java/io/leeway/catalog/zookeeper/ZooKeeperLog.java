@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -68,6 +69,8 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
 
   private final CompletableFuture<String> abandoned = new CompletableFuture<>();
 
+  private volatile @Nullable Clearance clearance;
+
   // The rest belongs to the log's thread.
   private final Confirmations confirmations = new Confirmations(this::maybeCurrent);
   private @Nullable LogReader reader;
@@ -103,6 +106,18 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     }
   }
 
+  /**
+   * Has the log confirm nothing until the result allows that. Call it before {@link #start}.
+   *
+   * @param waiver the file by which the operator ends the wait
+   */
+  public Clearance requireClearance(Path waiver) {
+    Clearance required =
+        new Clearance(ensemble, historyCheck, waiver, () -> loop.execute(this::maybeCurrent));
+    clearance = required;
+    return required;
+  }
+
   /** Starts to deliver the log from its beginning, as soon as a member can be reached. */
   public void start(Listener listener) {
     LogReader started =
@@ -134,8 +149,24 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   }
 
   @Override
+  public @Nullable String whyUnconfirmed() {
+    Clearance required = clearance;
+    return required == null ? null : required.problem();
+  }
+
+  @Override
+  public void whenRemembered(Runnable done) {
+    readingFile.saveNow().whenComplete((saved, failure) -> listenerThread.execute(done));
+  }
+
+  @Override
   public void onCopied(String position) {
     historyCheck.onCopied(Position.parse(position));
+  }
+
+  /** Returns whether a position is of this history, so that it says something if it is not lost. */
+  public boolean isOfThisHistory(String position) {
+    return Position.parse(position).reading().binds(history());
   }
 
   /**
@@ -276,7 +307,15 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
                 ensemble.call(Request.create(volume.path(), new byte[0], CreateMode.PERSISTENT)));
   }
 
+  private boolean awaitsClearance() {
+    Clearance required = clearance;
+    return required != null && !required.isGiven();
+  }
+
   private void maybeCurrent() {
+    if (awaitsClearance()) {
+      return;
+    }
     LogReader started = Objects.requireNonNull(reader);
     confirmations
         .takeConfirmed(started.deliveredIndex())
@@ -333,6 +372,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
             check.onOpened(session, historyCheck.ensembleSize());
             confirmations.add(session);
             ensemble.add(session);
+            Optional.ofNullable(clearance).ifPresent(Clearance::onSessionOpened);
             Objects.requireNonNull(reader).advance();
           });
     }

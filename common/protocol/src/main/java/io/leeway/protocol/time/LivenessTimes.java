@@ -78,6 +78,9 @@ public record LivenessTimes(long roundTripUs) {
   /** A coordinator that is only behind with a flood of writes keeps its zones for this long. */
   public static final long LONGEST_CATCH_UP_US = 30_000_000;
 
+  /** By this long, a coordinator that has taken another's id has joined, or has been evicted. */
+  public static final long NAMESAKE_US = 8_000_000;
+
   /** Between the end of a challenge that was answered and the next. */
   public static final long CHALLENGE_RETRY_US = 3_000_000;
 

@@ -55,7 +55,11 @@ public final class Failover {
   private final Map<String, Long> troubledSinceUs = new HashMap<>();
 
   private boolean announced;
-  private boolean isReplaced;
+  private boolean hasStopped;
+
+  /** Since when the catalog has listed another process under this id. */
+  private long replacedAtUs = Long.MAX_VALUE;
+
   private int proposalsInFlight;
   private long proposeAtUs = Long.MIN_VALUE;
   private long polledAtUs;
@@ -85,6 +89,7 @@ public final class Failover {
   public void onAnnounced(String other, long nowUs) {
     Placement placement = replica.catalog().placement();
     if (health.mayWrite()
+        && !health.isListedElsewhere()
         && placement.isActive(self)
         && !placement.isActive(other)
         && !peers.isInTouch(other, nowUs)) {
@@ -99,14 +104,12 @@ public final class Failover {
       activeAtUs = nowUs;
     }
     CoordinatorEntry own = replica.catalog().placement().coordinator(self);
-    // Two processes with one id would take it from each other again and again.
-    if (announced && !isReplaced && own != null && !own.address().equals(announcement.address())) {
-      isReplaced = true;
-      stop.accept(
-          "another coordinator has started under the id %s, at %s. Give each its own id."
-              .formatted(self, own.address()));
+    if (announced && own != null && !own.address().equals(announcement.address())) {
+      yieldTo(own, nowUs);
+      return;
     }
-    if (isReplaced || !health.isLoaded() || proposalsInFlight > 0 || nowUs < proposeAtUs) {
+    replacedAtUs = Long.MAX_VALUE;
+    if (!health.isLoaded() || proposalsInFlight > 0 || nowUs < proposeAtUs) {
       return;
     }
     if (hasNoQueries()) {
@@ -123,6 +126,22 @@ public final class Failover {
     } else {
       troubledSinceUs.clear();
       tryToJoin(nowUs);
+    }
+  }
+
+  /** Two processes that both run would take the id from each other again and again. */
+  private void yieldTo(CoordinatorEntry namesake, long nowUs) {
+    // Only a current copy can show that the namesake has gone.
+    replacedAtUs = health.mayWrite() ? Math.min(replacedAtUs, nowUs) : nowUs;
+    if (hasStopped || nowUs - replacedAtUs < LivenessTimes.NAMESAKE_US) {
+      return;
+    } else if (namesake.active()) {
+      hasStopped = true;
+      stop.accept(
+          "another coordinator has started under the id %s, at %s. Give each its own id."
+              .formatted(self, namesake.address()));
+    } else {
+      announced = false;
     }
   }
 

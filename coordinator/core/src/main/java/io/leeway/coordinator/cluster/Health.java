@@ -1,5 +1,7 @@
 package io.leeway.coordinator.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.cluster.Peer.Comparison;
 import io.leeway.protocol.time.AnswerTimes;
@@ -155,7 +157,12 @@ public final class Health {
 
   /** Returns whether it may also tell others that their writes are made. */
   public boolean mayAcknowledge() {
-    return mayWrite() && replica.catalog().placement().isEstablished(self);
+    return mayWrite() && replica.catalog().placement().isEstablished(self) && !isListedElsewhere();
+  }
+
+  /** Returns whether its copy lists another process under its id. */
+  public boolean isListedElsewhere() {
+    return peerLog.isListedElsewhereIn(replica.catalog());
   }
 
   /**
@@ -180,7 +187,7 @@ public final class Health {
     if (!catalogCurrent && !agreed && reach != Reach.ALL_ZONES) {
       return reach == Reach.SOME_ZONES
           ? "it is cut off from the catalog and from part of the fleet, and answers only for the rest"
-          : "it cannot reach a quorum of the catalog";
+          : requireNonNullElse(peerLog.whyUnconfirmed(), "it cannot reach a quorum of the catalog");
     }
     if (!wallClock.isErrorKnown()) {
       return "its clock's error is unknown: check that chronyd is running and synchronised";

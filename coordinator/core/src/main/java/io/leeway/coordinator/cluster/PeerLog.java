@@ -138,6 +138,10 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
     return listed != null && listed.address().equals(address);
   }
 
+  boolean isListedElsewhereIn(Catalog catalog) {
+    return catalog.placement().coordinator(self) != null && !isListedIn(catalog);
+  }
+
   private boolean isSilent() {
     return !isLoaded || isAbandoned || isListedElsewhere;
   }
@@ -154,7 +158,7 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
    * @param quorumUs the least that a confirmation by the log takes
    */
   public void poll(TimeFix now, boolean trustsClock, Catalog catalog, long quorumUs) {
-    isListedElsewhere = catalog.placement().coordinator(self) != null && !isListedIn(catalog);
+    isListedElsewhere = isListedElsewhereIn(catalog);
     if (isSilent()) {
       return;
     }
@@ -265,6 +269,7 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
       }
       return;
     }
+    log.onCopied(frame.position());
     long indexBefore = copy.index();
     long index = frame.afterIndex();
     for (byte[] entry : frame.entries()) {
@@ -275,11 +280,8 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
         listener().onEntry(index, entry);
       }
     }
-    if (copy.index() > indexBefore) {
-      log.onCopied(frame.position());
-      if (copy.index() < awaitedIndex) {
-        askForEntries(peer);
-      }
+    if (copy.index() > indexBefore && copy.index() < awaitedIndex) {
+      askForEntries(peer);
     }
   }
 
@@ -320,6 +322,16 @@ public final class PeerLog implements CatalogLog, CatalogLog.Listener {
       offer = null;
       log.compactLater(checked.index(), checked.snapshot());
     }
+  }
+
+  @Override
+  public @Nullable String whyUnconfirmed() {
+    return log.whyUnconfirmed();
+  }
+
+  @Override
+  public void whenRemembered(Runnable done) {
+    log.whenRemembered(done);
   }
 
   @Override

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write is acknowledged only once no coordinator that is cut off can answer without it. */
 class PendingWritesTest {
@@ -310,6 +311,48 @@ class PendingWritesTest {
         new Command.Forget(inside.config().id() + "@" + inside.config().address(), true);
     assertThat(outcomeOf(forget, SECOND_US)).isEqualTo(Kind.DONE);
     assertThat(outcomeOf(tighten("a"), 3 * SECOND_US)).isEqualTo(Kind.DONE);
+  }
+
+  /** Bug 5057. The others agree with the process that they know, and would answer without it. */
+  @Test
+  void aCoordinatorThatStartsElsewhereAcknowledgesNothingUntilAnotherHasReadOfIt() {
+    List<CoordinatorHost> earlier = List.copyOf(scene.world.coordinators());
+    scene.world.log().impair((host, way) -> earlier.contains(host), Conditions.CUT);
+    CoordinatorHost namesake = scene.world.addNamesakeOf(inside, host -> new Deaf());
+    scene.world.network().impair((from, to) -> from == namesake || to == namesake, Conditions.CUT);
+    namesake.start();
+    scene.run(8 * SECOND_US);
+
+    assertThat(outcomeAt(namesake, "key", tighten("a"), 3 * SECOND_US)).isEqualTo(Kind.UNCERTAIN);
+  }
+
+  /** Bug 5057. */
+  @Test
+  void aCoordinatorTakesItsIdBackFromOneThatHasStopped() {
+    Runnable heal = cutOffSiteA();
+    CoordinatorHost namesake = scene.world.addNamesakeOf(inside, host -> new Deaf());
+    namesake.start();
+    scene.run(10 * SECOND_US);
+    namesake.kill();
+    heal.run();
+    scene.run(20 * SECOND_US);
+
+    assertThat(outcomeAt(inside, "key", tighten("a"), SECOND_US)).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 6101: a region's right to answer alone never expires")
+  void aCoordinatorThatIsForgottenByForceStopsAnsweringByAReplacedQuery() {
+    chooseWitnesses();
+    cutOffSiteA();
+    scene.run(5 * SECOND_US);
+    Command forget = new Command.Forget(inside.config().id(), true);
+    assertThat(outcomeOf(forget, SECOND_US)).isEqualTo(Kind.DONE);
+
+    if (outcomeOf(tighten("a"), 3 * SECOND_US) == Kind.DONE) {
+      scene.run(5 * BEAT_US);
+      assertThat(scene.read(inside, "a").mayBeActedOn()).isFalse();
+    }
   }
 
   /** Bug 5057. */
