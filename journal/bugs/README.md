@@ -879,3 +879,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5555](bug-5555-a-ranking-raises-a-shipped-rule.md) | Leeway's own ranking raised the shipped `LeewayQueriesNotUsable`. |
 | [5559](bug-5559-a-repair-pages-too-wide.md) | Mending an exporter opened a page that said `too_wide`. |
 | [5266](bug-5266-a-page-names-the-innocent.md) | A page named only the innocent if the server at fault was new. |
+| [5551](bug-5551-transitions-used-up.md) | One dead server used up a query's transitions, so a real outage got none. |
+| [5552](bug-5552-a-deleted-querys-values.md) | The values of a deleted query could not be read. |
+| [5109](bug-5109-a-minute-spans-a-beat-it-lacks.md) | A bounded minute of history spanned a beat that it lacked. |
+| [5002](bug-5002-summaries-beside-their-answers.md) | The history gave summaries beside the answers that they summed up. |
+| [6061](bug-6061-a-full-disk-drops-a-transition.md) | A transition that met a full disk was never recorded. |

@@ -70,6 +70,10 @@ class HistoryApiTest {
       JsonNode latest = http.get("/v1/queries/total/history?limit=1&until_us=" + secondUs).json();
       assertThat(latest.at("/answers/0/timestamp_us").asLong()).isEqualTo(secondUs);
 
+      reader.deleteQuery("total");
+      assertThat(http.get(span).json().path("answers")).as("bug 5552").hasSize(1);
+      reader.putQuery("total", "sum(load) within 1");
+
       restarted.close();
       JsonNode lacking = http.get("/v1/queries/total/history?from_us=" + wholeUs).json();
       assertThat(lacking.path("unanswered").toString()).isEqualTo("[\"c1\"]");

@@ -6,8 +6,11 @@ import io.leeway.server.series.Row.Track;
 import io.leeway.server.store.Spans;
 import io.leeway.server.store.Spans.Span;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -77,19 +80,20 @@ public record Recall(
   }
 
   /**
-   * Returns one track's points, oldest first and one for each timestamp. A summary is left out if
-   * others cover all its time.
+   * Returns one track's points, oldest first and one for each timestamp. A summary is given only
+   * for the time that no better or finer point covers.
    *
    * @param isWhole whether the track is the whole answer's; otherwise the rows have just one more
    */
   public List<Point> points(String query, boolean isWhole) {
-    List<Point> found = new ArrayList<>();
+    Map<Resolution, List<Point>> found = new EnumMap<>(Resolution.class);
     for (Row row : rows.getOrDefault(query, List.of())) {
+      List<Point> alike = found.computeIfAbsent(row.resolution(), first -> new ArrayList<>());
       row.tracks().stream()
           .filter(track -> track.name().isWhole() == isWhole)
-          .forEach(track -> found.addAll(track.points()));
+          .forEach(track -> alike.addAll(track.points()));
     }
-    List<Point> all = cutAroundBetter(found);
+    List<Point> all = cutAroundBetter(found.values());
     all.sort(
         Comparator.comparingLong(Point::timestampUs)
             .thenComparing(point -> point.summary() != null)
@@ -111,23 +115,25 @@ public record Recall(
   }
 
   /** One coordinator may have been cut off for an hour in which another answered well. */
-  private static List<Point> cutAroundBetter(List<Point> points) {
-    List<Point> cut = new ArrayList<>(points.size());
+  private static List<Point> cutAroundBetter(Collection<List<Point>> finestFirst) {
+    List<Point> cut = new ArrayList<>();
     Spans free = Spans.of(Long.MIN_VALUE, Long.MAX_VALUE);
     for (Status status : Status.values()) {
-      List<Span> taken = new ArrayList<>();
-      for (Point point : points) {
-        if (point.status() != status) {
-          continue;
-        } else if (point.summary() == null) {
-          cut.add(point);
-        } else {
-          free.within(point.timestampUs(), point.expiresUs())
-              .forEach(span -> cut.add(point.during(span.from(), span.until())));
+      for (List<Point> points : finestFirst) {
+        List<Span> taken = new ArrayList<>();
+        for (Point point : points) {
+          if (point.status() != status) {
+            continue;
+          } else if (point.summary() == null) {
+            cut.add(point);
+          } else {
+            free.within(point.timestampUs(), point.expiresUs())
+                .forEach(span -> cut.add(point.during(span.from(), span.until())));
+          }
+          taken.add(new Span(point.timestampUs(), point.expiresUs()));
         }
-        taken.add(new Span(point.timestampUs(), point.expiresUs()));
+        free = free.without(taken);
       }
-      free = free.without(taken);
     }
     return cut;
   }

@@ -61,6 +61,9 @@ final class Disk {
   private long retryAtUs = Long.MIN_VALUE;
 
   /** The opener is called again for as long as it fails. */
+  /** It belongs to the writer. */
+  private final UnwrittenTransitions unwritten = new UnwrittenTransitions();
+
   Disk(Callable<Archive> opener, Troubles troubles) {
     this.opener = opener;
     this.troubles = troubles;
@@ -83,7 +86,7 @@ final class Disk {
     waitingBytes.addAndGet(bytes);
     List<Entry> copy = new ArrayList<>(entries);
     try {
-      return CompletableFuture.supplyAsync(() -> write(kind, copy, nowUs), writer)
+      return CompletableFuture.supplyAsync(() -> writeOrKeep(kind, copy, nowUs), writer)
           .whenComplete((written, failure) -> waitingBytes.addAndGet(-bytes));
     } catch (RejectedExecutionException closed) {
       return CompletableFuture.completedFuture(false);
@@ -164,6 +167,18 @@ final class Disk {
     } catch (IOException | RuntimeException e) {
       result.completeExceptionally(e);
     }
+  }
+
+  /**
+   * An append of no beats is a tick, at which the transitions that were refused are tried again.
+   */
+  private boolean writeOrKeep(Kind kind, List<Entry> entries, long nowUs) {
+    if (kind == Kind.TRANSITIONS) {
+      return unwritten.writeWith(entries, all -> write(kind, all, nowUs));
+    } else if (entries.isEmpty()) {
+      unwritten.writeWith(List.of(), all -> write(Kind.TRANSITIONS, all, nowUs));
+    }
+    return write(kind, entries, nowUs);
   }
 
   private boolean write(Kind kind, List<Entry> entries, long nowUs) {

@@ -1,5 +1,6 @@
 package io.leeway.server.timeline;
 
+import io.leeway.protocol.time.Timetable;
 import io.leeway.server.series.Point;
 import io.leeway.server.series.Resolution;
 import io.leeway.server.series.Row;
@@ -67,17 +68,24 @@ final class Summariser {
     if (pending != null && row.fromUs() < pending.fromUs()) {
       finish();
     } else if (pending != null && row.fromUs() > pending.fromUs()) {
-      fold(pending, row.fromUs());
+      fold(pending, row.fromUs() <= pending.untilUs() ? row.fromUs() : endOfLast(pending));
     }
     pending = row;
   }
 
   void finish() {
     if (pending != null) {
-      fold(pending, Long.MAX_VALUE);
+      fold(pending, endOfLast(pending));
       pending = null;
     }
     emit();
+  }
+
+  /** An answer expires after the next beat, of which a summary that ends with it says nothing. */
+  private static long endOfLast(Row row) {
+    return row.resolution() == Resolution.BEAT
+        ? Math.max(row.fromUs() + 1, row.untilUs() - Timetable.PREVIOUS_EXPIRY_US)
+        : Long.MAX_VALUE;
   }
 
   private void fold(Row row, long endUs) {

@@ -73,6 +73,11 @@ public record Transition(
       return new State(result.status(), result.reason(), result.actOn(), result.alert());
     }
 
+    /** Returns it without which of its intervals may be acted on, since that is no change. */
+    State compared() {
+      return actOn == Basis.REPORTED ? new State(status, reason, Basis.ALL, alert) : this;
+    }
+
     private void write(WireWriter out) {
       out.octet(States.bitsOf(status, actOn, alert)).text(States.nameOf(reason));
     }
@@ -113,7 +118,7 @@ public record Transition(
 
   private boolean repeats(Transition before) {
     return revision == before.revision
-        && state.equals(before.state)
+        && state.compared().equals(before.state.compared())
         && groupsDigest == before.groupsDigest
         && !differsMuch(missing, before.missing)
         && (skipped == 0 || timestampUs == before.timestampUs);

@@ -16,13 +16,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the transitions in one query's answers. Changes of verdict have a rate of their own, so a
- * status that flaps cannot hide an alert. A change that has to wait is recorded when its turn
- * comes, with the state of that time and the number of changes that were left out.
+ * Finds the transitions in one query's answers. Changes of verdict and of usability have rates of
+ * their own, so a status that flaps cannot hide an alert or an outage. A change that has to wait is
+ * recorded when its turn comes, with the state of that time and the number of changes that were
+ * left out.
  */
 final class TransitionFinder {
   private static final int BURST = 20;
   private static final double PER_SECOND = 1 / 300.0;
+
+  /** So many transitions tell of the start and the end of an outage. */
+  private static final int OUTAGE = 2;
+
   private static final int MAX_NAMES = 10;
 
   /** After so long without an answer, another coordinator may have recorded any state. */
@@ -33,6 +38,7 @@ final class TransitionFinder {
 
   private final TokenBucket ofStatus;
   private final TokenBucket ofVerdicts;
+  private final TokenBucket ofUsability;
   private @Nullable Outline seen;
   private @Nullable Outline recorded;
   private long[] recordedGroups = {};
@@ -43,6 +49,7 @@ final class TransitionFinder {
   TransitionFinder(long nowUs) {
     ofStatus = new TokenBucket(BURST, PER_SECOND, nowUs);
     ofVerdicts = new TokenBucket(BURST, PER_SECOND, nowUs);
+    ofUsability = new TokenBucket(OUTAGE, PER_SECOND / 2, nowUs);
   }
 
   @Nullable Transition next(Answer answer, String coordinator) {
@@ -59,7 +66,8 @@ final class TransitionFinder {
         }
       }
     }
-    Outline outline = new Outline(answer.revision(), State.of(answer.result()), groups, verdicts);
+    State state = State.of(answer.result()).compared();
+    Outline outline = new Outline(answer.revision(), state, groups, verdicts);
     changes += outline.equals(seen) ? 0 : 1;
     seen = outline;
     recorded = answer.timestampUs() > expiresUs + BREAK_US ? null : recorded;
@@ -69,9 +77,11 @@ final class TransitionFinder {
             || changes > 0
             || Transition.differsMuch(answer.missing(), recordedMissing);
     boolean isOfVerdict = recorded == null || recorded.verdicts != verdicts;
+    boolean isOfUsability = recorded != null && recorded.state.actOn() != state.actOn();
     if (!isDue
         || !((isOfVerdict && ofVerdicts.tryTake(answer.timestampUs()))
-            || ofStatus.tryTake(answer.timestampUs()))) {
+            || ofStatus.tryTake(answer.timestampUs())
+            || (isOfUsability && ofUsability.tryTake(answer.timestampUs())))) {
       return null;
     }
     Transition transition = describe(answer, coordinator, outline, troubled);
@@ -91,7 +101,7 @@ final class TransitionFinder {
         answer.timestampUs(),
         answer.revision(),
         coordinator,
-        outline.state,
+        State.of(answer.result()),
         answer.members(),
         answer.missing(),
         answer.missingSources().stream().limit(MAX_NAMES).toList(),
@@ -116,7 +126,7 @@ final class TransitionFinder {
   /** It is the same in every process, as an enum's own hash code is not. */
   private static long digestOf(Answer.Group group) {
     Result result = group.result();
-    int state = States.bitsOf(result.status(), result.actOn(), result.alert());
+    int state = States.bitsOf(result.status(), State.of(result).compared().actOn(), result.alert());
     return HashCommon.mix(hashOf(group) + 64 * hashOf(result.reason()) + state);
   }
 

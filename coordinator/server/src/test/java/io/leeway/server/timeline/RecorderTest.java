@@ -86,6 +86,21 @@ class RecorderTest {
     archive.close();
   }
 
+  /** Bug 6061. */
+  @Test
+  void aTransitionThatTheDiskRefusedIsWrittenOnceItHasRoom() {
+    UnwrittenTransitions unwritten = new UnwrittenTransitions();
+    List<Entry> written = new ArrayList<>();
+    Entry fired = new Entry("q", "", 0, 1, new byte[1]);
+    Entry ended = new Entry("q", "", 2, 3, new byte[1]);
+
+    assertThat(unwritten.writeWith(List.of(fired), entries -> false)).isFalse();
+    assertThat(unwritten.writeWith(List.of(ended), written::addAll)).isTrue();
+    unwritten.writeWith(List.of(), written::addAll);
+
+    assertThat(written).containsExactly(fired, ended);
+  }
+
   @Test
   void aLogCanBeSealedInTheRoomThatIsLeftOnASmallDisk() {
     long diskBytes = 100 << 20;

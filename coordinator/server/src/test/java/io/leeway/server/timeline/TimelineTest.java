@@ -10,6 +10,7 @@ import static io.leeway.server.timeline.Answers.answer;
 import static io.leeway.server.timeline.Answers.bounded;
 import static io.leeway.server.timeline.Answers.firing;
 import static io.leeway.server.timeline.Answers.site;
+import static io.leeway.server.timeline.Answers.tolerated;
 import static io.leeway.server.timeline.Answers.widened;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +21,7 @@ import io.leeway.catalog.state.HistoryId;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
@@ -624,6 +626,39 @@ class TimelineTest {
         .first()
         .extracting(Transition::timestampUs, one -> one.groups().get(0).labels())
         .containsExactly(firesUs, Map.of("site", "ams"));
+  }
+
+  /** Bug 5551. */
+  @Test
+  void aStatusThatFlapsHidesNoOutage() {
+    long outageUs = START + 100 * BEAT;
+    Result overAll = bounded(1);
+    beats("c1", 0, 100 * BEAT, at -> answer("q", at, at / BEAT % 2 == 0 ? overAll : tolerated(1)));
+    beats("c1", 100 * BEAT, 110 * BEAT, at -> answer("q", at, widened(1)));
+
+    assertThat(transitions("c1"))
+        .filteredOn(one -> one.state().actOn() == null)
+        .extracting(Transition::timestampUs)
+        .containsExactly(outageUs);
+  }
+
+  @Test
+  void aChangeOfTheIntervalToActOnIsNoTransition() {
+    Transition.State overAll = new Transition.State(Status.WIDENED, null, Basis.ALL, null);
+    Transition.State overRest = new Transition.State(Status.WIDENED, null, Basis.REPORTED, null);
+
+    assertThat(overRest.compared()).isEqualTo(overAll.compared());
+  }
+
+  /** Bug 5109. The coordinator that answers next may have another value. */
+  @Test
+  void aSummaryEndsBeforeTheFirstBeatThatItLacks() {
+    beats("c1", 0, 5 * BEAT, at -> answer("q", at, bounded(300)));
+
+    assertThat(points("c1", Resolution.MINUTE))
+        .singleElement()
+        .extracting(Point::expiresUs)
+        .isEqualTo(START + 5 * BEAT);
   }
 
   private void beats(String id, long afterUs, long untilUs, LongFunction<Answer> answers) {

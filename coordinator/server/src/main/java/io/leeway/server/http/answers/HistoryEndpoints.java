@@ -2,6 +2,7 @@ package io.leeway.server.http.answers;
 
 import static io.vertx.core.http.HttpMethod.GET;
 
+import io.leeway.protocol.time.Timetable;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.TimelineGateway;
 import io.leeway.server.http.request.ApiException;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a query's past answers, and the transitions of some queries or of all. */
 public record HistoryEndpoints(
@@ -72,9 +74,26 @@ public record HistoryEndpoints(
                 .compose(isKnown -> isKnown ? Future.succeededFuture() : gateway.requireQuery(id))
             : gateway.requireQuery(id);
     return exists
-        .compose(found -> timeline.read(request, lookup::readFrom))
+        .transform(
+            found ->
+                found.succeeded() || isNotFound(found.cause())
+                    ? timeline
+                        .read(request, lookup::readFrom)
+                        .compose(recall -> orRefusal(recall, id, found.cause()))
+                    : Future.<Recall>failedFuture(found.cause()))
         .compose(recall -> routes.offLoop(request, () -> Reply.json(lookup.jsonOf(recall, nowUs))))
         .recover(HistoryEndpoints::refusal);
+  }
+
+  private static boolean isNotFound(Throwable failure) {
+    return failure instanceof ApiException refused && refused.code() == ApiException.Code.NOT_FOUND;
+  }
+
+  /** A query that has been deleted keeps its past, so only one without any is unknown. */
+  private static Future<Recall> orRefusal(Recall recall, String id, @Nullable Throwable notFound) {
+    return notFound == null || !recall.rows().getOrDefault(id, List.of()).isEmpty()
+        ? Future.succeededFuture(recall)
+        : Future.failedFuture(notFound);
   }
 
   /** It asks nothing of the catalog, since it is wanted most when things have gone wrong. */
@@ -153,8 +172,10 @@ public record HistoryEndpoints(
           recall.points(id, /* isWhole= */ true).stream()
               .map(point -> new Span(point.timestampUs(), point.expiresUs()))
               .toList();
+      // A summary ends at the next beat, whose answer may still be on its way.
+      long dueUs = resolution == Resolution.BEAT ? nowUs : nowUs - Timetable.PREVIOUS_EXPIRY_US;
       List<GapJson> gaps =
-          Spans.of(startUs, limit == 0 ? startUs : Math.min(untilUs, nowUs))
+          Spans.of(startUs, limit == 0 ? startUs : Math.min(untilUs, dueUs))
               .without(recorded)
               .all()
               .stream()
