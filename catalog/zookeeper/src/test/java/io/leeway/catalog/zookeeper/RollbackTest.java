@@ -396,7 +396,7 @@ class RollbackTest {
     awaitNode(members, Nodes.ROLLED_BACK, true);
   }
 
-  private static void awaitNode(LocalMembers members, String path, boolean exists) {
+  static void awaitNode(LocalMembers members, String path, boolean exists) {
     assertTimeoutPreemptively(
         Client.PATIENCE,
         () -> {
