@@ -134,8 +134,8 @@ final class OtlpReceiver {
     }
     requireNonNull(feeds).unheard().publish(unheard.build(), nowUs);
     List<Sender> forgotten = senders.values().stream().filter(it -> it.isForgotten(nowUs)).toList();
-    forgotten.forEach(Sender::forget);
-    senders.values().removeIf(sender -> sender.isForgotten(nowUs));
+    forgotten.forEach(sender -> sender.forget(nowUs));
+    senders.values().removeAll(forgotten);
     forgotten.forEach(gone -> senders.values().forEach(sender -> sender.onOtherForgotten(gone)));
     splitters.keySet().removeIf(it -> splitters.size() > MAX_SPLITTERS && !senders.containsKey(it));
   }

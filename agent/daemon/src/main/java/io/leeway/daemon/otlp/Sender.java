@@ -201,8 +201,10 @@ final class Sender implements AutoCloseable {
     return conduct.mayHaveEnded(nowUs);
   }
 
+  /** A process that has hung up and has been replaced, as in a deploy, is not waited for. */
   boolean isForgotten(long nowUs) {
-    return nowUs - heardAtUs > config.staleness().forgetAfterUs();
+    return nowUs - heardAtUs > config.staleness().forgetAfterUs()
+        || (conduct.hasHungUp(nowUs) && succession.isRelieved());
   }
 
   /** Returns what an operator should be told. */
@@ -219,11 +221,11 @@ final class Sender implements AutoCloseable {
   }
 
   /** Closes a sender that has long been silent. Only a successor suggests that it was to end. */
-  void forget() {
+  void forget(long nowUs) {
     if (feed != null) {
       feed.noteForgotten(
           metricsOf(series.names()),
-          config.staleness().forgetAfterUs(),
+          Math.min(nowUs - heardAtUs, config.staleness().forgetAfterUs()),
           succession.successorAtUs());
     }
     close();

@@ -97,6 +97,17 @@ final class SenderConduct {
         || (!config.uniqueResources() && !last.connection().isOpen());
   }
 
+  /**
+   * Whether it has closed a connection of its own, and a live process would have opened another.
+   */
+  boolean hasHungUp(long nowUs) {
+    return nowUs - last.atUs() > maxSilenceUs
+        && !last.connection().isOpen()
+        && !last.connection().isOfIntermediary()
+        && !config.uniqueResources()
+        && !mayBeTwoProcesses();
+  }
+
   /** Whether a request that comes now may be from a process that was stopped since the last. */
   boolean mayBeReturning(long nowUs) {
     boolean hasAPace = fingerprints.size() > 3;

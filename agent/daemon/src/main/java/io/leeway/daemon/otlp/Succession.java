@@ -58,6 +58,11 @@ final class Succession {
     successorsAtUs.remove(rival);
   }
 
+  /** Returns whether a successor started at about the time of its last collection, or later. */
+  boolean isRelieved() {
+    return lastAtUs != NEVER && successorAtUs() >= lastAtUs - maxSilenceUs;
+  }
+
   /** Returns when its latest successor started, or {@link Long#MIN_VALUE}. */
   long successorAtUs() {
     return successorsAtUs.values().stream().reduce(relievedAtUs, Math::max);

@@ -169,6 +169,32 @@ class OtlpSendersTest extends OtlpFixture {
     assertThat(probe.read(DEPTH)).isEqualTo("200.0");
   }
 
+  /** Bug 5554. A process that was there all along takes nobody's place. */
+  @ParameterizedTest
+  @CsvSource({"true, 0, 7.0", "false, 0, INPUT_FAILED", "true, 60, INPUT_FAILED"})
+  void aProcessThatHasClosedAndHasASuccessorIsGivenUpAfterMaxSilence(
+      boolean closes, int besideS, String expected) throws IOException {
+    probe.want(DEPTH);
+    begin(10, "old", gauge(100, "x", 100));
+    for (int timeS = 105; timeS <= 200; timeS += 5) {
+      connection = 1;
+      take(parse("old", gauge(timeS, "x", 100)), probe.nowUs + 4_400_000);
+      connection = 2;
+      if (timeS > 200 - besideS) {
+        pushAfter(5, "new", gauge(timeS, "x", 7));
+      } else {
+        publishAfter(5);
+      }
+    }
+    closeConnections(number -> closes && number == 1);
+
+    for (int timeS = 205; timeS <= 225; timeS += 5) {
+      pushAfter(5, "new", gauge(timeS, "x", 7));
+    }
+
+    assertThat(probe.read(DEPTH)).isEqualTo(expected);
+  }
+
   @Test
   void aValueStandsForMaxSilenceAndNoLonger() throws IOException {
     probe.want(DEPTH);
