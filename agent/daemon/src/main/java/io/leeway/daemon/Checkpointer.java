@@ -56,6 +56,10 @@ final class Checkpointer implements AutoCloseable {
             folder -> {
               restore(LastingFile.ofSenders(folder), store.knownSenders()::restore, "senders");
               restore(LastingFile.ofPages(folder), store.lastingNotes()::restore, "pages");
+              // Every build that records its senders also writes this file, even if it is empty.
+              if (!Files.exists(LastingFile.ofPages(folder).path())) {
+                store.noteUnrecordedSenders();
+              }
             });
     CheckpointFile file = fileOf(config);
     if (file != null && Files.isRegularFile(file.path())) {

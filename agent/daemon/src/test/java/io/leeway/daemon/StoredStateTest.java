@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.InputNotes;
+import io.leeway.agent.series.KnownSenders;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.protocol.expression.Aggregation;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -101,6 +103,29 @@ class StoredStateTest {
         release, "boot-times", next.store.bootTimes()::restore, next.store.bootTimes()::save);
     assertKept(
         release, "senders", next.store.knownSenders()::restore, next.store.knownSenders()::save);
+  }
+
+  /** A build before fb4b3ceaa left only its checkpoint (bug 5157). */
+  @Test
+  void aMetricOfARunThatRecordedNoSendersIsAwaitedUntilItIsGiven() {
+    SeriesProbe earlier = new SeriesProbe();
+    give(earlier, "backlog");
+    SeriesProbe next = new SeriesProbe();
+    next.nowUs = earlier.nowUs + 1_000_000;
+
+    next.store.noteUnrecordedSenders();
+    next.store.restore(earlier.store.save());
+
+    KnownSenders senders = next.store.knownSenders();
+    assertThat(senders.unheardOf(List.of("backlog"), 0).isNone()).isFalse();
+    assertThat(senders.unheardOf(List.of("other"), 0).isNone()).isTrue();
+    give(next, "backlog");
+    assertThat(senders.unheardOf(List.of("backlog"), 0).isNone()).isTrue();
+  }
+
+  private static void give(SeriesProbe agent, String metric) {
+    Feed feed = agent.store.addFeed(FeedConfig.of(Duration.ofSeconds(2)));
+    feed.publish(feed.newScrape().add(metric, Labels.NONE, 900).build(), agent.nowUs);
   }
 
   @ParameterizedTest

@@ -517,6 +517,7 @@ public final class Feed implements AutoCloseable {
   }
 
   public void onRead(Scrape scrape, ScrapeContext context, long nowUs) {
+    sink.knownSenders().onGiven(scrape.metrics().keySet());
     Recording kept = recording;
     if (kept == null) {
       kept = new Recording();

@@ -30,6 +30,9 @@ public final class KnownSenders {
   /** The times are saved only now and then, and the wall clock may be wrong by some more. */
   private static final long SLACK_US = 120_000_000;
 
+  /** It stands for the job of a metric that may have been pushed, or have had any other input. */
+  private static final String UNRECORDED = "\0";
+
   /** The job is empty if the input cannot tell processes apart. */
   private record Sent(String metric, String job) {}
 
@@ -41,6 +44,7 @@ public final class KnownSenders {
   private final Map<String, Set<Key>> labelsByMetric = new HashMap<>(0);
 
   private final Function<String, Stream<Labels>> seriesOf;
+  private volatile boolean mayHaveUnrecorded;
 
   /** Takes what gives the pushed series that a metric has now. */
   public KnownSenders(Clock clock, Function<String, Stream<Labels>> seriesOf) {
@@ -73,9 +77,31 @@ public final class KnownSenders {
     WireReader file = WireReader.ofTrusted(saved);
     file.list(in -> Map.entry(new Sent(in.text(), in.text()), in.signed()))
         .forEach(it -> ofEarlierRuns.put(it.getKey(), it.getValue()));
+    mayHaveUnrecorded = ofEarlierRuns.keySet().stream().anyMatch(it -> it.job().equals(UNRECORDED));
     if (file.hasRemaining()) {
       file.list(in -> Map.entry(in.text(), Set.copyOf(in.list(Key::read))))
           .forEach(it -> labelsByMetric.put(it.getKey(), it.getValue()));
+    }
+  }
+
+  /** Takes the metrics that may have been pushed to an earlier run which recorded no senders. */
+  synchronized void suspect(Collection<String> metrics) {
+    metrics.stream()
+        .limit(MOST)
+        .forEach(metric -> ofEarlierRuns.put(new Sent(metric, UNRECORDED), clock.wallUs()));
+    mayHaveUnrecorded = !metrics.isEmpty();
+  }
+
+  /** Ends the suspicion of the metrics that any input gives. */
+  void onGiven(Set<String> metrics) {
+    if (mayHaveUnrecorded) {
+      synchronized (this) {
+        ofEarlierRuns
+            .keySet()
+            .removeIf(it -> it.job().equals(UNRECORDED) && metrics.contains(it.metric()));
+        mayHaveUnrecorded =
+            ofEarlierRuns.keySet().stream().anyMatch(it -> it.job().equals(UNRECORDED));
+      }
     }
   }
 

@@ -45,6 +45,7 @@ public final class SeriesStore {
   private final Clock clock;
   private volatile Labels server;
   private final Evaluator evaluator;
+  private boolean lacksRecordOfSenders;
   private final WorkBudget readingBudget;
   private final InputNotes notes = new InputNotes();
   private final InputNotes lastingNotes = new InputNotes();
@@ -238,11 +239,28 @@ public final class SeriesStore {
     restore(saved, shiftUs);
   }
 
+  /**
+   * Says, before a checkpoint is restored, that its run kept no {@link #knownSenders}. Any metric
+   * that it had from no page or gauge may then have had a sender.
+   */
+  public void noteUnrecordedSenders() {
+    lacksRecordOfSenders = true;
+  }
+
   /** Returns the index at the inputs' notes. */
   private WireReader restore(List<byte[]> saved, long shiftUs) {
     Iterator<byte[]> parts = saved.iterator();
     WireReader index = WireReader.ofTrusted(parts.next());
-    evaluator.restore(index.list(in -> Feed.read(in, parts, evaluator, shiftUs)), index, shiftUs);
+    List<Feed> feeds = index.list(in -> Feed.read(in, parts, evaluator, shiftUs));
+    if (lacksRecordOfSenders) {
+      knownSenders()
+          .suspect(
+              feeds.stream()
+                  .filter(feed -> !feed.outlastsRestarts())
+                  .flatMap(feed -> feed.metrics().stream())
+                  .toList());
+    }
+    evaluator.restore(feeds, index, shiftUs);
     if (index.hasRemaining()) {
       slips.read(index, shiftUs);
     }
