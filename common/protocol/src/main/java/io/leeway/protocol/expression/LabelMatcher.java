@@ -52,6 +52,18 @@ public record LabelMatcher(String label, Kind kind, String value) {
     return (kind == Kind.MATCHES || kind == Kind.NOT_MATCHES) && Regex.textsOf(value) != null;
   }
 
+  /** Returns whether an agent that compiles lists, as all did at first, can compile it. */
+  boolean compiles() {
+    try {
+      if (isAList()) {
+        Regex.compile(value);
+      }
+      return true;
+    } catch (IllegalArgumentException tooCostly) {
+      return false;
+    }
+  }
+
   public String text() {
     return Texts.name(label) + kind.symbol() + Texts.quoted(value);
   }

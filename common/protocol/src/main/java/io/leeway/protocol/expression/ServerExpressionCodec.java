@@ -66,10 +66,24 @@ public final class ServerExpressionCodec {
         || (bytes <= MAX_BYTES_WITH_LISTS && bytes - bytesOfLists(expression) <= MAX_BYTES);
   }
 
-  private static int bytesOfLists(ServerExpression expression) {
+  /** Returns whether an agent that takes no expression in pieces can read an encoded one. */
+  public static boolean suitsEveryAgent(byte[] bytes) {
+    try {
+      return bytes.length <= MAX_BYTES
+          && matchersOf(decode(bytes)).allMatch(LabelMatcher::compiles);
+    } catch (MalformedMessageException e) {
+      return false;
+    }
+  }
+
+  private static Stream<LabelMatcher> matchersOf(ServerExpression expression) {
     return expression.parts().stream()
         .flatMap(
-            part -> part instanceof SeriesSelector it ? it.matchers().stream() : Stream.empty())
+            part -> part instanceof SeriesSelector it ? it.matchers().stream() : Stream.empty());
+  }
+
+  private static int bytesOfLists(ServerExpression expression) {
+    return matchersOf(expression)
         .filter(LabelMatcher::isAList)
         .mapToInt(list -> list.value().getBytes(StandardCharsets.UTF_8).length)
         .sum();

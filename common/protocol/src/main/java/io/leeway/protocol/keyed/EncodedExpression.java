@@ -18,6 +18,9 @@ public final class EncodedExpression {
   private final Bytes bytes;
   private final long id;
 
+  /** It is worked out when it is first wanted, and any thread that does so finds the same. */
+  private volatile @Nullable Boolean suitsEveryAgent;
+
   private EncodedExpression(byte[] bytes) {
     this.bytes = Bytes.of(bytes);
     this.id = ByteBuffer.wrap(Sha256.of(bytes)).getLong();
@@ -38,6 +41,16 @@ public final class EncodedExpression {
   /** Throws {@link io.leeway.protocol.wire.MalformedMessageException} if this build cannot. */
   public ServerExpression decode() {
     return ServerExpressionCodec.decode(bytes.toArray());
+  }
+
+  /** Returns whether an agent that takes no expression in pieces can read it. */
+  boolean suitsEveryAgent() {
+    Boolean known = suitsEveryAgent;
+    if (known == null) {
+      known = ServerExpressionCodec.suitsEveryAgent(bytes.toArray());
+      suitsEveryAgent = known;
+    }
+    return known;
   }
 
   public void write(WireWriter out) {

@@ -1,6 +1,5 @@
 package io.leeway.protocol.keyed;
 
-import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -139,7 +138,7 @@ public final class ReadingsDecoder {
     /** Returns the reason to give for an expression that the agent has not evaluated. */
     public Unknown whyNotEvaluated(EncodedExpression expression) {
       boolean takesOnlyWhole = lacksPieces || this == NONE_WITHOUT_PIECES;
-      return takesOnlyWhole && expression.length() > ServerExpressionCodec.MAX_BYTES
+      return takesOnlyWhole && !expression.suitsEveryAgent()
           ? Unknown.AGENT_OUTDATED
           : Unknown.NOT_EVALUATED;
     }

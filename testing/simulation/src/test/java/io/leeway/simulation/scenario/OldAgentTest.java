@@ -8,6 +8,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Metric;
+import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.ExpressionPiece;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.number.Range;
@@ -72,6 +73,22 @@ class OldAgentTest {
   @Test
   void oneOfVersion11IsCalledOutdatedForALongList() {
     putALongListBesideVersion11();
+
+    assertThat(fleet.latest("listed").reason()).isEqualTo(Reason.AGENT_OUTDATED);
+  }
+
+  /** The list fits one datagram, but such an agent cannot compile it, and drops it (bug 5359). */
+  @Test
+  void oneOfVersion11IsCalledOutdatedForAListOfManyShortValues() {
+    Network.Lie dropping =
+        sent ->
+            sent instanceof ExpressionOrder order && order.source().equals("old")
+                ? List.of()
+                : List.of(sent);
+    fleet.world.relays().forEach(relay -> fleet.world.network().corrupt(relay, dropping));
+    String pools = IntStream.range(100, 320).mapToObj(n -> "|" + n).collect(joining());
+    fleet.put("listed", "sum(queue{pool=~\"a%s\"}) within 1".formatted(pools));
+    fleet.runBeats(6);
 
     assertThat(fleet.latest("listed").reason()).isEqualTo(Reason.AGENT_OUTDATED);
   }
