@@ -22,7 +22,10 @@ public record Condition(
     this(overAll, overReported, overTolerated, /* failsButLacksData= */ false);
   }
 
-  static Condition of(Truth overAll, Truth overReported, Coverage coverage) {
+  /** A silent zone may have gained members that nobody has heard of, so it rules nothing out. */
+  static Condition of(Truth overKnown, Truth overReported, Coverage coverage) {
+    boolean mayLackMembers = overKnown == Truth.FALSE && coverage.missing().isAnyOfASilentZone();
+    Truth overAll = mayLackMembers ? Truth.UNKNOWN : overKnown;
     boolean fallsBack = overAll == Truth.UNKNOWN && coverage.tolerated();
     return new Condition(overAll, overReported, fallsBack ? overReported : overAll);
   }

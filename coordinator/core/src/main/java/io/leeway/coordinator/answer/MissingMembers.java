@@ -269,6 +269,10 @@ public final class MissingMembers {
     return (reasons() & 1L << reason.ordinal()) != 0;
   }
 
+  boolean isAnyOfASilentZone() {
+    return hasLater || isAnyFor(Reason.ZONE_SILENT);
+  }
+
   /** Returns whether any server is heard, but does not know its value. */
   public boolean isAnyLiving() {
     return (reasons() & LIVING) != 0;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -93,6 +94,22 @@ class LateListTest {
         .filteredOn(answer -> answer.status() != Status.UNAVAILABLE)
         .extracting(Answer::members)
         .containsOnly(9);
+  }
+
+  /** Bug 5352. The zone's known servers cannot reach the threshold, but its new one has. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noAlertIsClearOverAllWhileAZoneOfItsMembersIsCutOff(boolean isTolerant) {
+    scene.put("q", "sum(load) > 5000" + (isTolerant ? " tolerate 2 missing" : ""));
+    scene.run(3 * BEAT_US);
+    scene.impairUplink("b", Conditions.CUT);
+    scene.startWithLimit("b3", "b", 9_000, 9_000);
+    scene.run(5 * BEAT_US);
+
+    assertThat(answersTo("q", scene.run(3 * BEAT_US)))
+        .isNotEmpty()
+        .extracting(answer -> answer.result().alertDecision())
+        .allMatch(decision -> decision.basis() == (isTolerant ? Basis.REPORTED : null));
   }
 
   @Test
