@@ -11,6 +11,8 @@ import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +23,22 @@ import org.jspecify.annotations.Nullable;
  * a frame that left after the reports had come. An earlier frame proves nothing, since the relay
  * may have stood still since. For that check to pass, the relay takes the time to be as late as a
  * frame that it sent now would arrive, and a margin later. Only liveness depends on that estimate.
+ *
+ * <p>Nor can it see that its clocks gain, as while chronyd slews them. So a digest also says
+ * whether the frames that have come from coordinators prove that its instant had passed when the
+ * relay took it to have. If they do not, the owner looks for a gain in the arrival of its stamp.
  */
 final class ProvableTime {
+  private static final int FRAMES_KEPT = 16;
+
   private final ClockSync sync;
   private final Uplink uplink;
   private final Clock clock;
   private final ProofMargin margin = new ProofMargin();
+
+  /** When the last few frames that told the time came, and when they had been sent. */
+  private final Deque<TimeFix> told = new ArrayDeque<>();
+
   private long stampedAtUs = Long.MIN_VALUE;
   private long repeatAtUs = Long.MAX_VALUE;
 
@@ -64,7 +76,27 @@ final class ProvableTime {
       // No arrival can check a declared clock more finely than this, so the rest is assumed of it.
       atUs -= asProvable(arrival).time().latestUs() - arrival.time().latestUs();
     }
-    return new Begun(atUs, Math.max(atUs, arrival.monotonicUs()));
+    return new Begun(atUs, Math.max(atUs, arrival.monotonicUs()), passedAtUs(report, arrival));
+  }
+
+  /** An agent may still go by a time that this relay told it, and has since corrected. */
+  private long passedAtUs(Report report, TimeFix arrival) {
+    Dating dating = report.dating();
+    if (sync.believesWall()) {
+      return Begun.PROVED;
+    }
+    long atUs = arrival.monotonicAfter(report.instantUs());
+    return dating == null
+        ? atUs
+        : Math.min(atUs, arrival.monotonicUs() - (dating.sent().earliestUs() - report.instantUs()));
+  }
+
+  /** Takes the time at which a coordinator sent a frame that has just arrived. */
+  void onTold(TimeInterval sent) {
+    if (told.size() == FRAMES_KEPT) {
+      told.remove();
+    }
+    told.add(new TimeFix(clock.monotonicUs(), sent));
   }
 
   /** Has the next digest bring a new stamp, since the owner could not use the last. */
@@ -79,7 +111,21 @@ final class ProvableTime {
     if (begun != null && begun.provableFromUs() > stampedAtUs) {
       stamp(ClockTimes.STAMP_REPEAT_US);
     }
-    uplink.send(digest);
+    uplink.send(
+        begun != null && hadPassed(digest.instantUs(), begun.passedAtUs())
+            ? digest.withBegun(new Begun(begun.atUs(), begun.provableFromUs(), Begun.PROVED))
+            : digest);
+  }
+
+  /** Returns whether a frame proves that an instant had passed, however the clock is slewed. */
+  private boolean hadPassed(long instantUs, long atUs) {
+    for (TimeFix frame : told) {
+      long slewUs = Math.max(0, instantUs - frame.time().earliestUs()) / ClockTimes.PARTS_OF_A_SLEW;
+      if (frame.monotonicAfter(instantUs) + slewUs - ClockTimes.UNSEEN_GAIN_US <= atUs) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Repeats a stamp if that is due, and returns when to be called again. */

@@ -846,11 +846,13 @@ public final class Relay implements StateMachine, Link.Listener {
   private final class UplinkListener implements Uplink.Listener {
     @Override
     public void onEcho(Echo echo) {
+      provable.onTold(echo.time());
       time.onEcho(echo);
     }
 
     @Override
     public boolean onStamp(TimeInterval sent, long roundTripUs) {
+      provable.onTold(sent);
       return time.onStamp(sent, roundTripUs);
     }
 

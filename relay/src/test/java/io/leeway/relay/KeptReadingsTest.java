@@ -46,7 +46,10 @@ class KeptReadingsTest {
 
   private final ReportCollectors collectors =
       new ReportCollectors(
-          new Stopped(), (report, now) -> new Begun(0, 0), () -> 0, (address, datagram) -> {});
+          new Stopped(),
+          (report, now) -> new Begun(0, 0, Begun.PROVED),
+          () -> 0,
+          (address, datagram) -> {});
   private final SourceTable sourceTable = new SourceTable();
   private final ReadingsEncoder encoder = new ReadingsEncoder();
   private final List<Readings> kept = new ArrayList<>();

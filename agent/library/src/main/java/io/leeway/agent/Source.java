@@ -106,6 +106,10 @@ public final class Source implements StateMachine {
   private long latestOffsetUs = Long.MAX_VALUE;
 
   private long orderId;
+
+  /** When it sent the latest message that an order has answered. Earlier answers are outdated. */
+  private long answeredAtUs = Long.MIN_VALUE;
+
   private long nextBeatUs = NEVER;
   private long lastBeatUs = Long.MIN_VALUE;
   private long lastBeatPassedAtUs;
@@ -298,7 +302,9 @@ public final class Source implements StateMachine {
     if (datagram instanceof ReportRequest request) {
       requestQueuedUs = queuedUs;
       onReportRequest(from, request);
-    } else if (datagram instanceof Order order && order.incarnation() == incarnation) {
+    } else if (datagram instanceof Order order
+        && order.incarnation() == incarnation
+        && order.echo().askedAtUs() >= answeredAtUs) {
       // Any other relay is replying to a greeting, and may not know that it has been replaced.
       reportedBeatAtUs = from.equals(relay) ? reportedBeatAtUs : Long.MIN_VALUE;
       relay = from;
@@ -420,6 +426,9 @@ public final class Source implements StateMachine {
   }
 
   private void obey(Order order) {
+    if (order.echo().askedAtUs() <= clock.monotonicUs()) {
+      answeredAtUs = order.echo().askedAtUs();
+    }
     time.onEchoOfRelay(order.echo());
     if (order.echo().askedAtUs() == reportedAtUs) {
       cover.onEcho(order.echo());

@@ -45,8 +45,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ReportedSeriesTest {
   private static final String HOLDS_100 = "((9[789]\\.\\d+|100\\.0)\\.\\.10[012]\\.\\d+|100\\.0)";
 
-  /** A rate of 100, widened by the 200 ppm that any clock may drift, and by nothing else. */
-  private static final String UNSLIPPED_100 = "99.97998046875..100.02001953125";
+  /** A rate of 100, widened by the 500 ppm that any clock may be slewed, and by nothing else. */
+  private static final String UNSLIPPED_100 = "99.94970703125..100.05029296875";
 
   private static final ServerExpression RATE = over(WindowCall.Function.RATE, "x", 30);
 
@@ -314,6 +314,21 @@ class ReportedSeriesTest {
     assertARateHoldsTheTruthAfterAPauseOf(200);
   }
 
+  /** The two times overlap, but both their ends have moved (bug 5353). */
+  @Test
+  void aRateHoldsTheTruthAfterAPauseThatIsShorterThanItsRelaysDoubt() {
+    fixture.doubtUs = 80 * MS;
+    order(RATE, 0);
+    passBeats(30);
+    assertThat(reportOf(RATE)).isEqualTo(UNSLIPPED_100);
+    clock.trueUs += 100 * MS;
+    clock.wallErrorUs -= 100 * MS;
+
+    passBeats(2);
+
+    assertThat(reportOf(RATE)).matches("9\\d\\.\\d+\\.\\.10\\d\\.\\d+");
+  }
+
   private void assertARateHoldsTheTruthAfterAPauseOf(long pauseUs) {
     order(RATE, 0);
     passBeats(30);
@@ -335,6 +350,31 @@ class ReportedSeriesTest {
     }
 
     assertThat(reportOf(RATE)).matches("99\\.9.*\\.\\.100\\.0.*");
+  }
+
+  /** The relay tells the time too roughly to show it (bug 5361). */
+  @ParameterizedTest
+  @ValueSource(longs = {890, -890})
+  void aRateHoldsTheTruthUnderASlewOfNtpd(long slewUsPerBeat) {
+    assertARateHoldsTheTruthUnderASlew(slewUsPerBeat);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 6301: a slew of over 500 ppm is unseen while each round trip can hide it")
+  void aRateHoldsTheTruthUnderAFasterSlew() {
+    assertARateHoldsTheTruthUnderASlew(3_600);
+  }
+
+  private void assertARateHoldsTheTruthUnderASlew(long slewUsPerBeat) {
+    fixture.doubtUs = 80 * MS;
+    order(RATE, 0);
+    for (int beat = 0; beat < 20; beat++) {
+      clock.trueUs += slewUsPerBeat;
+      clock.wallErrorUs -= slewUsPerBeat;
+      passBeats(1);
+    }
+
+    assertThat(reportOf(RATE)).matches("99\\..*\\.\\.100\\..*");
   }
 
   @Test
@@ -396,7 +436,7 @@ class ReportedSeriesTest {
           });
     }
     assertThat(reportOf(over(WindowCall.Function.DERIV, "x", 80)))
-        .isEqualTo("99.8955078125..100.1044921875");
+        .isEqualTo("99.73828125..100.26171875");
   }
 
   @Test

@@ -36,6 +36,9 @@ final class SourceFixture {
   List<ClockStep> steps = List.of();
   long roundTripUs = 2 * MS;
 
+  /** How far either way the relay is unsure of the time. */
+  long doubtUs;
+
   private final List<Sent> sent = new ArrayList<>();
   private long incarnation;
   private long heardAtUs;
@@ -80,7 +83,7 @@ final class SourceFixture {
   Order writeOrder(long id, MoveRule... rules) {
     pass(roundTripUs);
     long halfWayUs = clock.trueUs - roundTripUs / 2;
-    TimeInterval time = new TimeInterval(halfWayUs, halfWayUs);
+    TimeInterval time = new TimeInterval(halfWayUs - doubtUs, halfWayUs + doubtUs);
     Echo echo = new Echo(askedAtUs, clock.monotonicUs - heardAtUs - roundTripUs, time);
     return new Order(
         "s1",

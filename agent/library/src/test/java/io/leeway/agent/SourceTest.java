@@ -43,6 +43,24 @@ class SourceTest {
         .allMatch(sent -> sent.datagram() instanceof Hello);
   }
 
+  /** Bug 5358. */
+  @Test
+  void aDelayedOrderChangesNothing() {
+    fixture.enrolled = false;
+    Order delayed = fixture.writeOrder(1);
+    fixture.enrolled = true;
+    fixture.passBeat();
+    fixture.order(2);
+    assertThat(fixture.source.isReady()).isTrue();
+
+    fixture.deliver(OTHER_RELAY, delayed);
+    fixture.take();
+
+    assertThat(fixture.source.isReady()).isTrue();
+    fixture.passBeat();
+    assertThat(fixture.take()).extracting(Sent::to).containsExactly(RELAY);
+  }
+
   @Test
   void howeverItsValueMovesItSendsOneReportABeat() {
     for (int change = 0; change < 90; change++) {

@@ -31,6 +31,9 @@ public final class ClockSlips {
   /** An offset, or a rate that cannot yet allow for a slip, may be off by one part in so many. */
   private static final int PARTS_OF_A_RATE = 1_000;
 
+  /** ntpd slews by one part in so many, 500 ppm, which round trips are too slow to show. */
+  private static final int PARTS_OF_A_SLEW = 2_000;
+
   /** The ends of a long window are known only to about one part in so many. */
   private static final int PARTS_OF_A_WINDOW = 100;
 
@@ -95,6 +98,11 @@ public final class ClockSlips {
     TimeInterval expected = shifted(last, lostUs).at(now.monotonicUs());
     // Keeping only what both allow makes a slew add up, even if each round trip could hide it.
     known = new TimeFix(now.monotonicUs(), now.time().intersect(expected));
+    if (known.time().earliestUs() - now.time().earliestUs() > ClockTimes.UNSEEN_LAG_US
+        && now.time().latestUs() - known.time().latestUs() > ClockTimes.UNSEEN_LAG_US) {
+      // The relay has become less sure of the time, and only like ends can be compared.
+      known = now;
+    }
     if (Math.abs(lostUs) > LEAST_US) {
       gain = lostUs < 0 ? new Gain(last, now.monotonicUs(), List.copyOf(slips)) : null;
       // It may be larger by all the doubt about the time, which would later pass for another slip.
@@ -139,9 +147,21 @@ public final class ClockSlips {
     return last;
   }
 
-  /** Returns the least that the clock must have lost between two fixes, or gained if negative. */
+  /**
+   * Returns the least that the clock has lost between two fixes, or gained if negative. Most of a
+   * far site's doubt is its relay's, and is the same in both. A slow round trip moves only one end,
+   * so both ends moving one way show a slip, even if the two times overlap.
+   */
   private static long lostUs(TimeFix last, TimeFix now) {
     TimeInterval expected = last.at(now.monotonicUs());
+    long earliestMovedUs = now.time().earliestUs() - expected.earliestUs();
+    long latestMovedUs = now.time().latestUs() - expected.latestUs();
+    long bothMovedUs =
+        Math.max(0, Math.min(earliestMovedUs, latestMovedUs))
+            + Math.min(0, Math.max(earliestMovedUs, latestMovedUs));
+    if (Math.abs(bothMovedUs) > ClockTimes.UNSEEN_LAG_US && expected.overlaps(now.time())) {
+      return bothMovedUs;
+    }
     return Math.max(0, now.time().earliestUs() - expected.latestUs())
         + Math.min(0, now.time().latestUs() - expected.earliestUs());
   }
@@ -201,7 +221,7 @@ public final class ClockSlips {
    * trip to show it. A store that is in no cluster has only its own time.
    */
   long unseenDriftUs(long elapsedUs) {
-    return isInCluster ? TimeFix.driftUs(elapsedUs) : 0;
+    return isInCluster ? Math.abs(elapsedUs) / (PARTS_OF_A_SLEW - 1) + 1 : 0;
   }
 
   /**

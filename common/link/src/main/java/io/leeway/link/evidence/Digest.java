@@ -67,13 +67,34 @@ public record Digest(
    * When some readings had begun, on their relay's monotonic clock.
    *
    * @param provableFromUs a frame that was sent before this proves nothing of them
+   * @param passedAtUs when the relay took their instant to have passed, if no coordinator's frame
+   *     proves that it had. It is {@link #PROVED} otherwise
    */
-  public record Begun(long atUs, long provableFromUs) {
+  public record Begun(long atUs, long provableFromUs, long passedAtUs) {
+    public static final long PROVED = Long.MAX_VALUE;
+
     /** Returns when these readings and some others had all begun. */
     public Begun and(Begun other) {
-      return other.atUs <= atUs && other.provableFromUs <= provableFromUs
+      return other.atUs <= atUs
+              && other.provableFromUs <= provableFromUs
+              && other.passedAtUs >= passedAtUs
           ? this
-          : new Begun(Math.max(atUs, other.atUs), Math.max(provableFromUs, other.provableFromUs));
+          : new Begun(
+              Math.max(atUs, other.atUs),
+              Math.max(provableFromUs, other.provableFromUs),
+              Math.min(passedAtUs, other.passedAtUs));
+    }
+
+    private void write(WireWriter out) {
+      out.signed(atUs).signed(provableFromUs);
+      out.optional(passedAtUs == PROVED ? null : passedAtUs - atUs, (us, to) -> to.signed(us));
+    }
+
+    private static Begun read(WireReader in) {
+      long atUs = in.signed();
+      long provableFromUs = in.signed();
+      Long laterUs = in.optional(WireReader::signed);
+      return new Begun(atUs, provableFromUs, laterUs == null ? PROVED : atUs + laterUs);
     }
   }
 
@@ -169,7 +190,7 @@ public record Digest(
     presence.write(out.unsigned(session).signed(sentAtUs).signed(instantUs).flag(first));
     changes.write(out.list(ranges, RangeCheck::write));
     Runs.write(covered, out);
-    out.optional(begun, (given, o) -> o.signed(given.atUs).signed(given.provableFromUs));
+    out.optional(begun, Begun::write);
     undescribed.write(out);
     lastReports.write(out);
   }
@@ -184,7 +205,7 @@ public record Digest(
         in.list(Roster.MAX_METRICS, RangeCheck::read),
         Changes.read(in),
         Runs.read(in, Layout.MAX_SUBJECTS),
-        in.optional(i -> new Begun(i.signed(), i.signed())),
+        in.optional(Begun::read),
         UndescribedRuns.read(in),
         LastReports.Changes.read(in));
   }

@@ -64,6 +64,18 @@ public final class ClockTimes {
 
   public static final long LONGEST_PROOF_MARGIN_US = PROOF_MARGIN_US + UNSEEN_LAG_US;
 
+  /** chronyd slews a clock by at most one part in so many, unless it is told otherwise. */
+  public static final long PARTS_OF_A_SLEW = 12;
+
+  /** A relay's clock may gain this much before a proof fails, since frames have such jitter. */
+  public static final long UNSEEN_GAIN_US = PROOF_MARGIN_US;
+
+  /** An owner keeps the quickest of a relay's stamps in each period of this length. */
+  public static final long STAMP_PERIOD_US = 250_000;
+
+  /** Stamps from within this time before an instant may have a gain that the relay has not seen. */
+  public static final long UNANSWERED_STAMP_US = 1_000_000;
+
   /** A near relay's margin is this, or this for each proof that has lately failed. */
   public static final long NEAR_PROOF_MARGIN_US = 3_000;
 

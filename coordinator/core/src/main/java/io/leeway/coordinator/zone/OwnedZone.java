@@ -458,7 +458,8 @@ public final class OwnedZone {
 
   /** Returns the digests whose time is proved by the arrival of the active relay's stamp. */
   List<Claims> onStamp(long sentAtUs, TimeFix now) {
-    return proofs.onArrival(sentAtUs, now.time(), timetable.answerLifetimeUs());
+    return proofs.onArrival(
+        sentAtUs, now.time(), requireNonNull(active).leads(), timetable.answerLifetimeUs());
   }
 
   boolean isActive(RelayConnection relay) {

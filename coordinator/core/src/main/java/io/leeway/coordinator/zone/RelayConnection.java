@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class RelayConnection {
   private static final long SMALL_HEAP_BYTES = 64 << 20;
 
+  private final StampLeads leads = new StampLeads();
   private final Link link;
   private final RelayHello hello;
   private final Supplier<@Nullable ClockStep> recentStep;
@@ -161,6 +162,7 @@ final class RelayConnection {
 
   /** Has the next heartbeat tell the relay when the latest of its stamps first arrived. */
   void echoNext(long sentAtUs, long arrivedAtUs) {
+    leads.add(sentAtUs, arrivedAtUs);
     if (relayClockUs.isEmpty() || sentAtUs > relayClockUs.getAsLong()) {
       relayClockUs = OptionalLong.of(sentAtUs);
       stampedAtUs = arrivedAtUs;
@@ -202,5 +204,9 @@ final class RelayConnection {
             || roundTripUs <= ClockTimes.WORTHWHILE_GAIN_US
         ? 0
         : roundTripUs;
+  }
+
+  StampLeads leads() {
+    return leads;
   }
 }

@@ -14,6 +14,9 @@ import java.util.List;
  * <p>A frame was sent no later than it arrived, and so a reading of the relay's clock from a while
  * before the sending was at least that while before the arrival. A pause of the relay's host can
  * only make it earlier still. See journal/time-is-proved.md.
+ *
+ * <p>The readings must also have ended after their instant. If the relay could not prove that, and
+ * its stamps show that its clock has gained, the digest never counts.
  */
 final class TimeProofs {
   /** Those of an instant at which the relay did lag are never proved, and make room for others. */
@@ -32,8 +35,9 @@ final class TimeProofs {
   }
 
   /** Takes the arrival of a stamped frame, and returns the waiting digests that are now proved. */
-  List<Claims> onArrival(long sentAtUs, TimeInterval arrival, long lifetimeUs) {
+  List<Claims> onArrival(long sentAtUs, TimeInterval arrival, StampLeads leads, long lifetimeUs) {
     arrivals.add(new TimeFix(sentAtUs, arrival), lifetimeUs);
+    waiting.removeIf(one -> mayHaveEndedEarly(one, leads));
     List<Claims> proved = waiting.stream().filter(this::isProved).toList();
     waiting.removeIf(
         one -> isProved(one) || one.digest().instantUs() < arrival.earliestUs() - lifetimeUs);
@@ -44,6 +48,13 @@ final class TimeProofs {
   boolean wantsAnother(long instantUs) {
     long unproved = waiting.stream().filter(one -> one.digest().instantUs() == instantUs).count();
     return unproved > 0 && unproved <= MOST_ASKS_OF_AN_INSTANT;
+  }
+
+  private static boolean mayHaveEndedEarly(Claims claims, StampLeads leads) {
+    Digest.Begun begun = claims.digest().begun();
+    return begun != null
+        && begun.passedAtUs() != Digest.Begun.PROVED
+        && leads.showGainAt(begun.passedAtUs());
   }
 
   private boolean isProved(Claims claims) {

@@ -87,6 +87,21 @@ class SmallLagTest {
     jumpAfterAPause(List.of(), 0);
   }
 
+  @Test
+  @ExpectedToFail("Bug 6300: a gain of a few milliseconds hides in the jitter of messages")
+  void aShortSlewForwardsGivesNoEarlierValue() {
+    Host server = startSharpSource();
+    scene.runPastBeat(BEAT_US - 100_000);
+    Runnable endSlew = server.clock().slew(83_333);
+    scene.run(36_000);
+    endSlew.run();
+    scene.runPastBeat(-100);
+
+    scene.set("new", 300);
+
+    scene.run(BEAT_US);
+  }
+
   private Host startFarDeclaredClock() {
     Host server = scene.startWithDeclaredClock("new", "a");
     moveFarAway(server);

@@ -253,6 +253,23 @@ class WrongRateTest {
     assertIsCounted(scene.run(3 * BEAT_US));
   }
 
+  /** The relay and its server gain together, by more than a frame takes to reach them (5351). */
+  @ParameterizedTest
+  @CsvSource({"0, 200", "0, 1700", "20, 900", "20, 1700", "100, 1700", "200, 1700"})
+  void aSlewOfARelaysHostGivesNoEarlierValue(long roundTripMs, long beforeBeatMs) {
+    scene = new ScenarioCluster(world -> world.network().lengthenUplinks(roundTripMs * 1_000));
+    List<Host> hosts = startSharpSourceBesideItsRelays("");
+    hosts.addAll(List.of(scene.source("a1"), scene.source("a2")));
+    scene.runPastBeat(BEAT_US - beforeBeatMs * 1_000);
+
+    List<Runnable> ends = hosts.stream().map(host -> host.clock().slew(83_333)).toList();
+    scene.run(3 * BEAT_US);
+    ends.forEach(Runnable::run);
+    scene.run(3 * BEAT_US);
+
+    assertIsCounted(scene.run(3 * BEAT_US));
+  }
+
   /** The default limit of chronyd is 83,333 ppm. */
   @ParameterizedTest
   @ValueSource(longs = {-83_333, -20_000, -1_000, 1_000, 20_000, 83_333})
