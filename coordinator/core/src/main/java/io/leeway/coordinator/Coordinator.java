@@ -467,6 +467,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
     failover.poll(now.monotonicUs());
     recordedOutliers.poll(now.monotonicUs());
     unrecordedOutliers.poll();
+    if (unrecordedOutliers.areRestored() && recordedOutliers.noteOwnHandedIn()) {
+      peers.broadcast(recordedZones());
+    }
     coordinatorApi.noteTrouble(now);
     decisions.noteQuorum(health);
     decisions.noteProblem(coordinatorApi.problem());
@@ -555,8 +558,12 @@ public final class Coordinator implements StateMachine, Link.Listener {
   }
 
   private Stream<Frame> knownOfAllZones() {
-    Frame recorded = new RecordedZones(outliers.recordedZones(catalog().rosters().latest()));
-    return Stream.concat(Stream.of(recorded), rounds.listsInForce());
+    return Stream.concat(Stream.of(recordedZones()), rounds.listsInForce());
+  }
+
+  private Frame recordedZones() {
+    return new RecordedZones(
+        outliers.recordedZones(catalog().rosters().latest()), recordedOutliers.handedIn());
   }
 
   private void updateSubscription(TimeFix now) {

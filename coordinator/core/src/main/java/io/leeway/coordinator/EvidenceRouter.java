@@ -76,7 +76,7 @@ record EvidenceRouter(
     } else if (frame instanceof WitnessedZones witnessed) {
       rounds.onWitnessed(witnessed, now);
     } else if (frame instanceof RecordedZones recorded) {
-      outliers.onRecorded(recorded.zones());
+      outliers.onRecorded(recorded.zones(), recorded.handedIn());
     }
   }
 }

@@ -307,7 +307,13 @@ public final class LocalEvidence {
       }
       Covered described =
           new Covered(
-              zone, heard(zone).silent(), heard(zone).overheard(), late, found, listOf(zone));
+              zone,
+              heard(zone).isComplete(),
+              heard(zone).silent(),
+              heard(zone).overheard(),
+              late,
+              found,
+              listOf(zone));
       if (!described.equals(covered.put(zone, described))) {
         changed.add(described);
       }

@@ -50,6 +50,14 @@ public final class OutlierRegistry {
   private record Entry(
       Zone zone, long instantUs, boolean hasLateNews, Map<Metric, Outliers> byMetric) {}
 
+  private record NeverHeard(Zone zone, BitSet sources) {
+    BitSet in(Zone version) {
+      return zone.version() == version.version()
+          ? (BitSet) sources.clone()
+          : moved(sources, zone, version);
+    }
+  }
+
   /**
    * What ranges are assumed for.
    *
@@ -63,6 +71,9 @@ public final class OutlierRegistry {
 
   /** The zones of which a peer has said that the catalog has every outlier. */
   private final BitSet vouchedFor = new BitSet();
+
+  /** By zone number, those that no partial has shown heard while some disk is awaited. */
+  private final Int2ObjectMap<NeverHeard> neverHeard = new Int2ObjectOpenHashMap<>();
 
   private final Set<Metric> logged = new HashSet<>();
 
@@ -179,9 +190,40 @@ public final class OutlierRegistry {
       }
       Zone zone = roster.zone(covered.zone());
       if (zone != null) {
+        if (covered.isComplete() && recorded != null && recorded.isBeat(instantUs)) {
+          noteSilent(zone, covered.silent());
+        }
         learn(zone, instantUs, byMetric(zone, covered.outliers(), roster.metrics()));
       }
     }
+  }
+
+  private void noteSilent(Zone zone, BitSet silent) {
+    if (mayBeOnADisk(zone)) {
+      BitSet earlier = onlyOnDisks(zone);
+      BitSet left = (BitSet) earlier.clone();
+      left.and(silent);
+      changes += left.equals(earlier) ? 0 : 1;
+      neverHeard.put(zone.number(), new NeverHeard(zone, left));
+    } else {
+      neverHeard.remove(zone.number());
+    }
+  }
+
+  /** Returns the sources whose last values may be known only to a coordinator that is down. */
+  private BitSet onlyOnDisks(Zone zone) {
+    if (!mayBeOnADisk(zone)) {
+      return new BitSet();
+    }
+    NeverHeard dead = neverHeard.get(zone.number());
+    return dead == null ? zone.occupied() : dead.in(zone);
+  }
+
+  private boolean mayBeOnADisk(Zone zone) {
+    return recorded != null
+        && recorded.awaitsDisks()
+        && recorded.isOlderThanSelf(zone)
+        && !vouchedFor.get(zone.number());
   }
 
   /** Returns the numbers of the zones whose outliers are all known to be in the catalog. */
@@ -191,14 +233,18 @@ public final class OutlierRegistry {
       zones.set(
           zone.number(),
           !mayHaveLostOutliers(zone)
+              && onlyOnDisks(zone).isEmpty()
               && roster.declaredMetrics().stream()
                   .allMatch(metric -> unrecorded(zone, metric, roster).isEmpty()));
     }
     return zones;
   }
 
-  /** Takes a peer's {@link #recordedZones}. */
-  public void onRecorded(BitSet zones) {
+  /** Takes a peer's {@link #recordedZones} and {@link RecordedOutliers#handedIn}. */
+  public void onRecorded(BitSet zones, Map<String, Long> handedIn) {
+    if (recorded != null) {
+      recorded.onHandedIn(handedIn);
+    }
     vouchedFor.or(zones);
     changes++;
   }
@@ -307,6 +353,11 @@ public final class OutlierRegistry {
           scope.roster().metricIndex(metric.name()), zone.occupied(), zone.occupied());
     }
     Outliers known = known(zone, metric, scope);
+    BitSet dead = onlyOnDisks(zone);
+    if (!dead.isEmpty()) {
+      Outliers open = new Outliers(scope.roster().metricIndex(metric.name()), dead, dead);
+      known = known == null ? open : known.and(open);
+    }
     Outliers unchecked = recorded == null ? null : recorded.unchecked(zone, scope, metric.name());
     if (unchecked == null || unchecked.isEmpty()) {
       return known;

@@ -38,9 +38,11 @@ public record Partial(
    * any, and its undescribed runs.
    *
    * @param overheard those of the silent that a standby relay may hear
+   * @param isComplete whether the relay has stopped waiting, without which none is called silent
    */
   public record Covered(
       int zone,
+      boolean isComplete,
       BitSet silent,
       BitSet overheard,
       BitSet late,
@@ -53,7 +55,7 @@ public record Partial(
         BitSet late,
         List<Outliers> outliers,
         UndescribedRuns undescribed) {
-      this(zone, silent, new BitSet(), late, outliers, undescribed);
+      this(zone, true, silent, new BitSet(), late, outliers, undescribed);
     }
 
     public Covered(int zone, BitSet silent, List<Outliers> outliers) {
@@ -61,13 +63,16 @@ public record Partial(
     }
 
     void write(WireWriter out) {
-      out.unsigned(zone).bits(silent).bits(overheard).bits(late).list(outliers, Outliers::write);
+      out.unsigned(2L * zone + (isComplete ? 1 : 0));
+      out.bits(silent).bits(overheard).bits(late).list(outliers, Outliers::write);
       undescribed.write(out);
     }
 
     static Covered read(WireReader in) {
+      int zoneAndFlag = in.index();
       return new Covered(
-          in.index(),
+          zoneAndFlag / 2,
+          zoneAndFlag % 2 == 1,
           in.bits(),
           in.bits(),
           in.bits(),

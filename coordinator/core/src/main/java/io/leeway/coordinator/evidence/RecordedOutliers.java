@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -74,6 +76,12 @@ public final class RecordedOutliers {
 
   private boolean hasAskedForZones;
 
+  /** By coordinator, the revision from which the catalog has the marks that its disk had. */
+  private final SortedMap<String, Long> handedIn = new TreeMap<>();
+
+  private boolean hasOwnBeenHandedIn;
+  private boolean awaitsDisks = true;
+
   public RecordedOutliers(String self, CatalogReplica replica, long nowUs) {
     this.self = self;
     this.replica = replica;
@@ -83,6 +91,10 @@ public final class RecordedOutliers {
   /** Proposes some of the changes that are waiting, unless others are under way. */
   public void poll(long nowUs) {
     countZonesAtStart();
+    if (awaitsDisks && zonesAtStart != Integer.MAX_VALUE && haveAllHandedIn()) {
+      awaitsDisks = false;
+      changes++;
+    }
     if (!joiningOutliers.isEmpty()) {
       joiningOutliers.values().forEach(runs -> runs.removeIf(this::markIfRecorded));
       joiningOutliers.values().removeIf(List::isEmpty);
@@ -129,6 +141,40 @@ public final class RecordedOutliers {
             }
           });
     }
+  }
+
+  /**
+   * Notes that the catalog has the marks of this coordinator's disk, and returns if that is news.
+   */
+  public boolean noteOwnHandedIn() {
+    boolean isNews = !hasOwnBeenHandedIn;
+    if (isNews) {
+      hasOwnBeenHandedIn = true;
+      handedIn.put(self, replica.catalog().revision());
+    }
+    return isNews;
+  }
+
+  public SortedMap<String, Long> handedIn() {
+    return new TreeMap<>(handedIn);
+  }
+
+  void onHandedIn(Map<String, Long> revisions) {
+    revisions.forEach((id, revision) -> handedIn.merge(id, revision, Math::max));
+  }
+
+  /** Returns whether the disk of a coordinator that has not started may have marks. */
+  boolean awaitsDisks() {
+    return awaitsDisks;
+  }
+
+  private boolean haveAllHandedIn() {
+    long revision = replica.catalog().revision();
+    return replica.catalog().placement().coordinators().stream()
+        .allMatch(
+            one ->
+                one.id().equals(self)
+                    || handedIn.getOrDefault(one.id(), Long.MAX_VALUE) <= revision);
   }
 
   /** Returns whether a zone may have been heard before this coordinator started. */

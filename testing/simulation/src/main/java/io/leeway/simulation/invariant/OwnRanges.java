@@ -14,6 +14,7 @@ import io.leeway.simulation.truth.ClaimedMembers;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.NarrowedRanges;
 import io.leeway.simulation.truth.Truth;
+import io.leeway.simulation.world.CoordinatorHost;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,8 +43,17 @@ final class OwnRanges implements Invariant {
   /** A coordinator that started before every server has had nothing to forget. */
   private final boolean startedAfterServers;
 
-  OwnRanges(Truth truth) {
+  private final AwaitedDisks disks;
+
+  /** For each server that this run of a coordinator has counted, the first answer that did. */
+  private final Map<String, Long> firstCountedServers = new HashMap<>();
+
+  OwnRanges(Truth truth, CoordinatorHost host) {
     this.startedAfterServers = !truth.fleet().isEmpty();
+    this.disks = new AwaitedDisks(truth, host);
+    if (startedAfterServers) {
+      host.world().network().tap(disks);
+    }
     this.truth = truth;
     this.narrowed = truth.catalogHistory().narrowedRanges();
   }
@@ -54,6 +64,7 @@ final class OwnRanges implements Invariant {
    */
   void onAnswer(long number) {
     answerNumber = number;
+    disks.onAnswer();
   }
 
   @Override
@@ -88,6 +99,9 @@ final class OwnRanges implements Invariant {
             .mapToObj(part::id)
             .map(ClaimedMembers::idOf)
             .forEach(ids::remove);
+      }
+      if (startedAfterServers && disks.isAnyAwaitedAt(claim.answer().timestampUs())) {
+        ids.forEach(id -> firstCountedServers.putIfAbsent(id, answerNumber));
       }
       claim.rosters().get(0).zones().stream()
           .filter(zone -> !wasCounted(zone.name()))
@@ -147,6 +161,13 @@ final class OwnRanges implements Invariant {
         && startedAfterServers
         && !wasCounted(part.zone().name())) {
       // Those that last heard the zone may have died with what they knew.
+      return true;
+    }
+    if (assumed.equals(Range.ALL)
+        && startedAfterServers
+        && disks.isAnyAwaitedAt(instantUs)
+        && firstCountedServers.getOrDefault(id, Long.MAX_VALUE) > answerNumber) {
+      // Only the disk of a coordinator that has not started may know where it was last heard.
       return true;
     }
     TimeInterval soFar = new TimeInterval(0, truth.nowUs());

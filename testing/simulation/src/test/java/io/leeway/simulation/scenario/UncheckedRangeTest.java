@@ -222,6 +222,30 @@ class UncheckedRangeTest {
     assertThat(highestOf("all")).isInfinite();
   }
 
+  /** Bug 5356. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDeadServerIsOpenUntilEveryCoordinatorHasHandedInItsMarks(boolean wasOutside) {
+    Runnable endStall = wasOutside ? loseAnOutlierInAStall() : stallCatalog();
+    scene.source("b1").kill();
+    restartRelaysOfB();
+    List<CoordinatorHost> all = scene.world.coordinators();
+    all.forEach(CoordinatorHost::kill);
+    endStall.run();
+    all.subList(0, 2).forEach(CoordinatorHost::loseOutliers);
+    all.subList(0, 2).forEach(CoordinatorHost::start);
+    scene.run(10 * BEAT_US);
+    scene.source("a1").kill();
+    scene.run(2 * BEAT_US);
+    assertThat(highestOf("b")).isInfinite();
+    assertThat(highestOf("a")).isFinite();
+
+    all.get(2).start();
+    scene.run(10 * BEAT_US);
+
+    assertThat(Double.isInfinite(highestOf("b"))).isEqualTo(wasOutside);
+  }
+
   @Test
   void anOutlierOfSeriesOutlastsItsRelaysToo() {
     SourceHost server = scene.startWithSeries("b3", "b", 100);
