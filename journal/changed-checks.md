@@ -788,3 +788,12 @@ The test keeps its workload and its assertion about the ids that get a place. It
 `leases-by-label.test` expected `leeway_source_up{job="node"} == 0` to be clear beside a dead server of that job, which is [bug 5558](bugs/bug-5558-a-dead-host-rule-with-a-job.md). It now expects `unknown`, and nothing else in the script changed.
 
 `LoopSharesTest` modelled a pause as work that took 5 s. Tokens are now charged processor time, so its pause passes 5 s on the clock and uses none. Its assertions are the same.
+
+## Awaiting a second reader: rates allow for 500 ppm
+
+`ReportedSeriesTest` demands the exact width of a healthy rate and slope, and `series.test` that a ratio of rates be within 0.003 of 5. Those widths were of 200 ppm, which was [bug 5361](bugs/bug-5353-slips-that-hid-in-a-doubt.md).
+The first two now demand the exact widths of 500 ppm, and the third 0.006, where the answer is within 0.0051.
+
+## Awaiting a second reader: open ranges while a coordinator's disk is awaited
+
+`OwnRanges` forbade the open end that [bug 5356](bugs/bug-5356-a-range-before-all-disks.md) needs. It now allows one for a server that a restarted coordinator has never counted, at instants before that has been told of every listed coordinator's start (`AwaitedDisks`).

@@ -884,3 +884,11 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5109](bug-5109-a-minute-spans-a-beat-it-lacks.md) | A bounded minute of history spanned a beat that it lacked. |
 | [5002](bug-5002-summaries-beside-their-answers.md) | The history gave summaries beside the answers that they summed up. |
 | [6061](bug-6061-a-full-disk-drops-a-transition.md) | A transition that met a full disk was never recorded. |
+| [5351](bug-5351-a-slew-ended-readings-early.md) | A slew of a relay's host gave bounded values from before the instant. What is left is 6300. *Open.* |
+| [5353](bug-5353-slips-that-hid-in-a-doubt.md) | A short pause, or a slew by ntpd, gave wrong bounded rates. The entry has 5361, and 6301, which is *open*. |
+| [5358](bug-5358-a-delayed-order.md) | One delayed order ended an agent's readiness for a beat. |
+| [5359](bug-5359-an-old-agent-and-a-list.md) | An agent of version 11 was said to be warming up on a list that it could not compile. |
+| [5352](bug-5352-clear-beside-a-silent-zone.md) | An alert was clear on `all` while a cut-off zone had new servers. Its interval is still *open*. |
+| [5356](bug-5356-a-range-before-all-disks.md) | The coordinator that restarted first, without its folder, assumed a broken range. |
+| [5554](bug-5554-a-deploy-of-an-otlp-sender.md) | A restarted OTLP application left its server missing for five minutes. |
+| [5157](bug-5157-an-upgrade-forgot-a-sender.md) | Upgrading an agent of 295e4b20d ended the page of a StatsD sender that had died at fault. |
