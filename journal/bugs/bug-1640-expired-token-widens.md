@@ -20,4 +20,4 @@ missing servers are already beyond an ordinary tolerance.
 **Failed attempt.** A relay listed no expired request beyond the 500th. No server was then unnamed, but 500 made-up ids removed a real server with an expired token from the list, with nothing to show for it. A thief could so make answers wrong, and not just unavailable.
 `HeardRunsTest.madeUpIdsHideNoRealServerWhoseTokenHasExpired` failed with that change.
 
-**Test.** `HeardRunsTest.anExpiredTokenLeavesNoServerUnnamed` shows the rest, for a token with no limit, and is expected to fail. `JoinServerTest.anExpiredTokenMakesNoMoreMissingMembersThanItsLimitAndNoneOnceRevoked` passes.
+**Test.** `HeardRunsTest.anExpiredTokenLeavesNoServerUnnamed` shows the rest, for a token with no limit, and is expected to fail. `JoinServerTest.anExpiredTokenGivesNoMorePlacesThanItsLimitAndMakesNoMissingMemberOnceRevoked` passes. Since [bug 5409](bug-5409-beyond-max-servers.md), a token's limit no longer limits its missing members.

@@ -2,8 +2,8 @@ package io.leeway.relay;
 
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
-import io.leeway.link.KeptOutliers;
-import io.leeway.link.KeptOutliers.Outlier;
+import io.leeway.link.evidence.KeptOutliers;
+import io.leeway.link.evidence.KeptOutliers.Outlier;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.evidence.DigestChecker;

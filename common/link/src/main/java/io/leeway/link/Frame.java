@@ -2,6 +2,7 @@ package io.leeway.link;
 
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.InMaintenance;
+import io.leeway.link.evidence.KeptOutliers;
 import io.leeway.link.evidence.PartnersIdle;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Refill;

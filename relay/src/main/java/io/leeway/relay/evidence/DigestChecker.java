@@ -1,9 +1,9 @@
 package io.leeway.relay.evidence;
 
 import io.leeway.link.Assignment;
-import io.leeway.link.KeptOutliers.Outlier;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
+import io.leeway.link.evidence.KeptOutliers.Outlier;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.Plan;

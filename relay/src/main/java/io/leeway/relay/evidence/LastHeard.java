@@ -1,7 +1,7 @@
 package io.leeway.relay.evidence;
 
 import io.leeway.link.Assignment.Enrolled;
-import io.leeway.link.KeptOutliers.Outlier;
+import io.leeway.link.evidence.KeptOutliers.Outlier;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.metric.Metric;

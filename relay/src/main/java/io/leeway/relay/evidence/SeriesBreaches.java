@@ -1,7 +1,7 @@
 package io.leeway.relay.evidence;
 
 import io.leeway.link.Assignment.Enrolled;
-import io.leeway.link.KeptOutliers.Outlier;
+import io.leeway.link.evidence.KeptOutliers.Outlier;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.keyed.RangeBasis.End;
 import io.leeway.model.roster.Zone;

@@ -1,5 +1,6 @@
-package io.leeway.link;
+package io.leeway.link.evidence;
 
+import io.leeway.link.Frame;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
@@ -46,7 +47,7 @@ public record KeptOutliers(List<Outlier> outliers, boolean areSettled) implement
     out.list(outliers, Outlier::write).flag(areSettled);
   }
 
-  static KeptOutliers read(WireReader in) {
+  public static KeptOutliers read(WireReader in) {
     return new KeptOutliers(in.list(MAX_OUTLIERS, Outlier::read), in.flag());
   }
 }
