@@ -198,6 +198,7 @@ These explain today's design.
 | [client-memory](client-memory.md) | Clients forget old notices and TLS sessions. |
 | [questions](questions.md) | A one-off question is a hidden query that its coordinator puts and deletes, and Prometheus's API is served by such questions. |
 | [windows-over-answers](windows-over-answers.md) | A subquery is a hidden query whose steps are probed exact, and a window is an operand that has a view for each use. |
+| [shares-and-eras](shares-and-eras.md) | A ratio's sides leave out the steps that either lacks, and a new hidden query lists the eras of steps before its own. |
 | [timeline](timeline.md) | Answers are kept in plain logs and sorted tables, summaries are made as a log is sealed, and a read asks the peers only for what it lacks. |
 | [keeping-steps](keeping-steps.md) | Every coordinator keeps every step, and a step that is missing counts as lost unless most of them vouch that they never had it. |
 | [console](console.md) | The console redraws from its data five times a second, so it cannot show an expired answer. |

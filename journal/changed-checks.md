@@ -797,3 +797,7 @@ The first two now demand the exact widths of 500 ppm, and the third 0.006, where
 ## Awaiting a second reader: open ranges while a coordinator's disk is awaited
 
 `OwnRanges` forbade the open end that [bug 5356](bugs/bug-5356-a-range-before-all-disks.md) needs. It now allows one for a server that a restarted coordinator has never counted, at instants before that has been told of every listed coordinator's start (`AwaitedDisks`).
+## Awaiting a second reader: the time before a new beginning is a hole
+
+`KeeperTest` demanded that the time between earlier steps and a new beginning be a gap, which is [bug 5113](bugs/bug-5113-a-rolled-back-rule.md). It keeps its workload, and now demands exactly as many holes, and no gap.
+`StepTest` also demands that the hull of two contradicting copies be marked, and stay as wide. The planted bug of a keeper that asks for nothing follows the line that it patches.

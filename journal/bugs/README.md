@@ -892,3 +892,16 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5356](bug-5356-a-range-before-all-disks.md) | The coordinator that restarted first, without its folder, assumed a broken range. |
 | [5554](bug-5554-a-deploy-of-an-otlp-sender.md) | A restarted OTLP application left its server missing for five minutes. |
 | [5157](bug-5157-an-upgrade-forgot-a-sender.md) | Upgrading an agent of 295e4b20d ended the page of a StatsD sender that had died at fault. |
+| [5101](bug-5101-a-ratio-of-different-times.md) | A long ratio paged falsely, or stayed clear, once one side was newer than the other. The entry has 5253, 5302, 5111, 5256 and 6251 too. |
+| [5105](bug-5105-another-hidden-query.md) | A new `interval`, or a turn to a rule's `else`, emptied its windows and ended their pages. The entry has 5263 and 5112 too. |
+| [5103](bug-5103-a-lengthened-window.md) | A window that was made longer than a day lost its first day. |
+| [5264](bug-5264-errors-in-a-gap.md) | Errors that a server counted while it could not be read were in no step of a long rate. |
+| [5005](bug-5005-windows-in-a-cut-region.md) | With over 500 queries, a cut-off region did not page for its alerts on windows. The entry has 5058 too. |
+| [5061](bug-5061-steps-of-both-sides-of-a-cut.md) | After a cut, coordinators gave bounded answers that contradicted each other. The entry has 5062 too. |
+| [5110](bug-5110-a-lost-last-report.md) | A window's page ended when the last report of the server at fault was lost. The entry has 5259 too. |
+| [5260](bug-5260-clear-without-seeing.md) | A window was clear over a server that was beyond a limit. The entry has 5261 and 6252 too, which are *open*. |
+| [5262](bug-5262-a-windows-absence-in-maintenance.md) | `absent_over_time` of a recorded name paged while its last holder was in maintenance. |
+| [5106](bug-5106-a-trial-under-a-rules-name.md) | A trial query under a rule's name left its values in the rule's window. |
+| [5107](bug-5107-one-of-two-confirms-a-gap.md) | One coordinator of two took the other's lost steps for a gap, and ended a page. |
+| [5113](bug-5113-a-rolled-back-rule.md) | A rule that was rolled back could not fire. |
+| [5255](bug-5255-an-idle-ratio.md) | The ratio of an idle service paged as absent. The entry has 6250 too. |

@@ -386,6 +386,14 @@ public final class Expression {
         .anyMatch(part -> part instanceof Formula.Leaf leaf && leaf.term() == term);
   }
 
+  /** Returns whether a lookup stands inside an {@code absent}. */
+  public boolean testsAbsenceOfLookup(int lookup) {
+    return parts().stream()
+        .filter(Formula.Absent.class::isInstance)
+        .flatMap(Formula::parts)
+        .anyMatch(part -> part instanceof Formula.Given given && given.index() == lookup);
+  }
+
   /** Returns whether its formula has a test, so that a value which is shown may not count. */
   public boolean mayDropValues() {
     return parts().stream()

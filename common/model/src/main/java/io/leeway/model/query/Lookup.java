@@ -79,6 +79,12 @@ public sealed interface Lookup {
           otherOnAgents);
     }
 
+    /** Returns the terms of its expression, and of the windows that are nested in that. */
+    public Stream<Term> termsAtAnyDepth() {
+      return windowsWithin(List.of(with(List.of(), null)))
+          .flatMap(window -> window.inner.terms().stream());
+    }
+
     public long stepUs() {
       return inner.schema().manner().stepUs();
     }

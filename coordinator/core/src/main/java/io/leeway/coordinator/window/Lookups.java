@@ -57,7 +57,7 @@ public final class Lookups {
       } else if (lookup instanceof Lookup.Window window) {
         Reading reading = readings.get(window);
         if (reading == null || !reading.tolerance.equals(query.tolerance())) {
-          reading = new Reading(window, query.tolerance());
+          reading = new Reading(window, query.tolerance(), query.expression().testsAbsenceOfLookup(values.size()));
           readings.put(window, reading);
         }
         values.add(reading.at(beatUs, catalog, windows));
@@ -72,11 +72,13 @@ public final class Lookups {
     private final Tolerance tolerance;
     private final WindowSteps steps;
     private final @Nullable WindowSteps onAgents;
+    private final @Nullable RestingWindow resting;
     private long readAtUs;
     private @Nullable Found value;
 
-    Reading(Lookup.Window lookup, Tolerance tolerance) {
+    Reading(Lookup.Window lookup, Tolerance tolerance, boolean isUnderAbsence) {
       this.lookup = lookup;
+      this.resting = isUnderAbsence ? new RestingWindow(lookup) : null;
       this.tolerance = tolerance;
       this.steps = new WindowSteps(lookup, tolerance);
       this.onAgents =
@@ -96,7 +98,7 @@ public final class Lookups {
                 steps.isEvenlySpaced(beatUs),
                 onAgents == null ? null : onAgents.folded());
       }
-      return value;
+      return resting == null ? value : resting.doubted(value, beatUs, catalog);
     }
   }
 }

@@ -420,6 +420,20 @@ class KeeperTest {
     }
   }
 
+  @Test
+  @ExpectedToFail("Bug 6253: the steps of a share's sides are compared whole, and not by group")
+  void aGroupsStepThatOneSideCannotUseIsLeftOutOfTheOther() {
+    StepKey other = new StepKey("y", STEP_US);
+    Keepers all = new Keepers(1, sideOf(KEY, other), sideOf(other, KEY));
+    all.making = Set.of(KEY, other);
+    all.groups = 2;
+    all.run(5);
+    all.lackingFirstGroup = other;
+    all.run(1);
+
+    assertThat(all.node(0).read(sideOf(KEY, other)).value()).doesNotContain(all.made.last());
+  }
+
   private static Window<List<Long>> sideOf(StepKey key, StepKey partner) {
     return new Window<>(
         key, LONG.lengthUs(), 0, LONG.folder(), List.of(partner), Long.MIN_VALUE, Long.MAX_VALUE);

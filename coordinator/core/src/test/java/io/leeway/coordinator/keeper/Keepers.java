@@ -194,6 +194,9 @@ final class Keepers {
   /** The keys of the steps that are made. */
   Set<StepKey> making = Set.of(KEY);
 
+  /** The key whose first group lacks more members than are tolerated. */
+  @Nullable StepKey lackingFirstGroup;
+
   /** How many of a step's 20 members are missing, by its key. */
   Map<StepKey, Integer> missing = Map.of();
 
@@ -264,9 +267,10 @@ final class Keepers {
     Step.Value value =
         new Step.Value(
             Truth.TRUE, range, Truth.TRUE, range, 20, missing.getOrDefault(key, 0), true, false);
+    Step.Value unusable = new Step.Value(Truth.TRUE, range, Truth.TRUE, range, 20, 9, false, false);
     List<Step.Group> all =
         IntStream.range(0, groups)
-            .mapToObj(group -> new Step.Group(new TreeMap<>(Map.of("g", "" + group)), value))
+            .mapToObj(group -> new Step.Group(new TreeMap<>(Map.of("g", "" + group)), group == 0 && key.equals(lackingFirstGroup) ? unusable : value))
             .toList();
     Step step = new Step(all, Step.Value.ABSENT);
     home.tell(

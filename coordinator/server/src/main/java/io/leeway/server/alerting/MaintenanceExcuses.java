@@ -1,5 +1,9 @@
 package io.leeway.server.alerting;
 
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Term;
+import io.leeway.model.query.Lookup;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -31,7 +35,7 @@ final class MaintenanceExcuses {
   static List<RestingHolders> of(Entry alert, Roster roster, Catalog catalog) {
     return Collections.disjoint(Undecided.causesIn(alert), LACK_OF_DATA)
         ? List.of()
-        : alert.query().query().expression().terms().stream()
+        : termsOf(alert.query().query().expression())
             .map(term -> RestingHolders.of(term, SoughtSeries.of(term), roster, catalog.profiles()))
             .filter(resting -> !resting.holders().isEmpty())
             // The agents may have ruled out the servers in service, where their profiles cannot.
@@ -59,6 +63,12 @@ final class MaintenanceExcuses {
                         || resting.includeTheLastSince(Long.MIN_VALUE)
                         || beganNear(resting, undecided.since())
                         || beganNear(resting, waitBegan));
+  }
+
+  private static Stream<Term> termsOf(Expression expression) {
+    return Stream.concat(
+        expression.terms().stream(),
+        Lookup.windowsWithin(expression.lookups()).flatMap(it -> it.inner().terms().stream()));
   }
 
   private static boolean beganNear(RestingHolders resting, Instant lost) {

@@ -90,6 +90,16 @@ class PagesOutlastSendersTest {
     assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
   }
 
+  @Test
+  @ExpectedToFail("Bug 5261: only an alert's own terms are asked for their forgotten senders")
+  void soDoesThePageOfAWindowOverAnswers() {
+    pageFor("max_over_time(max(depth)[4s:2s]) > 100 tolerate 1 missing allow partial windows");
+    die("a");
+    run(10);
+
+    assertThat(pages()).hasSize(1);
+  }
+
   @ParameterizedTest
   @MethodSource("rules")
   void aSenderThatWasWellHoldsNoPage(String rule) {

@@ -1,5 +1,7 @@
 package io.leeway.simulation.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.leeway.catalog.state.FleetChange;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -115,6 +117,36 @@ class WindowPagesTest {
     fleet.runBeats(50);
 
     assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
+  }
+
+  /** Bug 5262. */
+  @Test
+  void anAbsenceDoesNotPageWhileItsLastHolderIsInMaintenanceNorAsThatEnds() {
+    showAll(1);
+    fleet.show(servers.get(0), "backups", "k", Map.of("a", 1.0));
+    fleet.put("q", "absent_over_time(max by (k) (backups)[20s:10s]) > 0" + AS_RULE);
+    fleet.runBeats(40);
+    fleet.submit(new FleetChange.StartMaintenance("w", List.of("s0"), null, 90_000_000, ""));
+    assertThat(fleet.answers("q", 80))
+        .noneMatch(answer -> answer.result().alert() == AlertState.FIRING);
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
+
+    showAll(1);
+    fleet.runBeats(30);
+    assertThat(fleet.activePages("q")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 6252: steps do not say which living server they lack")
+  void anAlertThatIsClearWithoutALivingServerSaysSo() {
+    showAll(1);
+    fleet.put("q", "max_over_time(max(load)[20s:2s]) > 100" + AS_RULE);
+    fleet.runBeats(20);
+    fleet.stopShowing(servers.get(0));
+    fleet.runBeats(100);
+
+    assertThat(fleet.latest("q").result())
+        .matches(result -> result.alert() != AlertState.CLEAR || result.missingSources().contains("s0"));
   }
 
   private void crashTheRelayAndTheCoordinator() {
