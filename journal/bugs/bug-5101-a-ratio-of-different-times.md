@@ -10,6 +10,7 @@
 
 - **5111 and 5256.** A ratio of two recorded rates was blind for its window, since shares were looked for before names were written out. They are now looked for afterwards.
 - **6251,** found by reading for this mend. A step's last-heard value was the hull with its reported one, so beside one dead server of six, `1 - good / all` could be anything within a sixth, and was never clear. It is now the value itself. A clear needs both views anyway.
+  The random stories then showed the same in four of twelve seeds, where a server had died before the numerator was put, so that only the divisor had its last report. A side that has more last reports of the same members than its partner now goes by none.
 
 **Cost.** A block keeps 2 kB more. A divisor is folded once for each of its numerators, though closed blocks share their folds.
 

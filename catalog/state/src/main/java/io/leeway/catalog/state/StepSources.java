@@ -47,7 +47,15 @@ public final class StepSources {
       long lengthUs,
       long offsetUs,
       Tolerance tolerance,
-      List<String> partners) {}
+      List<String> partners) {
+
+    /** Returns the span of another side of its share. */
+    public Span seenFrom(String side) {
+      List<String> others =
+          Stream.concat(Stream.of(source), partners.stream()).filter(id -> !id.equals(side)).sorted().toList();
+      return new Span(side, stepUs, lengthUs, offsetUs, tolerance, others);
+    }
+  }
 
   private record Reading(StandingQuery reader, StepSource source, String family, boolean isNamed) {}
 

@@ -30,6 +30,10 @@ public record Folded<F>(
         steps > 0 ? 0 : gaps + lost + unloaded + early);
   }
 
+  public Folded<F> withValue(F other) {
+    return new Folded<>(other, steps, gaps, lost, unloaded, early, holes, unseen);
+  }
+
   /** Sums up spans that follow each other, oldest first. */
   public static <F> Folded<F> combine(Folder<F> folder, List<Folded<F>> runs) {
     if (runs.size() == 1) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.window;
 
+import org.jspecify.annotations.Nullable;
 import io.leeway.coordinator.step.Folder;
 import io.leeway.coordinator.step.Step;
 import io.leeway.model.formula.Labels;
@@ -34,6 +35,8 @@ record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean
    *     of their missing
    * @param unseen how many steps at the end are unusable or unheard
    * @param isAnySeen whether any step is neither
+   * @param members the sum over the usable steps
+   * @param unreported the same sum of the missing that had no last report
    */
   record Group(
       Run certain,
@@ -44,13 +47,15 @@ record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean
       int undefined,
       int unheard,
       int unseen,
-      boolean isAnySeen) {
-    static final Group EMPTY = new Group(Run.EMPTY, Run.EMPTY, Run.EMPTY, 0, 0, 0, 0, 0, false);
+      boolean isAnySeen,
+ long members,
+ long unreported) {
+    static final Group EMPTY = new Group(Run.EMPTY, Run.EMPTY, Run.EMPTY, 0, 0, 0, 0, 0, false, 0, 0);
 
     static Group of(Step.Value value, Tolerance tolerance) {
       Run certain = Run.of(value.exists(), value.certain());
       if (!value.isUsable() || !tolerance.allows(value.missing(), value.members())) {
-        return new Group(certain, Run.EMPTY, Run.EMPTY, 1, 0, 0, 0, 1, false);
+        return new Group(certain, Run.EMPTY, Run.EMPTY, 1, 0, 0, 0, 1, false, 0, 0);
       }
       boolean isCertain =
           value.exists() == value.reportedExists() && value.certain().equals(value.reported());
@@ -71,7 +76,9 @@ record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean
           value.isNaN() ? 1 : 0,
           unheard,
           unheard,
-          unheard == 0);
+          unheard == 0,
+ value.members(),
+ value.unreported().count());
     }
 
     Group then(Group later) {
@@ -86,8 +93,27 @@ record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean
           undefined + later.undefined,
           unheard + later.unheard,
           later.unseen + (later.isAnySeen ? 0 : unseen),
-          isAnySeen || later.isAnySeen);
+          isAnySeen || later.isAnySeen,
+          members + later.members,
+          unreported + later.unreported);
     }
+
+    /** See {@link Fold#beside}. */
+    Group beside(@Nullable Group partner) {
+      return partner == null || partner.members != members || partner.unreported <= unreported
+          ? this
+          : new Group(certain, reported, reported, unusable, incomplete, undefined, 0, unseen, isAnySeen, members, unreported);
+    }
+  }
+
+  /**
+   * Returns it as one side of a share. If the other was put after some servers had died, only this
+   * one has their last reports, and their requests would pass for errors. It then goes by none.
+   */
+  Fold beside(Fold partner) {
+    Map<Labels, Group> even = new HashMap<>(groups);
+    even.replaceAll((labels, group) -> group.beside(partner.groups.get(labels)));
+    return new Fold(even, others, hasCutStep, overflows);
   }
 
   /** Folds steps for the readers that have one tolerance. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.window;
 
+import io.leeway.model.query.StepSource;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.StepSources;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class WindowSteps {
   private final Lookup.Window lookup;
   private final StepSources.Span span;
+  private final List<WindowSteps> partners = new ArrayList<>(0);
 
   /** The catalog's list when the parts were found, which stays until a hidden query changes. */
   private @Nullable List<StepSources.Span> spans;
@@ -29,8 +31,15 @@ final class WindowSteps {
   private List<Folded<Fold>> runs = List.of();
 
   WindowSteps(Lookup.Window lookup, Tolerance tolerance) {
+    this(lookup, StepSources.spanOf(lookup, tolerance));
+    for (Lookup.Window partner : lookup.partners()) {
+      partners.add(new WindowSteps(partner, span.seenFrom(StepSource.of(partner, tolerance).id())));
+    }
+  }
+
+  private WindowSteps(Lookup.Window lookup, StepSources.Span span) {
     this.lookup = lookup;
-    this.span = StepSources.spanOf(lookup, tolerance);
+    this.span = span;
   }
 
   static Window<Fold> partOf(StepSources.Span span, Stretch stretch) {
@@ -53,12 +62,21 @@ final class WindowSteps {
     }
     List<Folded<Fold>> before = runs;
     runs = runsAt(beatUs, windows);
-    return before.size() != runs.size()
+    boolean hasChanged = false;
+    for (WindowSteps partner : partners) {
+      hasChanged |= partner.moveTo(beatUs, catalog, windows);
+    }
+    return hasChanged
+        || before.size() != runs.size()
         || IntStream.range(0, runs.size()).anyMatch(at -> !isSame(before.get(at), runs.get(at)));
   }
 
   Folded<Fold> folded() {
-    return Folded.combine(new Fold.ForReaders(span.tolerance()), runs);
+    Folded<Fold> all = Folded.combine(new Fold.ForReaders(span.tolerance()), runs);
+    for (WindowSteps partner : partners) {
+      all = all.withValue(all.value().beside(partner.folded().value()));
+    }
+    return all;
   }
 
   /** Another reader may have given the same name to another expression, whose steps these are. */

@@ -104,16 +104,22 @@ class WindowPagesTest {
     assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
   }
 
-  /** Bug 6251. */
-  @Test
-  void aShareOfGoodRequestsIsClearBesideADeadServer() {
-    String mean = "avg_over_time(sum(load%s)[1m:2s])";
+  /** Bug 6251. If the server dies before the rule is put, only the older divisor has its report. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShareOfGoodRequestsIsClearBesideADeadServer(boolean diesFirst) {
+    String all = "avg_over_time(sum(load)[1m:2s])";
     showAll(100);
-    fleet.put(
-        "q",
-        "1 - " + mean.formatted("{k=\"a\"}") + " / " + mean.formatted("") + " > 0.01" + AS_RULE);
+    fleet.put("older", all + " > 900" + AS_RULE);
     fleet.runBeats(10);
-    servers.get(0).kill();
+    if (diesFirst) {
+      servers.get(0).kill();
+    }
+    fleet.put("q", "1 - avg_over_time(sum(load{k=\"a\"})[1m:2s]) / " + all + " > 0.01" + AS_RULE);
+    fleet.runBeats(10);
+    if (!diesFirst) {
+      servers.get(0).kill();
+    }
     fleet.runBeats(50);
 
     assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);

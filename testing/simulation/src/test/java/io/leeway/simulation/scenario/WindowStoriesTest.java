@@ -80,7 +80,7 @@ class WindowStoriesTest {
     assertThat(fleet.latest("peak").result().alert()).isEqualTo(AlertState.FIRING);
     assertThat(fleet.latest("over").result().alert()).isEqualTo(AlertState.FIRING);
     run(16 * BEATS_OF_A_MINUTE);
-    assertThat(fleet.latest("under").result().alert()).isEqualTo(AlertState.CLEAR);
+    assertThat(fleet.latest("under").result().alert()).as("%s", fleet.latest("under")).isEqualTo(AlertState.CLEAR);
   }
 
   private void putShares(SplittableRandom random) {
