@@ -52,7 +52,10 @@ public final class StepSources {
     /** Returns the span of another side of its share. */
     public Span seenFrom(String side) {
       List<String> others =
-          Stream.concat(Stream.of(source), partners.stream()).filter(id -> !id.equals(side)).sorted().toList();
+          Stream.concat(Stream.of(source), partners.stream())
+              .filter(id -> !id.equals(side))
+              .sorted()
+              .toList();
       return new Span(side, stepUs, lengthUs, offsetUs, tolerance, others);
     }
   }

@@ -261,9 +261,13 @@ final class Sequence {
     return hasLookedBack;
   }
 
+  /** Returns null if that is from before a hole, since other servers may have died in that. */
   @Nullable Step lastStepBefore(long timeUs) {
     Map.Entry<Long, Step> last = lastSteps.lowerEntry(timeUs);
-    return last == null ? null : last.getValue();
+    return last == null
+            || (last.getKey() < firstDue * key.stepUs() && last.getKey() < timeUs - key.stepUs())
+        ? null
+        : last.getValue();
   }
 
   /** Moves on to the present, and shows the blocks that must be read, checked or closed. */

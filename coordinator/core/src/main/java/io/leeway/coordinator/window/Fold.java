@@ -1,6 +1,5 @@
 package io.leeway.coordinator.window;
 
-import org.jspecify.annotations.Nullable;
 import io.leeway.coordinator.step.Folder;
 import io.leeway.coordinator.step.Step;
 import io.leeway.model.formula.Labels;
@@ -11,6 +10,7 @@ import io.leeway.protocol.number.Range;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run of steps, summed up for each group.
@@ -48,9 +48,10 @@ record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean
       int unheard,
       int unseen,
       boolean isAnySeen,
- long members,
- long unreported) {
-    static final Group EMPTY = new Group(Run.EMPTY, Run.EMPTY, Run.EMPTY, 0, 0, 0, 0, 0, false, 0, 0);
+      long members,
+      long unreported) {
+    static final Group EMPTY =
+        new Group(Run.EMPTY, Run.EMPTY, Run.EMPTY, 0, 0, 0, 0, 0, false, 0, 0);
 
     static Group of(Step.Value value, Tolerance tolerance) {
       Run certain = Run.of(value.exists(), value.certain());
@@ -77,8 +78,8 @@ record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean
           unheard,
           unheard,
           unheard == 0,
- value.members(),
- value.unreported().count());
+          value.members(),
+          value.unreported().count());
     }
 
     Group then(Group later) {
@@ -102,7 +103,18 @@ record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean
     Group beside(@Nullable Group partner) {
       return partner == null || partner.members != members || partner.unreported <= unreported
           ? this
-          : new Group(certain, reported, reported, unusable, incomplete, undefined, 0, unseen, isAnySeen, members, unreported);
+          : new Group(
+              certain,
+              reported,
+              reported,
+              unusable,
+              incomplete,
+              undefined,
+              0,
+              unseen,
+              isAnySeen,
+              members,
+              unreported);
     }
   }
 

@@ -57,7 +57,11 @@ public final class Lookups {
       } else if (lookup instanceof Lookup.Window window) {
         Reading reading = readings.get(window);
         if (reading == null || !reading.tolerance.equals(query.tolerance())) {
-          reading = new Reading(window, query.tolerance(), query.expression().testsAbsenceOfLookup(values.size()));
+          reading =
+              new Reading(
+                  window,
+                  query.tolerance(),
+                  query.expression().testsAbsenceOfLookup(values.size()));
           readings.put(window, reading);
         }
         values.add(reading.at(beatUs, catalog, windows));

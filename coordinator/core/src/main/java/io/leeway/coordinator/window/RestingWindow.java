@@ -3,14 +3,14 @@ package io.leeway.coordinator.window;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.model.formula.Found;
 import io.leeway.model.formula.Sample;
+import io.leeway.model.formula.Truth;
 import io.leeway.model.formula.Vector;
-import io.leeway.model.query.Lookup;
-import io.leeway.model.query.Term;
 import io.leeway.model.profile.RestingHolders;
 import io.leeway.model.profile.SoughtSeries;
-import io.leeway.protocol.time.AnswerTimes;
+import io.leeway.model.query.Lookup;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.formula.Truth;
+import io.leeway.protocol.time.AnswerTimes;
 import java.util.Map;
 
 /**

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.window;
 
-import io.leeway.model.query.StepSource;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.StepSources;
@@ -10,6 +9,7 @@ import io.leeway.coordinator.step.FoldedWindows;
 import io.leeway.coordinator.step.StepKey;
 import io.leeway.coordinator.step.Window;
 import io.leeway.model.query.Lookup;
+import io.leeway.model.query.StepSource;
 import io.leeway.model.query.Tolerance;
 import java.util.ArrayList;
 import java.util.List;

@@ -270,7 +270,11 @@ final class Keepers {
     Step.Value unusable = new Step.Value(Truth.TRUE, range, Truth.TRUE, range, 20, 9, false, false);
     List<Step.Group> all =
         IntStream.range(0, groups)
-            .mapToObj(group -> new Step.Group(new TreeMap<>(Map.of("g", "" + group)), group == 0 && key.equals(lackingFirstGroup) ? unusable : value))
+            .mapToObj(
+                group ->
+                    new Step.Group(
+                        new TreeMap<>(Map.of("g", "" + group)),
+                        group == 0 && key.equals(lackingFirstGroup) ? unusable : value))
             .toList();
     Step step = new Step(all, Step.Value.ABSENT);
     home.tell(

@@ -1,9 +1,5 @@
 package io.leeway.server.alerting;
 
-import io.leeway.model.query.Expression;
-import io.leeway.model.query.Term;
-import io.leeway.model.query.Lookup;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
@@ -11,6 +7,9 @@ import io.leeway.coordinator.alert.Alerts;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.profile.RestingHolders;
 import io.leeway.model.profile.SoughtSeries;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Lookup;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.Roster;
 import io.leeway.server.alerting.AlertSnapshot.Entry;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Tells which alerts are unknown only because the servers with their data are in maintenance. */
 final class MaintenanceExcuses {

@@ -1,11 +1,10 @@
 package io.leeway.simulation.scenario;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.leeway.catalog.state.FleetChange;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An alert on a window over answers is clear, and ends its page, only as a plain one would. */
 class WindowPagesTest {
@@ -152,7 +152,8 @@ class WindowPagesTest {
     fleet.runBeats(100);
 
     assertThat(fleet.latest("q").result())
-        .matches(result -> result.alert() != AlertState.CLEAR || result.missingSources().contains("s0"));
+        .matches(
+            result -> result.alert() != AlertState.CLEAR || result.missingSources().contains("s0"));
   }
 
   private void crashTheRelayAndTheCoordinator() {

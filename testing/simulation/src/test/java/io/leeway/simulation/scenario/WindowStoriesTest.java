@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.model.query.Query;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,8 +7,9 @@ import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Result;
-import io.leeway.protocol.number.Range;
+import io.leeway.model.query.Query;
 import io.leeway.model.query.RecordedRules;
+import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.SourceHost;
 import java.time.Duration;
@@ -24,10 +24,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Tells random stories of edits, rollbacks, crashes and lost disks, while the traffic swings tenfold
- * and servers come, go and stay dead. Every server fails the same share of its requests at all
- * times, so that is the true share of any servers over any instants. More seeds are run with {@code
- * -Dseeds=500}.
+ * Tells random stories of edits, rollbacks, crashes and lost disks, while the traffic swings
+ * tenfold and servers come, go and stay dead. Every server fails the same share of its requests at
+ * all times, so that is the true share of any servers over any instants. More seeds are run with
+ * {@code -Dseeds=500}.
  */
 class WindowStoriesTest {
   private static final double SHARE = 0.02;
@@ -80,7 +80,9 @@ class WindowStoriesTest {
     assertThat(fleet.latest("peak").result().alert()).isEqualTo(AlertState.FIRING);
     assertThat(fleet.latest("over").result().alert()).isEqualTo(AlertState.FIRING);
     run(16 * BEATS_OF_A_MINUTE);
-    assertThat(fleet.latest("under").result().alert()).as("%s", fleet.latest("under")).isEqualTo(AlertState.CLEAR);
+    assertThat(fleet.latest("under").result().alert())
+        .as("%s", fleet.latest("under"))
+        .isEqualTo(AlertState.CLEAR);
   }
 
   private void putShares(SplittableRandom random) {
@@ -103,7 +105,9 @@ class WindowStoriesTest {
   }
 
   private String writtenOut(String rule) {
-    return rules.writtenOut(rule, new TreeMap<>(), Duration.ofMinutes(1), /* rewritesRates= */ true).toString();
+    return rules
+        .writtenOut(rule, new TreeMap<>(), Duration.ofMinutes(1), /* rewritesRates= */ true)
+        .toString();
   }
 
   private void restartACoordinator(SplittableRandom random) {
@@ -140,7 +144,11 @@ class WindowStoriesTest {
       served.replaceAll((server, count) -> count + traffic);
       served.forEach(
           (server, count) ->
-              fleet.show(server, "requests", "k", Map.of("good", (1 - SHARE) * count, "bad", SHARE * count)));
+              fleet.show(
+                  server,
+                  "requests",
+                  "k",
+                  Map.of("good", (1 - SHARE) * count, "bad", SHARE * count)));
       fleet.runBeats(1);
       hosts.stream().filter(host -> !down.contains(host)).forEach(this::check);
     }
