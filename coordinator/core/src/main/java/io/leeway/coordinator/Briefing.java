@@ -39,7 +39,7 @@ final class Briefing {
   }
 
   /** Tells them of any change, given the present beat. */
-  void update(long beatUs, Map<Integer, String> standIns) {
+  void update(long beatUs, Map<Integer, String> standIns, boolean mayRowsBeLacking) {
     if (evaluators.running().isEmpty()) {
       return;
     }
@@ -61,6 +61,7 @@ final class Briefing {
         new Evaluator.Outlook(
             health.trustsClock(),
             shedding.isActive(),
+ mayRowsBeLacking,
             inTouchAtUs,
             times,
             sharers,

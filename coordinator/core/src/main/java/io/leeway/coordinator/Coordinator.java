@@ -1,5 +1,9 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.cluster.Splits;
+import io.leeway.coordinator.frame.SentFirings;
+import io.leeway.coordinator.window.AlertSeries;
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -149,7 +153,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final Alerts alerts;
   private final LatestAnswers latestAnswers;
   private final Steps steps;
-  private final Lookups lookups = new Lookups();
+  private final Splits splits = new Splits();
+  private final Lookups lookups;
   private final TimeBudget timeBudget;
   private final RecordedOutliers recordedOutliers;
   private final OutlierRegistry outliers;
@@ -259,6 +264,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
         new PageKeeper(replica, config.id(), wiring, lastReports, wiring::latestTimeUs, failures);
     this.latestAnswers = new LatestAnswers(estimator, clock, wallClock::steps);
     latestAnswers.setCaveats(new UnreadInputs(replica, registry.unwrittenNames(), clock)::addTo);
+    this.lookups = new Lookups(new AlertSeries(pages.firings(), splits::mayRowsBeLacking));
     this.alerts = new Alerts(replica, pages, latestAnswers);
     this.sharing =
         new Sharing(
@@ -361,6 +367,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             registry,
             latestAnswers,
             pages,
+            splits,
             sharing,
             rounds,
             statisticsRequests,
@@ -451,6 +458,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     shedding.poll(now, replica.catalog(), health.isLoaded());
     nextUs =
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));
+    boolean isStalled = health.isLoaded() && (health.lacksQuorum(now.monotonicUs()) || replica.isStalled());
+    splits.follow(catalog(), peers, rounds::wasHeard, isStalled, now.monotonicUs());
     updateSubscription(now);
     updateEvaluators(now);
 
@@ -461,6 +470,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     pages.reconsider(latestAnswers);
     nextUs = Math.min(nextUs, pollRounds(now));
     pages.flush();
+    shareFirings();
     nextUs = Math.min(nextUs, sharing.poll(now));
     nextUs = Math.min(nextUs, coordinatorApi.questions().poll(now));
     maybeDoMaintenance(now);
@@ -504,6 +514,14 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
   }
 
+  private void shareFirings() {
+    List<Firing> news = pages.firings().takeNews();
+    if (!news.isEmpty()) {
+      evaluators.post(evaluator -> evaluator.onFirings(news));
+      SentFirings.of(news).forEach(peers::broadcast);
+    }
+  }
+
   private void tellEveryone(NewNames names) {
     rounds.unwrittenNames().take(names);
     peers.broadcast(names);
@@ -543,7 +561,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
             shedding.greeting(),
             relayManager.greeting(),
             lastReports.greeting(peer).stream(),
-            published.stream())
+            published.stream(),
+            SentFirings.of(pages.firings().sent()))
         .<Frame>flatMap(frames -> frames)
         .toList();
   }
@@ -582,9 +601,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
     long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
     if (beatUs != staffedBeatUs && health.isLoaded()) {
       staffedBeatUs = beatUs;
-      staffing.onBeat(catalog(), lot -> evaluators.start(lot, replica, greetingsOfAll()));
+      staffing.onBeat(catalog(), lot -> evaluators.start(lot, replica, greetingsOfAll(), pages.firings().sent()));
     }
-    briefing.update(beatUs, standIns);
+    briefing.update(beatUs, standIns, splits.mayRowsBeLacking());
     BitSet takenBack = delegation.update(query -> pages.forget(query.id()));
     if (!takenBack.isEmpty()) {
       rounds.onSubscribed(takenBack);
@@ -664,8 +683,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
-    public void onRowlessPages(Map<String, List<Page>> before, Map<String, List<Page>> now) {
-      pages.onRowlessElsewhere(before, now);
+    public void onFirings(List<Firing> firings) {
+      pages.firings().merge(firings);
     }
 
     /** An answer is taken only while this thread could have given one itself. */
@@ -751,6 +770,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public void onConfirmed(long instantUs) {
+      pages.firings().onConfirmed(instantUs);
       evaluators.onConfirmed(
           new Confirmation(instantUs, catalog().revision()), confirmations.currentAsOfUs());
     }

@@ -1,5 +1,9 @@
 package io.leeway.coordinator;
 
+import java.util.SortedMap;
+import io.leeway.coordinator.cluster.Splits;
+import io.leeway.coordinator.alert.Firings;
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
@@ -84,6 +88,7 @@ public final class CoordinatorApi {
   private final TermRegistry registry;
   private final LatestAnswers latestAnswers;
   private final PageKeeper pages;
+  private final Splits splits;
   private final Sharing sharing;
   private final Rounds rounds;
   private final StatisticsRequests statisticsRequests;
@@ -108,6 +113,7 @@ public final class CoordinatorApi {
       TermRegistry registry,
       LatestAnswers latestAnswers,
       PageKeeper pages,
+      Splits splits,
       Sharing sharing,
       Rounds rounds,
       StatisticsRequests statisticsRequests,
@@ -125,6 +131,7 @@ public final class CoordinatorApi {
     this.registry = registry;
     this.latestAnswers = latestAnswers;
     this.pages = pages;
+    this.splits = splits;
     this.sharing = sharing;
     this.rounds = rounds;
     this.statisticsRequests = statisticsRequests;
@@ -495,19 +502,37 @@ public final class CoordinatorApi {
         done);
   }
 
-  /** As {@link PageKeeper#pagesToSave}. */
-  public List<PageChange.Row> pagesToSave() {
-    return pages.pagesToSave();
+  /** As {@link Firings#sent}. */
+  public List<Firing> pagesToSave() {
+    return pages.firings().sent();
   }
 
-  /** As {@link PageKeeper#restore}. */
-  public void restorePages(List<PageChange.Row> rows, long expiresUs) {
-    pages.restore(rows, expiresUs);
+  /** Takes what an earlier run saved, before any alert is answered, unless that has expired. */
+  public void restorePages(List<Firing> saved, long expiresUs) {
+    if (wallClock.read().time().latestUs() <= expiresUs) {
+      pages.firings().merge(saved);
+    }
   }
 
-  /** As {@link PageKeeper#rowlessPagesOf}. */
+  /** As {@link Firings#pagesOf}. */
   public List<Page> rowlessPagesOf(String queryId) {
-    return pages.rowlessPagesOf(queryId);
+    return pages.firings().pagesOf(queryId);
+  }
+
+  /** As {@link Firings#adopt}. */
+  public void adoptPage(String queryId, SortedMap<String, String> group) {
+    pages.firings().adopt(queryId, group);
+    keepAnswering(Set.of(queryId));
+  }
+
+  /** As {@link Splits#mayRegionPageAlone}. */
+  public boolean mayRegionPageAlone() {
+    return splits.mayRegionPageAlone();
+  }
+
+  /** Returns the name that the cluster keeps through restores. */
+  public long clusterName() {
+    return catalog().origin().clusterIn(replica.history());
   }
 
   /** As {@link PageKeeper#dropSilentSenders}. */

@@ -1,5 +1,7 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.window.AlertSeries;
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -97,8 +99,8 @@ final class Evaluator implements StateMachine {
     void onClosed(
         long beatUs, Set<String> followed, Map<String, Measurement> measured, long busyUs);
 
-    /** Gives all its pages that have no rows, by query. */
-    void onRowlessPages(Map<String, List<Page>> pages);
+    /** Gives what it has added to the firings that page without their rows. */
+    void onFirings(List<Firing> firings);
 
     void sendToZone(int zone, Frame frame);
 
@@ -120,6 +122,7 @@ final class Evaluator implements StateMachine {
   record Outlook(
       boolean trustsClock,
       boolean isShedding,
+      boolean mayRowsBeLacking,
       long inTouchAtUs,
       AnswerTimes times,
       Set<String> sharers,
@@ -127,7 +130,7 @@ final class Evaluator implements StateMachine {
       Map<Integer, String> standIns) {
     static final Outlook NONE =
         new Outlook(
-            false, false, Long.MIN_VALUE, new AnswerTimes(0, 0, 0, 0), Set.of(), 0, Map.of());
+            false, false, true, Long.MIN_VALUE, new AnswerTimes(0, 0, 0, 0), Set.of(), 0, Map.of());
   }
 
   private final CoordinatorConfig config;
@@ -156,7 +159,7 @@ final class Evaluator implements StateMachine {
   private final QueryChangeRouter queryChanges;
   private final Map<String, Measurement> toldMeasurements = new HashMap<>();
   private Outlook outlook = Outlook.NONE;
-  private final Lookups lookups = new Lookups();
+  private final Lookups lookups;
   private FoldedWindows windows = FoldedWindows.NONE;
   private List<String> watched = List.of();
   private long closedBeatUs = Long.MIN_VALUE;
@@ -184,6 +187,7 @@ final class Evaluator implements StateMachine {
     this.share = new EvaluatorShare(registry, budget);
     this.pages =
         new PageKeeper(replica, config.id(), wiring, lastReports, wiring::latestTimeUs, wiring);
+    this.lookups = new Lookups(new AlertSeries(pages.firings(), () -> outlook.mayRowsBeLacking()));
     this.latestAnswers = new LatestAnswers(wiring, clock, wallClock::steps);
     this.alerts = new Alerts(replica, pages, latestAnswers);
     this.retries = Retries.ofOthers(latestAnswers);
@@ -214,6 +218,10 @@ final class Evaluator implements StateMachine {
 
   void onOutlook(Outlook next) {
     outlook = next;
+  }
+
+  void onFirings(List<Firing> firings) {
+    pages.firings().merge(firings);
   }
 
   void onFolded(FoldedWindows latest) {
@@ -302,7 +310,10 @@ final class Evaluator implements StateMachine {
     pages.reconsider(latestAnswers);
     long nextUs = rounds.poll(now);
     pages.flush();
-    pages.tellRowless(front::onRowlessPages);
+    List<Firing> firings = pages.firings().takeOwnChanges();
+    if (!firings.isEmpty()) {
+      front.onFirings(firings);
+    }
     maybeReportClosing(now);
     recordedOutliers.poll(now.monotonicUs());
     nextUs = Math.min(nextUs, plans.poll(now.monotonicUs()));
@@ -419,7 +430,9 @@ final class Evaluator implements StateMachine {
     public void whenCurrent(Consumer<Boolean> done) {}
 
     @Override
-    public void onConfirmed(long instantUs) {}
+    public void onConfirmed(long instantUs) {
+      pages.firings().onConfirmed(instantUs);
+    }
 
     @Override
     public boolean isStillAnsweredElsewhere(long beatUs) {

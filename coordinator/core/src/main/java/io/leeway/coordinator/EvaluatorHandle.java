@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.admission.TimeBudget.Measurement;
@@ -35,7 +36,7 @@ final class EvaluatorHandle {
 
     void onAnswers(EvaluatorHandle from, List<Answer> answers);
 
-    void onRowlessPages(Map<String, List<Page>> before, Map<String, List<Page>> now);
+    void onFirings(List<Firing> firings);
 
     void onMeasured(EvaluatorHandle from, Map<String, Measurement> byQuery);
 
@@ -65,7 +66,6 @@ final class EvaluatorHandle {
   private boolean isDismissed;
   private long closedBeatUs = Long.MIN_VALUE;
   private Set<String> followed = Set.of();
-  private Map<String, List<Page>> rowlessPages = Map.of();
   private long busyUs;
   private long busyWhenMeasuredUs;
 
@@ -162,7 +162,6 @@ final class EvaluatorHandle {
   void dismiss() {
     isDismissed = true;
     thread.end();
-    takeRowless(Map.of());
   }
 
   boolean hasClosed(long beatUs) {
@@ -178,11 +177,6 @@ final class EvaluatorHandle {
     long sinceUs = busyUs - busyWhenMeasuredUs;
     busyWhenMeasuredUs = busyUs;
     return sinceUs;
-  }
-
-  private void takeRowless(Map<String, List<Page>> pages) {
-    listener.onRowlessPages(rowlessPages, pages);
-    rowlessPages = pages;
   }
 
   /** Any thread may call this. */
@@ -253,8 +247,8 @@ final class EvaluatorHandle {
     }
 
     @Override
-    public void onRowlessPages(Map<String, List<Page>> pages) {
-      toCoordinator(() -> takeRowless(pages));
+    public void onFirings(List<Firing> firings) {
+      toCoordinator(() -> listener.onFirings(firings));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.catalog.state.Firing;
 import static io.leeway.coordinator.EvaluatorHandle.decode;
 import static io.leeway.coordinator.EvaluatorHandle.encode;
 
@@ -76,7 +77,7 @@ final class Evaluators {
    *
    * @param greetings by sender, the frames that stand for all that it has said so far
    */
-  void start(int lot, CatalogReplica replica, Map<String, List<Frame>> greetings) {
+  void start(int lot, CatalogReplica replica, Map<String, List<Frame>> greetings, List<Firing> firings) {
     EvaluatorHandle started = newEvaluator(lot);
     running.add(started);
 
@@ -90,6 +91,7 @@ final class Evaluators {
           evaluator.logListener().onSnapshot(0, snapshot.get());
           evaluator.onOutlook(present);
           evaluator.onFolded(folded);
+          evaluator.onFirings(firings);
         });
     greetings.forEach(
         (sender, frames) -> {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.frame.SentFirings;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.cluster.Acknowledgements;
@@ -104,6 +105,10 @@ record PeerFrameRouter(
       statisticsRequests.onRequest(peer, request, rounds.rosterInFocus(now), now);
     } else if (frame instanceof StatisticsReply reply) {
       statisticsRequests.onReply(peer, reply);
+    } else if (frame instanceof SentFirings sent) {
+      if (replica.sharesHistory(peers.historyOf(peer))) {
+        pages.firings().merge(sent.firings());
+      }
     } else if (frame instanceof StreakAsked asked) {
       pages.onStreakAsked(asked);
     } else if (frame instanceof StreakTold reply) {

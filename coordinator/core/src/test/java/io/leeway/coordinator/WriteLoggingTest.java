@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.catalog.state.Firing;
 import static io.leeway.coordinator.CoordinatorFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -91,7 +92,7 @@ class WriteLoggingTest {
         long beatUs, Set<String> followed, Map<String, Measurement> measured, long busyUs) {}
 
     @Override
-    public void onRowlessPages(Map<String, List<Page>> pages) {}
+    public void onFirings(List<Firing> firings) {}
 
     @Override
     public void sendToZone(int zone, Frame frame) {}

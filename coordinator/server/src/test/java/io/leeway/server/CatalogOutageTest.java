@@ -62,6 +62,7 @@ class CatalogOutageTest {
       assertThat(both.get(0).get("/readyz").status()).isEqualTo(200);
       assertThat(both.get(0).send("DELETE", "/v1/queries/none", "").status()).isEqualTo(503);
       assertThat(alertmanager.active("Hot")).hasSize(1);
+      assertThat(both.get(0).get("/v1/pages").json().at("/open/Hot").asInt()).isEqualTo(1);
 
       cluster.own(CatalogMember.start(cluster.catalogConfig));
       await(() -> alertmanager.active("Hot"), List::isEmpty);

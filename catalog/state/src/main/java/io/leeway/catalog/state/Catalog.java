@@ -146,6 +146,11 @@ public final class Catalog {
     return queries.alertsAndRankings();
   }
 
+  /** Returns whether a query was deleted, or a restore has finished without it. */
+  public boolean lacksQueryForGood(String id) {
+    return !queries().containsKey(id) && (writeOrder.wasDeleted(Edit.ofQuery(id)) || origin.hasRestored());
+  }
+
   /** Returns the queries' ids in the order in which they were last put. */
   public List<String> queryIdsByAge() {
     if (idsByAge == null) {

@@ -41,7 +41,7 @@ public final class Excused {
   private final byte[] digest;
 
   /** What it has in common with the last few lists that it was held against, by their digests. */
-  private final Map<ByteBuffer, Excused> inCommon = new ConcurrentHashMap<>(0);
+  private final Remembered<ByteBuffer, Excused> inCommon = new Remembered<>(MAX_IN_COMMON);
 
   private Excused(SortedSet<String> ids, boolean isEverybody) {
     this.ids = Collections.unmodifiableSortedSet(ids);
@@ -88,10 +88,8 @@ public final class Excused {
       return other;
     } else if (ids.isEmpty()) {
       return this;
-    } else if (inCommon.size() > MAX_IN_COMMON) {
-      inCommon.clear();
     }
-    return inCommon.computeIfAbsent(ByteBuffer.wrap(other.digest), first -> among(other.ids));
+    return inCommon.get(ByteBuffer.wrap(other.digest), first -> among(other.ids));
   }
 
   public Excused without(String server) {

@@ -53,6 +53,9 @@ public record Page(
   public static final SortedMap<String, String> OVERFLOW =
       Collections.unmodifiableSortedMap(new TreeMap<>(Map.of("", "overflow")));
 
+  /** The version of a page that has no row. It is later than that of any end. */
+  public static final long UNRECORDED = Long.MAX_VALUE;
+
   private static final long NO_INSTANT = -1;
   private static final List<Phase> PHASES = List.of(Phase.values());
 
@@ -180,6 +183,10 @@ public record Page(
         serverLabels,
         isActive() ? value : null,
         isActive() ? senders : SenderCount.NONE);
+  }
+
+  public Page unrecorded() {
+    return stored(UNRECORDED, excused, number);
   }
 
   /** Returns the same active row, with a shorter list. */

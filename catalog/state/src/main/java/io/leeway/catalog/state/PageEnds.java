@@ -34,6 +34,9 @@ public final class PageEnds {
   /** The others have room for every page that can be open, and for their queries' metadata. */
   private static final long MAX_UNDELIVERED_BYTES = Pages.MAX_BYTES + MAX_BYTES;
 
+  /** The ends' lists of the excused have this much room of their own. Equal ones count once. */
+  private static final long MAX_BYTES_OF_LISTS = 2_000_000;
+
   /** Up to this version the oldest ends were dropped, delivered or not, by their unshared size. */
   private static final int LAST_VERSION_WITH_ONE_LIMIT = 9;
 
@@ -70,6 +73,10 @@ public final class PageEnds {
       return end;
     }
 
+    private End excusing(Excused list) {
+      return new End(query, metadata, page.excusing(list), receivers, posts);
+    }
+
     private End copy() {
       return new End(query, metadata, page, new TreeSet<>(receivers), new TreeMap<>(posts));
     }
@@ -87,6 +94,11 @@ public final class PageEnds {
 
   private long bytes;
 
+  /** The versions of the ends that have each list of servers. */
+  private final Map<Excused, NavigableSet<Long>> versionsByList = new HashMap<>();
+
+  private long bytesOfLists;
+
   /** What they would take if each had its own metadata. */
   private long unsharedBytes;
 
@@ -99,7 +111,11 @@ public final class PageEnds {
     return List.copyOf(byVersion.values());
   }
 
-  @Nullable Page latestOf(String query, Labels group) {
+  /**
+   * Returns a group's latest end. It excuses whom its row did, or everybody once its list has had
+   * to make room.
+   */
+  public @Nullable Page latestOf(String query, Labels group) {
     List<End> ends = of(query, group);
     return ends.isEmpty() ? null : ends.get(ends.size() - 1).page();
   }
@@ -111,6 +127,9 @@ public final class PageEnds {
 
   void add(StandingQuery query, Page ended, long stampUs) {
     put(new End(query.id(), query.metadata(), ended, new TreeSet<>(), new TreeMap<>()));
+    while (bytesOfLists > MAX_BYTES_OF_LISTS) {
+      giveUpOldestList();
+    }
     while (!hasOneLimit && bytes > MAX_BYTES && !delivered.isEmpty()) {
       remove(requireNonNull(byVersion.get(delivered.first())));
     }
@@ -198,7 +217,34 @@ public final class PageEnds {
         .toList();
   }
 
-  private void put(End end) {
+  private void giveUpOldestList() {
+    NavigableSet<Long> oldest =
+        Collections.min(versionsByList.values(), Comparator.comparing(NavigableSet::last));
+    for (long version : List.copyOf(oldest)) {
+      End end = requireNonNull(byVersion.get(version));
+      remove(end);
+      put(end.excusing(Excused.EVERYBODY));
+    }
+  }
+
+  /** Returns the same end with the list that others have already, so that it is kept once. */
+  private End sharingItsList(End end) {
+    Excused list = end.page.excused();
+    if (list.bytes() == 0) {
+      return end;
+    }
+    NavigableSet<Long> versions = versionsByList.computeIfAbsent(list, first -> new TreeSet<>());
+    if (versions.isEmpty()) {
+      bytesOfLists += list.bytes();
+    } else {
+      list = requireNonNull(byVersion.get(versions.first())).page.excused();
+    }
+    versions.add(end.page.version());
+    return end.excusing(list);
+  }
+
+  private void put(End given) {
+    End end = sharingItsList(given);
     byVersion.put(end.page.version(), end);
     versionsByGroup
         .computeIfAbsent(new Group(end.query, end.page.labels()), first -> new TreeSet<>())
@@ -214,6 +260,11 @@ public final class PageEnds {
 
   private void remove(End end) {
     byVersion.remove(end.page.version());
+    NavigableSet<Long> sharing = versionsByList.get(end.page.excused());
+    if (sharing != null && sharing.remove(end.page.version()) && sharing.isEmpty()) {
+      versionsByList.remove(end.page.excused());
+      bytesOfLists -= end.page.excused().bytes();
+    }
     versionsByGroup.computeIfPresent(
         new Group(end.query, end.page.labels()),
         (same, versions) ->

@@ -24,7 +24,7 @@ public final class Pages {
 
   private static final long MAX_BYTES_PER_QUERY = 2_000_000;
   private static final long MAX_BYTES_PER_OWNER = 4_000_000;
-  static final long MAX_BYTES = 12_000_000;
+  public static final long MAX_BYTES = 12_000_000;
   private static final long MAX_BYTES_OF_LISTS = 4_000_000;
   private static final long MORE_FOR_LISTS_OF_OVERFLOWS = 1_000_000;
 
@@ -68,7 +68,11 @@ public final class Pages {
   public Page rowOf(String query, SortedMap<String, String> group) {
     Labels labels = Labels.of(group);
     Page row = of(query).get(labels);
-    return row != null ? row : requireNonNullElse(ends.latestOf(query, labels), Page.none(group));
+    if (row != null) {
+      return row;
+    }
+    Page end = ends.latestOf(query, labels);
+    return end == null ? Page.none(group) : end.excusing(Excused.NOBODY);
   }
 
   public List<ClusterLabels> clusterLabels() {
@@ -272,7 +276,7 @@ public final class Pages {
     if (row.isSent()) {
       ends.add(
           query,
-          row.moved(Page.Phase.GONE, instantUs).stored(++lastVersion, Excused.NOBODY, row.number()),
+          row.moved(Page.Phase.GONE, instantUs).stored(++lastVersion, row.excused(), row.number()),
           stampUs);
     }
   }

@@ -132,6 +132,11 @@ final class WriteOrder {
         || (edit.before() == null && !deleted.contains(hashOf(edit.thing())));
   }
 
+  /** Returns whether a thing's last write deleted it, as far as deletions are remembered. */
+  boolean wasDeleted(String thing) {
+    return deleted.contains(hashOf(thing));
+  }
+
   private long lastWriteOf(String thing) {
     return thing.equals(Edit.EVERYTHING)
         ? lastOfAny

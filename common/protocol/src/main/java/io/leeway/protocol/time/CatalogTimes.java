@@ -97,6 +97,9 @@ public final class CatalogTimes {
   /** No answer is this old, so a page that is further ahead of one has a wrong clock's time. */
   public static final long WRONG_PAGE_US = 60_000_000;
 
+  /** Pages that began without the catalog take no longer to get their rows, once they can. */
+  public static final long LATE_ROWS_US = 10_000_000;
+
   /** Alertmanager keeps a page for this long unless it is renewed, so no older end need be sent. */
   public static final long PAGE_VALIDITY_US = 86_400_000_000L;
 

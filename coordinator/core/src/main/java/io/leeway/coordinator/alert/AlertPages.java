@@ -1,5 +1,6 @@
 package io.leeway.coordinator.alert;
 
+import io.leeway.catalog.state.Firing;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
@@ -50,23 +51,21 @@ final class AlertPages {
 
   private static final int MAX_HOLDING_SERVERS = 5;
 
-  private record Unwritten(
-      SortedMap<String, String> group, Sighting firing, @Nullable Range value) {}
-
   private final Absentees absentees;
   private final SilentTargets silentTargets;
   private final @Nullable UnlistedSeries unlistedSeries;
   private final UnlistedWaits unlistedWaits;
-  private final RowlessPages rowless = new RowlessPages();
+  private final RowlessWaits rowlessWaits = new RowlessWaits();
+  private final Firings firings;
+
+  /** The text of the query, which its firings keep. */
+  private final String asked;
 
   /** Since when each silent target has found no room for a row. */
   private Map<Labels, Long> roomlessSinceUs = Map.of();
 
-  /** The firings that no row has yet stood for. Each is written again until one does. */
-  private final Map<Labels, Unwritten> unwritten = new TreeMap<>();
-
   /**
-   * The latest beat at which each group was seen to fail, while its row overlooks that. It too is
+   * The latest beat at which each group was seen to fail, while its row overlooks that. It is
    * written again until the row has it, since others may have missed the beat.
    */
   private final Map<Labels, Long> unwrittenFailuresUs = new TreeMap<>();
@@ -78,9 +77,6 @@ final class AlertPages {
   private final Set<Labels> notedFailures = new HashSet<>(0);
 
   private long notedAtUs;
-
-  /** One firing for all of those, which the overflow takes if any of them finds no room. */
-  private @Nullable Sighting ofAnyGroup;
 
   /** When each row that is closing was first seen here, by its version. */
   private final Map<Long, Long> closingSinceUs = new HashMap<>();
@@ -102,7 +98,10 @@ final class AlertPages {
       SeriesTurns turns,
       GapInquiries agents,
       ForgottenSenders senders,
-      Absentees absentees) {
+      Absentees absentees,
+      Firings firings) {
+    this.firings = firings;
+    this.asked = query.storedText();
     this.absentees = absentees;
     this.senders = senders;
     this.lastHolders = LastHolders.of(query, turns);
@@ -112,14 +111,8 @@ final class AlertPages {
     this.silentTargets = new SilentTargets(lastReports);
   }
 
-  /** Must see every version of a row, or a firing that another wrote would be paged again. */
+  /** Must see every version of a row. */
   void onRow(Page row, long nowUs) {
-    if (row.isActive() && !unwritten.isEmpty()) {
-      rowless.onWritten(row);
-      unwritten.computeIfPresent(
-          row.labels(),
-          (same, one) -> PageRules.next(row, one.firing(), nowUs, 0).equals(row) ? null : one);
-    }
     if (row.phase() == Page.Phase.GONE) {
       boolean isOlder =
           lastEnded != null && row.atUs() < lastEnded.atUs() && lastEnded.atUs() <= nowUs;
@@ -144,28 +137,12 @@ final class AlertPages {
     return unlistedSeries == null ? null : unlistedSeries.supposed();
   }
 
-  RowlessPages rowless() {
-    return rowless;
+  RowlessWaits rowlessWaits() {
+    return rowlessWaits;
   }
 
-  /**
-   * Takes up the firings of pages that an earlier run sent without rows. One whose group has since
-   * had a page that ended is over.
-   */
-  void restore(String query, List<Page> saved, Pages pages) {
-    for (Page page : saved) {
-      Page row = pages.rowOf(query, page.group());
-      if (row.phase() != Page.Phase.GONE || row.atUs() <= page.sinceUs()) {
-        Sighting firing = Sighting.firing(page.atUs(), page.excused(), page.members());
-        unwritten.put(page.labels(), new Unwritten(page.group(), firing, page.value()));
-        ofAnyGroup = ofAnyGroup == null ? firing : ofAnyGroup.and(firing);
-        rowless.restore(page);
-      }
-    }
-  }
-
-  boolean hasUnwritten() {
-    return !unwritten.isEmpty() || !unwrittenFailuresUs.isEmpty();
+  boolean hasUnwrittenFailures() {
+    return !unwrittenFailuresUs.isEmpty();
   }
 
   private void dropWrittenFailures(StandingQuery query, Pages pages) {
@@ -201,7 +178,7 @@ final class AlertPages {
     if (!closingSinceUs.isEmpty()) {
       closingSinceUs.keySet().retainAll(rows.stream().map(Page::version).collect(toSet()));
     }
-    ofAnyGroup = unwritten.isEmpty() ? null : ofAnyGroup;
+    firings.dropCovered(query.id());
     rememberUnlisted(query, answer, catalog, sightings);
     SilentTargets.Found silent =
         requireNonNull(query.query().alert()).countsSilence()
@@ -210,7 +187,7 @@ final class AlertPages {
             : SilentTargets.Found.NOTHING;
     if (catalog.pages().of(query.id()).isEmpty()
         && silent.equals(SilentTargets.Found.NOTHING)
-        && unwritten.isEmpty()
+        && firings.of(query.id()).isEmpty()
         && (lastEnded == null || !PageRules.wasActiveAt(lastEnded, answer.timestampUs()))
         && groups.stream()
             .allMatch(
@@ -219,13 +196,13 @@ final class AlertPages {
                         .equals(Finding.NONE))) {
       absentees.stopFollowing();
       roomlessSinceUs = Map.of();
-      rowless.onReview(List.of(), Set.of(), List.of());
+      rowlessWaits.onReview(List.of(), List.of());
       return new Review(Verdicts.checked(query, answer), List.of(), List.of(), List.of());
     } else if (!query.query().tolerance().isNone()) {
       absentees.follow(answer, catalog);
     }
     Review review = new Pass(query, answer, catalog, sightings).over(groups, silent);
-    rowless.onReview(review.writes(), unwritten.keySet(), silent.withoutRows());
+    rowlessWaits.onReview(review.writes(), silent.withoutRows());
     return review;
   }
 
@@ -241,19 +218,39 @@ final class AlertPages {
     Sighting whole = sightings.undecided();
     Map<String, Excused> withoutEach = new HashMap<>();
     for (Offender one : unlistedWaits.due(found, query, unlistedSeries.term(), answer, catalog)) {
-      if (catalog.pages().rowOf(query.id(), one.group()).phase() != Page.Phase.OPEN) {
+      Page row = catalog.pages().rowOf(query.id(), one.group());
+      if (row.phase() != Page.Phase.OPEN || !firings.isConfirmedAfter(answer.timestampUs())) {
         // The server may have gone missing since, and is not to be excused from its own page.
-        boolean isSilent = whole.silent().contains(one.server());
         Excused silent =
-            isSilent
+            whole.silent().contains(one.server())
                 ? withoutEach.computeIfAbsent(one.server(), whole.silent()::without)
                 : whole.silent();
-        Sighting firing = Sighting.firing(one.instantUs(), silent, answer.members());
-        unwritten.putIfAbsent(
-            Labels.of(one.group()), new Unwritten(one.group(), firing, one.value()));
-        ofAnyGroup = ofAnyGroup == null ? firing : isSilent ? ofAnyGroup.and(firing) : ofAnyGroup;
+        Page page = row.opened(one.instantUs(), silent, answer.members());
+        remember(query, row.isActive() ? page : page.valued(one.value()), silent, catalog);
       }
     }
+  }
+
+  private void remember(StandingQuery query, Page page, Excused silentInAll, Catalog catalog) {
+    Page labelled = labelled(page, query, catalog);
+    firings.add(new Firing(query.id(), query.sinceUs(), asked, labelled, silentInAll, false));
+  }
+
+  /** Gives a rule's open page the labels that its server has now, if it is on the roster. */
+  static Page labelled(Page row, StandingQuery query, Catalog catalog) {
+    if (!query.metadata().isOfRuleFile() || row.phase() != Page.Phase.OPEN) {
+      return row;
+    }
+    String server = row.labels().get(Schema.INSTANCE);
+    Zone zone = catalog.rosters().homeOf(server);
+    if (zone == null) {
+      return row;
+    }
+    SortedMap<String, String> kept = new TreeMap<>(zone.member(zone.positionOf(server)).labels());
+    kept.keySet().removeAll(row.group().keySet());
+    kept.keySet()
+        .removeIf(label -> !ResultForm.keepsServerLabel(query.query().expression(), label));
+    return row.labelled(kept);
   }
 
   /** One review. A group that has no row of its own is judged under the query's overflow too. */
@@ -268,6 +265,7 @@ final class AlertPages {
     private final Map<Labels, Page> writes = new TreeMap<>();
     private final List<Page> named = new ArrayList<>(0);
     private final List<Page> counted = new ArrayList<>(0);
+    private final int sentWithoutRows;
     private boolean isOverflowClear;
 
     Pass(StandingQuery query, Answer answer, Catalog catalog, Sightings sightings) {
@@ -278,6 +276,7 @@ final class AlertPages {
       this.sightings = sightings;
       this.ownServers = new OwnServers(query.query(), answer, catalog, unlistedSeries);
       this.overflow = pages.rowOf(query.id(), Page.OVERFLOW);
+      this.sentWithoutRows = firings.countSentWithoutRows(query.id());
     }
 
     Review over(List<Answer.Group> groups, SilentTargets.Found silent) {
@@ -339,7 +338,8 @@ final class AlertPages {
           writes.put(target, row.waiting(instantUs, instantUs, Page.Waited.NOTHING));
         } else if (instantUs - roomless.merge(target, instantUs, Math::min)
             >= requireNonNull(query.query().alert()).forUs()) {
-          remember(Page.OVERFLOW, Sighting.firing(instantUs, Excused.NOBODY, answer.members()));
+          Page page = overflow.opened(instantUs, Excused.NOBODY, answer.members());
+          remember(query, page, Excused.NOBODY, catalog);
         }
       }
       roomlessSinceUs = roomless;
@@ -460,8 +460,8 @@ final class AlertPages {
 
     /** A firing that is still to be written keeps a tolerance from clearing its group. */
     private AlertState under(Page row, Sighting seen) {
-      Unwritten earlier = seen.fires() ? null : unwritten.get(row.labels());
-      return PageRules.stateUnder(earlier == null ? row : afterFiring(row, earlier.firing()), seen);
+      Firing earlier = seen.fires() ? null : firings.of(query.id(), row.labels());
+      return PageRules.stateUnder(earlier == null ? row : after(row, earlier), seen);
     }
 
     /** An alert without a tolerance overlooks nobody, so its state depends on no row. */
@@ -479,21 +479,21 @@ final class AlertPages {
       long knownUs = closingSinceUs.getOrDefault(row.version(), Long.MAX_VALUE);
       Page next = PageRules.next(row, seen, knownUs, requireNonNull(query.query().alert()));
       next = seen.fires() ? next : next.counted(answer.members());
-      if (next.equals(row) && (!seen.fires() || labelled(row).equals(row))) {
-        return;
+      if (!seen.fires()) {
+        if (!next.equals(row) && !lacksRoom(row)) {
+          writes.put(row.labels(), next);
+        }
+      } else if (!next.equals(row) || !firings.isConfirmedAfter(seen.instantUs())) {
+        // A row that is not confirmed may have ended already, so it stands for no firing.
+        Excused silent = row.isActive() ? seen.silentAmong().apply(row.excused()) : seen.silent();
+        Excused silentInAll =
+            row.isActive()
+                ? silent
+                : sightings.excusableIn(answer.result()).among(Excused.EVERYBODY);
+        remember(query, row.opened(seen.instantUs(), silent, seen.members()), silentInAll, catalog);
+      } else if (!labelled(row, query, catalog).equals(row)) {
+        writes.put(row.labels(), labelled(row, query, catalog));
       }
-      if (seen.fires()) {
-        remember(row.group(), Sighting.firing(seen.instantUs(), seen.silent(), seen.members()));
-      } else if (!lacksRoom(row)) {
-        writes.put(row.labels(), next);
-      }
-    }
-
-    private void remember(SortedMap<String, String> group, Sighting firing) {
-      unwritten.merge(
-          Labels.of(group),
-          new Unwritten(group, firing, null),
-          (earlier, later) -> new Unwritten(group, earlier.firing().and(firing), earlier.value()));
     }
 
     private void rememberFailure(Page row, Sighting seen) {
@@ -519,60 +519,33 @@ final class AlertPages {
     }
 
     private void writeFirings() {
-      if (!unwritten.isEmpty() && answer.result().alert() == AlertState.FIRING) {
-        Sighting whole = sightings.of(answer.result());
-        ofAnyGroup = requireNonNullElse(ofAnyGroup, whole).and(whole);
+      for (Firing firing : List.copyOf(firings.of(query.id()))) {
+        if (lacksRoom(pages.rowOf(query.id(), firing.page().group()))) {
+          firings.overflow(firing);
+        }
       }
-      if (ofAnyGroup != null
-          && unwritten.values().removeIf(one -> lacksRoom(pages.rowOf(query.id(), one.group())))) {
-        remember(Page.OVERFLOW, ofAnyGroup);
-      }
-      for (Unwritten one : List.copyOf(unwritten.values())) {
-        Page row = pages.rowOf(query.id(), one.group());
-        Page next = labelled(afterFiring(row, one.firing()));
-        next = row.isActive() || !next.isActive() ? next : next.valued(one.value());
-        if (next.equals(row)) {
-          unwritten.remove(row.labels());
-        } else {
+      for (Firing firing : firings.of(query.id())) {
+        Page row = pages.rowOf(query.id(), firing.page().group());
+        Page next = labelled(after(row, firing), query, catalog);
+        if (!next.equals(row)) {
           writes.put(row.labels(), next);
         }
       }
     }
 
-    private Page afterFiring(Page row, Sighting firing) {
-      Excused silent = firing.silent();
-      if (!row.isActive() && overflow.isActive()) {
-        // The group may have fired without room, through a member that has been missing since.
-        silent = overflow.excused().among(silent);
-      }
-      // An end that was written meanwhile did not know of this firing, however late it is dated.
-      long instantUs =
-          row.isActive()
-              ? firing.instantUs()
-              : Math.max(firing.instantUs(), Math.min(row.atUs(), answer.expiresUs()));
-      return PageRules.next(
-          row, Sighting.firing(instantUs, silent, firing.members()), Long.MAX_VALUE, 0);
+    private Page after(Page row, Firing firing) {
+      return firings.rules().after(row, firing, query, catalog, answer.expiresUs());
     }
 
-    /** Gives a rule's open page the labels that its server has now, if it is on the roster. */
-    private Page labelled(Page row) {
-      if (!query.metadata().isOfRuleFile() || row.phase() != Page.Phase.OPEN) {
-        return row;
-      }
-      String server = row.labels().get(Schema.INSTANCE);
-      Zone zone = catalog.rosters().homeOf(server);
-      if (zone == null) {
-        return row;
-      }
-      SortedMap<String, String> kept = new TreeMap<>(zone.member(zone.positionOf(server)).labels());
-      kept.keySet().removeAll(row.group().keySet());
-      kept.keySet()
-          .removeIf(label -> !ResultForm.keepsServerLabel(query.query().expression(), label));
-      return row.labelled(kept);
-    }
-
+    /** A firing that is sent has its room already, unless the catalog has since filled up. */
     private boolean lacksRoom(Page row) {
-      return row.phase() == Page.Phase.GONE && !rowless.hasRoomFor(query, pages, row);
+      if (row.phase() != Page.Phase.GONE) {
+        return false;
+      }
+      Firing firing = firings.of(query.id(), row.labels());
+      return firing != null && firing.isSent()
+          ? !pages.hasRoomFor(query, row)
+          : !firings.hasRoomFor(query, row, sentWithoutRows);
     }
   }
 }

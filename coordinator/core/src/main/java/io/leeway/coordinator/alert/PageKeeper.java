@@ -91,13 +91,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   /** The queries that have been reviewed since their writes were last stood in for. */
   private final Set<String> awaitingRows = new LinkedHashSet<>();
 
-  /** By query, the pages that have no rows: those of this thread, and those of the evaluators. */
-  private final Map<String, List<Page>> rowlessPages = new HashMap<>();
-
-  private final Map<String, List<Page>> rowlessElsewhere = new HashMap<>();
-  private final SavedPages saved = new SavedPages();
-  private boolean hasRowlessNews;
-
+  private final Firings firings;
   private boolean isWriting;
   private boolean isAnnotating;
   private boolean isReconsidering;
@@ -118,6 +112,11 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     this.turns = new SeriesTurns(self, links, replays);
     this.latestTimeUs = latestTimeUs;
     this.failures = failures;
+    this.firings = new Firings(replica::catalog, latestTimeUs);
+  }
+
+  public Firings firings() {
+    return firings;
   }
 
   /** Returns an alert's answer as clients may be given it. */
@@ -130,9 +129,6 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     if (query == null || followed == null) {
       return undecided(answer);
     }
-    if (answer.status() != Status.UNAVAILABLE && answer.reason() != Reason.CATALOG_UNCONFIRMED) {
-      followed.pages.restore(query.id(), saved.take(query), replica.catalog().pages());
-    }
     try {
       AlertPages.Review review =
           followed.pages.review(
@@ -141,7 +137,11 @@ public final class PageKeeper implements AnsweredQueries.Pages {
               replica.catalog(),
               latestTimeUs.getAsLong());
       queue(query, review.writes());
-      publishRowless(query.id(), followed);
+      long beatUs = replica.catalog().settings().timetable().beatUs();
+      if (!firings.isConfirmedAfter(answer.timestampUs() - beatUs)) {
+        // A firing under a row that cannot be confirmed asks for no write that could stall.
+        firings.send(query);
+      }
       if (!review.writes().isEmpty()) {
         awaitingRows.add(query.id());
       }
@@ -180,8 +180,8 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     long nowUs = latestTimeUs.getAsLong();
     followed.pages.review(
         query, followed.firstFirings.withoutHasty(query, certain), catalog, nowUs);
-    followed.pages.rowless().standIn(query, catalog.pages(), nowUs);
-    publishRowless(query.id(), followed);
+    followed.pages.rowlessWaits().standIn();
+    firings.send(query);
   }
 
   /** A tolerance counts only if every zone of the group is heard. */
@@ -210,7 +210,8 @@ public final class PageKeeper implements AnsweredQueries.Pages {
                   turns,
                   gaps,
                   sendersOf(query.id()),
-                  new Absentees(absenteesSteps)),
+                  new Absentees(absenteesSteps),
+ firings),
               answer);
       byQuery.put(query.id(), followed);
     } else if (answer.timestampUs() < followed.latest.timestampUs()) {
@@ -236,17 +237,13 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   public void onWritten(PageChange.Write write) {
     long nowUs = latestTimeUs.getAsLong();
     for (PageChange.Row written : write.rows()) {
+      firings.onWritten(written.query(), written.page().labels());
       Followed followed = byQuery.get(written.query());
       if (followed != null) {
         followed.pages.onRow(rowReplacedBy(written), nowUs);
         stale.add(written.query());
       }
     }
-    write.rows().stream()
-        .map(PageChange.Row::query)
-        .distinct()
-        .filter(rowlessPages::containsKey)
-        .forEach(query -> publishRowless(query, requireNonNull(byQuery.get(query))));
   }
 
   /**
@@ -265,10 +262,11 @@ public final class PageKeeper implements AnsweredQueries.Pages {
             && (alert.forUs() > 0 || UnlistedSeries.areReadOf(query.query())));
   }
 
-  /** Returns whether this thread has seen a firing or a failure that no row records yet. */
+  /** Returns whether an alert has a firing, or a failure seen here, that no row records yet. */
   public boolean hasUnwritten(StandingQuery query) {
     Followed followed = byQuery.get(query.id());
-    return (followed != null && followed.pages.hasUnwritten()) || !saved.of(query).isEmpty();
+    return (followed != null && followed.pages.hasUnwrittenFailures())
+ || !firings.of(query.id()).isEmpty();
   }
 
   @Override
@@ -276,64 +274,18 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     byQuery.remove(query);
     due.remove(query);
     awaitingRows.remove(query);
-    hasRowlessNews |= rowlessPages.remove(query) != null;
+    firings.dropCovered(query);
+    StandingQuery alert = replica.catalog().queries().get(query);
+    if (alert != null) {
+      // This thread will not write their rows, so the others must learn of them.
+      firings.send(alert);
+    }
   }
 
-  /** The whole catalog has been replaced, so what became of the firings seen here is not known. */
+  /** The whole catalog has been replaced, so the rows that were followed here may be gone. */
   public void onReplaced() {
     byQuery.clear();
     due.clear();
-    rowlessPages.clear();
-    hasRowlessNews = true;
-  }
-
-  /**
-   * Returns an alert's pages whose rows the catalog has been too slow to take. If two threads have
-   * one for the same group, the evaluator's was the first.
-   */
-  public List<Page> rowlessPagesOf(String query) {
-    Map<Labels, Page> byGroup = new TreeMap<>();
-    Stream.of(rowlessElsewhere, rowlessPages)
-        .flatMap(pages -> pages.getOrDefault(query, List.of()).stream())
-        .forEach(page -> byGroup.putIfAbsent(page.labels(), page));
-    return List.copyOf(byGroup.values());
-  }
-
-  /** Returns all the pages without rows, which the host saves before it sends them. */
-  public List<PageChange.Row> pagesToSave() {
-    List<PageChange.Row> rows = new ArrayList<>();
-    Stream.concat(rowlessElsewhere.keySet().stream(), rowlessPages.keySet().stream())
-        .distinct()
-        .flatMap(id -> Stream.ofNullable(replica.catalog().queries().get(id)))
-        .forEach(
-            query ->
-                rowlessPagesOf(query.id())
-                    .forEach(page -> rows.add(PageChange.Row.of(query, page))));
-    saved.all(latestTimeUs.getAsLong()).forEach(rows::add);
-    return rows;
-  }
-
-  /** Takes what an earlier run saved, before any alert is answered. */
-  public void restore(List<PageChange.Row> rows, long expiresUs) {
-    if (latestTimeUs.getAsLong() <= expiresUs) {
-      saved.restore(rows, expiresUs);
-    }
-  }
-
-  /**
-   * Gives all this thread's pages without rows, by query, if they have changed since it last did.
-   */
-  public void tellRowless(Consumer<Map<String, List<Page>>> reader) {
-    if (hasRowlessNews) {
-      hasRowlessNews = false;
-      reader.accept(Map.copyOf(rowlessPages));
-    }
-  }
-
-  /** Takes what another thread has told of its pages without rows, and what it told before. */
-  public void onRowlessElsewhere(Map<String, List<Page>> before, Map<String, List<Page>> now) {
-    rowlessElsewhere.keySet().removeAll(before.keySet());
-    rowlessElsewhere.putAll(now);
   }
 
   /**
@@ -350,7 +302,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       rows = new TreeMap<>(Map.of(only.labels(), only.naming(List.of())));
     }
     Followed followed = byQuery.get(query);
-    return followed == null ? rows : followed.pages.rowless().beside(rows);
+    return followed == null ? rows : followed.pages.rowlessWaits().beside(rows);
   }
 
   /** Takes what an alert without groups of servers was evaluated from, before its review. */
@@ -367,24 +319,12 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     for (String id : awaitingRows) {
       StandingQuery query = replica.catalog().queries().get(id);
       Followed followed = byQuery.get(id);
-      if (query != null
-          && followed != null
-          && followed.sinceUs == query.sinceUs()
-          && followed
-              .pages
-              .rowless()
-              .standIn(query, replica.catalog().pages(), latestTimeUs.getAsLong())) {
-        publishRowless(id, followed);
+      if (query != null && followed != null && followed.sinceUs == query.sinceUs()) {
+        followed.pages.rowlessWaits().standIn();
+        firings.send(query);
       }
     }
     awaitingRows.clear();
-  }
-
-  private void publishRowless(String query, Followed followed) {
-    List<Page> pages = followed.pages.rowless().pages();
-    List<Page> earlier =
-        pages.isEmpty() ? rowlessPages.remove(query) : rowlessPages.put(query, pages);
-    hasRowlessNews |= !pages.equals(earlier == null ? List.of() : earlier);
   }
 
   /** Takes a relay's reply, which counts from the alert's next review. */

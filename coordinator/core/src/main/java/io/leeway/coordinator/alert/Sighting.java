@@ -72,8 +72,4 @@ record Sighting(
     return decision.state() == AlertState.FIRING;
   }
 
-  /** Returns one firing that stands for this one and a later one. */
-  Sighting and(Sighting later) {
-    return firing(later.instantUs, later.silentAmong.apply(silent()), later.members);
-  }
 }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.catalog.state.Remembered;
 import io.leeway.catalog.state.Excused;
 import java.util.Map;
 import java.util.Set;
@@ -10,10 +11,13 @@ import java.util.concurrent.ConcurrentHashMap;
  * the answer leaves of each list is worked out once. Any thread may ask.
  */
 public final class Excusable {
+  /** The catalog has room for so many lists only if they are short. */
+  static final int MAX_LISTS = 500;
+
   public static final Excusable NOBODY = new Excusable(Set.of());
 
   private final Set<String> ids;
-  private final Map<Excused, Excused> kept = new ConcurrentHashMap<>();
+  private final Remembered<Excused, Excused> kept = new Remembered<>(MAX_LISTS);
 
   Excusable(Set<String> ids) {
     this.ids = ids;
@@ -27,6 +31,6 @@ public final class Excusable {
   public Excused among(Excused list) {
     return ids.isEmpty() || list.equals(Excused.NOBODY)
         ? Excused.NOBODY
-        : kept.computeIfAbsent(list, first -> list.among(ids));
+        : kept.get(list, first -> list.among(ids));
   }
 }

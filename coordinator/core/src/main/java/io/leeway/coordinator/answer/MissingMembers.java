@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.catalog.state.Remembered;
 import io.leeway.catalog.state.Excused;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Term;
@@ -155,7 +156,7 @@ public final class MissingMembers {
   private volatile @Nullable Set<String> sources;
   private volatile @Nullable Set<String> lapsed;
   private volatile @Nullable Excusable excusable;
-  private volatile @Nullable Map<Excused, Unexcused> unexcused;
+  private volatile @Nullable Remembered<Excused, Unexcused> unexcused;
   private @Nullable Servers @Nullable [] servers;
   private FillingWindows.@Nullable Filling filling;
   private @Nullable Overlap lastOverlap;
@@ -502,12 +503,12 @@ public final class MissingMembers {
     if (count == 0) {
       return new Unexcused(0, List.of());
     }
-    Map<Excused, Unexcused> known = unexcused;
+    Remembered<Excused, Unexcused> known = unexcused;
     if (known == null) {
-      known = new ConcurrentHashMap<>();
+      known = new Remembered<>(Excusable.MAX_LISTS);
       unexcused = known;
     }
-    return known.computeIfAbsent(excused, this::findBesides);
+    return known.get(excused, this::findBesides);
   }
 
   private Unexcused findBesides(Excused excused) {

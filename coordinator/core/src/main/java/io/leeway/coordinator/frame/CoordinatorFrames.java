@@ -39,6 +39,7 @@ public final class CoordinatorFrames {
           .with(250, LogPosition.class, LogPosition::read)
           .with(251, LogEntries.class, LogEntries::read)
           .with(252, ZoneAmendment.class, ZoneAmendment::read)
+          .with(73, SentFirings.class, SentFirings::read)
           .with(72, RecordedZones.class, RecordedZones::read);
 
   private CoordinatorFrames() {}

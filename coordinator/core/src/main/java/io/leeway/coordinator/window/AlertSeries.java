@@ -1,5 +1,11 @@
 package io.leeway.coordinator.window;
 
+import java.util.function.BooleanSupplier;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.List;
+import java.util.Collection;
+import io.leeway.coordinator.alert.Firings;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
@@ -16,27 +22,36 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Makes Prometheus's {@code ALERTS} from the catalog's pages. It is a fact about Leeway and not
- * about the fleet, so an alert whose verdict is unknown does not make it unknown.
+ * Makes Prometheus's {@code ALERTS} from the catalog's pages and the stored firings. It is a fact about Leeway and not
+ * about the fleet, so an alert whose verdict is unknown does not make it unknown. But while
+ * a page or a wait may have begun without its row, any other series is possible.
  */
-final class AlertSeries {
+public final class AlertSeries {
   private static final String NAME = "alertname";
   private static final String STATE = "alertstate";
   private static final Range ONE = Range.exactly(1);
   private static final int STEPS_PER_LABEL = 4;
 
-  private AlertSeries() {}
+  private final Firings firings;
+  private final BooleanSupplier mayRowsBeLacking;
 
-  static Vector of(Selector tests, Catalog catalog, long instantUs, WorkMeter meter) {
+  public AlertSeries(Firings firings, BooleanSupplier mayRowsBeLacking) {
+    this.firings = firings;
+    this.mayRowsBeLacking = mayRowsBeLacking;
+  }
+
+  Vector of(Selector tests, Catalog catalog, long instantUs, WorkMeter meter) {
+    boolean isInDoubt = mayRowsBeLacking.getAsBoolean();
     Map<Labels, Sample> series = new HashMap<>();
-    Sample others = null;
-    for (String id : catalog.pages().queries()) {
+    Sample others = isInDoubt ? Sample.possible(ONE) : null;
+    Set<String> ids = new TreeSet<>(firings.queries());
+    for (String id : ids.isEmpty() ? catalog.pages().queries() : withRows(ids, catalog)) {
       StandingQuery alert = catalog.queries().get(id);
       meter.charge(1);
       if (alert == null || !tests.accepts(NAME, nameOf(alert))) {
         continue;
       }
-      for (Page page : catalog.pages().of(id).values()) {
+      for (Page page : pagesOf(id, catalog)) {
         // A page that this very instant opens is in some coordinators' catalogs sooner than
         // others'.
         boolean hasBegun = page.sinceUs() < instantUs;
@@ -45,12 +60,30 @@ final class AlertSeries {
         } else if (hasBegun && page.phase() != Page.Phase.GONE) {
           Labels labels = labelsOf(alert, page, meter);
           if (tests.accepts(labels)) {
-            series.put(labels, Sample.certain(ONE));
+            // A wait whose row cannot be written may have failed, or have fired.
+            series.put(
+                labels, isInDoubt && !page.isActive() ? Sample.possible(ONE) : Sample.certain(ONE));
           }
         }
       }
     }
     return new Vector(series, others);
+  }
+
+  private static Set<String> withRows(Set<String> ids, Catalog catalog) {
+    ids.addAll(catalog.pages().queries());
+    return ids;
+  }
+
+  private Collection<Page> pagesOf(String alert, Catalog catalog) {
+    SortedMap<Labels, Page> rows = catalog.pages().of(alert);
+    List<Page> stored = firings.pagesOf(alert);
+    if (stored.isEmpty()) {
+      return rows.values();
+    }
+    SortedMap<Labels, Page> all = new TreeMap<>(rows);
+    stored.forEach(page -> all.merge(page.labels(), page, (row, own) -> row.isSent() ? row : own));
+    return all.values();
   }
 
   private static String nameOf(StandingQuery alert) {

@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Lookups {
   private final Map<Lookup.Window, Reading> readings = new IdentityHashMap<>();
+  private final AlertSeries alertSeries;
   private long sweptAtUs;
+
+  public Lookups(AlertSeries alertSeries) {
+    this.alertSeries = alertSeries;
+  }
 
   /** Returns all the steps of a query's window, by which its cost is judged. */
   public static Window<?> windowOf(StepSources.Span span) {
@@ -53,7 +58,7 @@ public final class Lookups {
     List<Found> values = new ArrayList<>();
     for (Lookup lookup : query.expression().lookups()) {
       if (lookup instanceof Lookup.Alerts alerts) {
-        values.add(Found.certain(AlertSeries.of(alerts.tests(), catalog, instantUs, meter)));
+        values.add(Found.certain(alertSeries.of(alerts.tests(), catalog, instantUs, meter)));
       } else if (lookup instanceof Lookup.Window window) {
         Reading reading = readings.get(window);
         if (reading == null || !reading.tolerance.equals(query.tolerance())) {

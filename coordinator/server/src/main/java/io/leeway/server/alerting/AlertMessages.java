@@ -28,8 +28,7 @@ final class AlertMessages {
   private final Map<String, String> clusterLabels;
   private final Supplier<String> console;
 
-  /** A page's link has this after the console's address. The console ignores its parameter. */
-  private final String pagePath;
+  private final int hashOfLabels;
 
   /**
    * Labels are needed at every look, so a rule's are filled in once: by their templates, and then
@@ -43,8 +42,7 @@ final class AlertMessages {
   AlertMessages(Map<String, String> clusterLabels, Supplier<String> consoleUrl) {
     this.clusterLabels = clusterLabels;
     this.console = consoleUrl;
-    this.pagePath =
-        "/?cluster=%x%s".formatted(new TreeMap<>(clusterLabels).toString().hashCode(), QUERY_PATH);
+    this.hashOfLabels = new TreeMap<>(clusterLabels).toString().hashCode();
   }
 
   /**
@@ -94,9 +92,17 @@ final class AlertMessages {
         labels,
         facts,
         () -> annotations(query, metadata, page, labels, facts),
-        console.get() + pagePath + URLEncoder.encode(query, UTF_8).replace("+", "%20"),
+        console.get() + pagePathIn(snapshot) + URLEncoder.encode(query, UTF_8).replace("+", "%20"),
         snapshot.pastInstantOf(page.sinceUs()),
-        snapshot.now().plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS));
+        snapshot.now().plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS)).of(page);
+  }
+
+  /** A page's link has this after the console's address. The console ignores its parameter. */
+  private String pagePathIn(AlertSnapshot snapshot) {
+    return "/?cluster="
+        + Integer.toHexString(hashOfLabels)
+        + Long.toHexString(snapshot.cluster())
+        + QUERY_PATH;
   }
 
   /** Returns whether an alert is a page of this cluster, or of one that has its labels and more. */
@@ -107,10 +113,11 @@ final class AlertMessages {
   }
 
   /**
-   * Returns whether a page was sent under exactly this cluster's labels, and links to its console
+   * Returns whether a page was sent under this cluster's name and exactly its labels, and links to its console
    * or to one of these addresses. An address alone may be another cluster's too, as loopback is.
    */
-  boolean isOwnPage(AlertmanagerAlert held, Set<String> addresses) {
+  boolean isOwnPage(AlertmanagerAlert held, Set<String> addresses, AlertSnapshot snapshot) {
+    String pagePath = pagePathIn(snapshot);
     return held.link().startsWith(console.get() + pagePath)
         || addresses.stream().anyMatch(at -> held.link().contains("://" + at + pagePath));
   }

@@ -40,7 +40,9 @@ import org.jspecify.annotations.Nullable;
  * @param unheardZones the names of the zones of which the last beat had no digest
  * @param resting for each alert that lacks data, its terms' holders that are in maintenance
  * @param firingInRegion null unless it {@linkplain CoordinatorApi#answersForItsRegion answers for
- *     its region}. These are then the alerts with only the pages that nobody else can have ended
+ *     its region}. These are then the alerts with only their stored firings, since any row may have ended
+ * @param mayRegionPageAlone whether a region that is out of reach may be sending pages of its own
+ * @param cluster the name that tells this cluster's pages from those of others
  */
 public record AlertSnapshot(
     String coordinator,
@@ -57,7 +59,9 @@ public record AlertSnapshot(
     Set<String> unheardZones,
     List<ClusterLabels> clusterLabels,
     Map<String, List<RestingHolders>> resting,
-    @Nullable List<Entry> firingInRegion) {
+    @Nullable List<Entry> firingInRegion,
+    boolean mayRegionPageAlone,
+    long cluster) {
 
   /** A query, its latest answer and its active pages, with or without their rows. */
   public record Entry(StandingQuery query, Answer answer, List<Page> pages) {
@@ -79,7 +83,8 @@ public record AlertSnapshot(
     for (StandingQuery query : catalog.alertsAndRankings()) {
       if (query.query().alert() != null && !api.answers(query.id())) {
         isShared = true;
-        if (catalog.pages().of(query.id()).values().stream().anyMatch(Page::isSent)) {
+        if (catalog.pages().of(query.id()).values().stream().anyMatch(Page::isSent)
+ || !api.rowlessPagesOf(query.id()).isEmpty()) {
           pagingElsewhere.add(query.id());
         }
       } else if (query.query().alert() != null) {
@@ -103,7 +108,9 @@ public record AlertSnapshot(
         api.unheardZones(),
         catalog.pages().clusterLabels(),
         restingHoldersOf(alerts, catalog),
-        api.answersForItsRegion() ? firingAmong(alerts.values(), catalog.pages()) : null);
+        api.answersForItsRegion() ? withStoredFirings(alerts.values(), api) : null,
+ api.mayRegionPageAlone(),
+ api.clusterName());
   }
 
   /** An input that has never been read changes no page, but is told of while an alert is clear. */
@@ -114,22 +121,11 @@ public record AlertSnapshot(
     return new Entry(alert, isCalm ? api.latest(alert) : read, pages);
   }
 
-  /** A row may have ended beyond the cut, so its page counts only while its group fires here. */
-  private static List<Entry> firingAmong(Collection<Entry> alerts, Pages rows) {
-    List<Entry> firing = new ArrayList<>();
-    for (Entry alert : alerts) {
-      if (!alert.pages().isEmpty()) {
-        Map<Labels, Result> results = alert.results();
-        List<Page> pages = new ArrayList<>(alert.pages());
-        pages.removeIf(
-            page ->
-                rows.rowOf(alert.query().id(), page.group()).isSent()
-                    && Stream.ofNullable(results.get(page.labels()))
-                        .noneMatch(result -> result.alert() == AlertState.FIRING));
-        firing.add(new Entry(alert.query(), alert.answer(), pages));
-      }
-    }
-    return firing;
+  private static List<Entry> withStoredFirings(Collection<Entry> alerts, CoordinatorApi api) {
+    return alerts.stream()
+        .filter(alert -> !alert.pages().isEmpty())
+        .map(one -> new Entry(one.query(), one.answer(), api.rowlessPagesOf(one.query().id())))
+        .toList();
   }
 
   private static List<Page> pagesOf(String query, CoordinatorApi api) {

@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.ClusterLabels;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.coordinator.CoordinatorApi;
@@ -128,7 +129,7 @@ public final class Alerting implements MeterBinder, AutoCloseable {
       }
       if (file != null) {
         long nowUs = TimeUnit.MILLISECONDS.toMicros(snapshot.now().toEpochMilli());
-        List<PageChange.Row> pages = coordinator.pagesToSave();
+        List<Firing> pages = coordinator.pagesToSave();
         saves.runBriefly(() -> file.save(pages, nowUs));
       }
       notifiers.forEach(notifier -> notifier.offer(snapshot));

@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import io.leeway.catalog.state.Firing;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.Command;
@@ -44,22 +45,33 @@ record CoordinatorAccess(CoordinatorApi api, Executor thread) {
     return snapshot();
   }
 
-  List<PageChange.Row> pagesToSave() throws ExecutionException, InterruptedException {
+  List<Firing> pagesToSave() throws ExecutionException, InterruptedException {
     return CompletableFuture.supplyAsync(api::pagesToSave, thread).get();
   }
 
-  StrayPages.Cluster cluster() throws ExecutionException, InterruptedException {
+  /** Returns what the catalog says of the cluster, and of the alerts of some pages. */
+  StrayPages.Cluster cluster(List<AlertmanagerAlert> pages)
+      throws ExecutionException, InterruptedException {
+    Set<String> ids = pages.stream().map(AlertmanagerAlert::query).collect(toSet());
     return CompletableFuture.supplyAsync(
             () ->
                 new StrayPages.Cluster(
-                    api.catalog().alertsAndRankings().stream()
-                        .map(StandingQuery::id)
-                        .collect(toSet()),
+                    ids.stream().filter(this::isNoAlertAnyMore).collect(toSet()),
                     api.catalog().placement().coordinators().stream()
                         .map(CoordinatorEntry::httpAddress)
                         .collect(toSet())),
             thread)
         .get();
+  }
+
+  private boolean isNoAlertAnyMore(String id) {
+    StandingQuery query = api.catalog().queries().get(id);
+    return query == null ? api.catalog().lacksQueryForGood(id) : query.query().alert() == null;
+  }
+
+  /** Has a page that nobody knows of recorded, so that it is renewed and ends as any other. */
+  void adopt(AlertmanagerAlert page) {
+    page.group().ifPresent(group -> thread.execute(() -> api.adoptPage(page.query(), group)));
   }
 
   /** Has some queries answered here for the next few minutes. */

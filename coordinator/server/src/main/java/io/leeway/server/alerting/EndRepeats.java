@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import java.util.function.Predicate;
 import io.leeway.catalog.state.PageEnds;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,10 +37,11 @@ final class EndRepeats {
     undone = versionsUndone;
   }
 
-  List<PageEnds.End> due(AlertSnapshot snapshot) {
+  /** Takes a test of the ends that could close a page of a region that is cut off. */
+  List<PageEnds.End> due(AlertSnapshot snapshot, Predicate<PageEnds.End> mayCloseAnother) {
     Set<Long> versions = undone;
     return versions == null
-        ? dueUnread(snapshot)
+        ? dueUnread(snapshot).stream().filter(mayCloseAnother.negate()).toList()
         : snapshot.ends().stream()
             .filter(end -> versions.contains(end.page().version()))
             .filter(end -> end.receivers().contains(receiver))

@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
@@ -89,9 +90,13 @@ final class Mirror {
 
   private final EndRepeats repeats;
   private final StrayPages strays = new StrayPages();
+  private final HeldEnds heldEnds = new HeldEnds();
 
-  /** The labels of the pages that Alertmanager held, or null if the latest read failed. */
-  private @Nullable Set<Map<String, String>> held;
+  /** The pages that were posted from here, and have since vanished without an end. */
+  private List<AlertmanagerAlert> vanished = List.of();
+
+  /** The pages that Alertmanager held, by their labels, or null if the latest read failed. */
+  private @Nullable Map<Map<String, String>, AlertmanagerAlert> held;
 
   /** Since when each page has been due that it held, and that was never posted from here. */
   private final Map<Map<String, String>, Instant> deferredSince = LabelOrder.newMap();
@@ -150,27 +155,11 @@ final class Mirror {
       deferredSince.keySet().retainAll(wanted.keySet());
       due.removeIf(alert -> isLeftToOthers(alert, now));
     }
+    vanished = List.of();
     if (isConfirmed
         && snapshot.problem() == null
         && !wanted.keySet().containsAll(posted.keySet())) {
-      // Leeway's own alerts have no rows, and nor has an end for which the catalog had no room.
-      Map<Map<String, String>, Posted> left = LabelOrder.newMap();
-      left.putAll(posted);
-      wanted.keySet().forEach(left::remove);
-      left.keySet().removeIf(labels -> snapshot.pagingElsewhere().contains(queryOf(labels)));
-      // Without the catalog, a page that has no row may only have been forgotten here.
-      left.keySet().removeIf(labels -> !snapshot.mayWrite() && !queryOf(labels).isEmpty());
-      snapshot.ends().forEach(end -> left.remove(labelsOf(end)));
-      for (Map<String, String> labels : List.copyOf(left.keySet())) {
-        if (snapshot.isShared() && OwnAlerts.isOfCause(labels)) {
-          // The cause may still hold up alerts that others answer, so its alert is left to lapse.
-          left.remove(labels);
-          posted.remove(labels);
-        }
-      }
-      left.values().stream()
-          .filter(last -> last.needsEnd(now))
-          .forEach(last -> due.add(last.isEnd() ? last.alert : last.alert.endingAt(now)));
+      due.addAll(endsWithoutRows(wanted, snapshot));
     }
     due.sort(
         Comparator.comparing(
@@ -179,6 +168,64 @@ final class Mirror {
                     .map(Posted::at)
                     .orElse(Instant.MIN)));
     return Batches.inTurns(due, AlertmanagerAlert::query);
+  }
+
+  /**
+   * Returns the ends that the catalog does not record: those of Leeway's own alerts, and of pages
+   * that go on under other labels. No page is ended just because it is no longer known here.
+   */
+  private List<AlertmanagerAlert> endsWithoutRows(
+      Map<Map<String, String>, AlertmanagerAlert> wanted, AlertSnapshot snapshot) {
+    Instant now = snapshot.now();
+    Map<Map<String, String>, Posted> left = LabelOrder.newMap();
+    left.putAll(posted);
+    wanted.keySet().forEach(left::remove);
+    left.keySet().removeIf(labels -> snapshot.pagingElsewhere().contains(queryOf(labels)));
+    left.keySet().removeIf(labels -> !snapshot.mayWrite() && !queryOf(labels).isEmpty());
+    snapshot.ends().forEach(end -> left.remove(labelsOf(end)));
+    Predicate<AlertmanagerAlert> goesOn = goesOnUnderOtherLabels(snapshot);
+    List<AlertmanagerAlert> ends = new ArrayList<>();
+    vanished = new ArrayList<>();
+    for (Posted last : left.values()) {
+      AlertmanagerAlert alert = last.alert;
+      if (snapshot.isShared() && OwnAlerts.isOfCause(alert.labels())) {
+        // The cause may still hold up alerts that others answer, so its alert is left to lapse.
+        posted.remove(alert.labels());
+      } else if (last.isEnd() || alert.query().isEmpty() || goesOn.test(alert)) {
+        if (last.needsEnd(now)) {
+          ends.add(last.isEnd() ? alert : alert.endingAt(now));
+        }
+      } else if (now.isBefore(last.at.plus(StrayPages.ABANDONED_AFTER.multipliedBy(2)))) {
+        vanished.add(alert);
+      } else {
+        posted.remove(alert.labels());
+      }
+    }
+    return ends;
+  }
+
+  /** Tests whether the group of a page that is not open has another row, or its overflow has. */
+  private static Predicate<AlertmanagerAlert> goesOnUnderOtherLabels(AlertSnapshot snapshot) {
+    Map<String, Set<Labels>> recorded = new HashMap<>();
+    return page -> {
+      AlertSnapshot.Entry alert = snapshot.alerts().get(page.query());
+      if (alert == null) {
+        return false;
+      }
+      Set<Labels> groups =
+          recorded.computeIfAbsent(
+              page.query(),
+              first ->
+                  alert.pages().stream()
+                      .filter(row -> row.version() != Page.UNRECORDED)
+                      .map(Page::labels)
+                      .collect(toSet()));
+      return page.group()
+          .filter(
+              group ->
+                  groups.contains(Labels.of(group)) || groups.contains(Labels.of(Page.OVERFLOW)))
+          .isPresent();
+    };
   }
 
   /** Returns those of some alerts that are Leeway's own, or are pages that have not ended. */
@@ -246,26 +293,44 @@ final class Mirror {
   List<PageEnds.End> dueEnds(AlertSnapshot snapshot) {
     Set<String> queries = posted.keySet().stream().map(Mirror::queryOf).collect(toSet());
     Predicate<PageEnds.End> isOver = hasNoOpenPage(snapshot);
-    return snapshot.ends().stream()
-        .filter(end -> !snapshot.pagingElsewhere().contains(end.query()))
-        .filter(
-            end -> {
-              Posted last = queries.contains(end.query()) ? posted.get(labelsOf(end)) : null;
-              return last == null || !isOver.test(end)
-                  ? !end.receivers().contains(receiver)
-                  : last.needsEnd(snapshot.now());
-            })
-        .toList();
+    List<PageEnds.End> due =
+        snapshot.ends().stream()
+            .filter(end -> !snapshot.pagingElsewhere().contains(end.query()))
+            .filter(
+                end -> {
+                  Posted last = queries.contains(end.query()) ? posted.get(labelsOf(end)) : null;
+                  boolean isDelivered = end.receivers().contains(receiver);
+                  if (last == null || !isOver.test(end)) {
+                    return !isDelivered;
+                  }
+                  // A later page that another has posted would be closed by one more copy.
+                  return last.needsEnd(snapshot.now())
+                      && !(isDelivered && holdsLaterPage(end) && !last.alert.isLaterThan(end.page()));
+                })
+            .toList();
+    return heldEnds.released(due, snapshot, this::holdsLaterPage);
+  }
+
+  /** Returns whether Alertmanager was read to hold a page of an end's group that came after it. */
+  private boolean holdsLaterPage(PageEnds.End end) {
+    AlertmanagerAlert page = held == null ? null : held.get(labelsOf(end));
+    return page != null && isLater(page, end);
+  }
+
+  /** Alertmanager keeps the first start of a page that it has merged with an earlier one. */
+  private static boolean isLater(AlertmanagerAlert page, PageEnds.End end) {
+    return page.isLaterThan(end.page())
+        || page.startsAt().isAfter(Instant.EPOCH.plus(end.page().atUs(), ChronoUnit.MICROS));
   }
 
   /** Takes the pages that Alertmanager has just been found to hold, or null if it was not read. */
   void onRead(@Nullable List<AlertmanagerAlert> pages, AlertSnapshot snapshot) {
     Set<Long> undone = new HashSet<>();
-    held = pages == null ? null : Collections.newSetFromMap(LabelOrder.newMap());
+    held = pages == null ? null : LabelOrder.newMap();
     Map<Map<String, String>, AlertmanagerAlert> unwanted = LabelOrder.newMap();
     Predicate<Map<String, String>> isOpen = isOfOpenPage(snapshot);
     for (AlertmanagerAlert page : requireNonNullElse(pages, List.<AlertmanagerAlert>of())) {
-      requireNonNull(held).add(page.labels());
+      requireNonNull(held).put(page.labels(), page);
       if (!isOpen.test(page.labels()) && !snapshot.pagingElsewhere().contains(page.query())) {
         unwanted.put(page.labels(), page);
       }
@@ -274,9 +339,8 @@ final class Mirror {
     for (PageEnds.End end : snapshot.ends()) {
       if (queries.contains(end.query())) {
         for (AlertmanagerAlert copy : copiesOf(List.of(end), snapshot)) {
-          // One that began after the end is a later page, as from a region that is cut off.
           AlertmanagerAlert page = unwanted.get(copy.labels());
-          if (page != null && !page.startsAt().isAfter(copy.endsAt())) {
+          if (page != null && !isLater(page, end)) {
             unwanted.remove(copy.labels());
             undone.add(end.page().version());
           }
@@ -284,7 +348,9 @@ final class Mirror {
       }
     }
     repeats.onRead(pages == null ? null : undone);
-    strays.onRead(unwanted.values().stream().filter(messages::mayBePage).toList(), snapshot.now());
+    // Without a reading, the pages that were posted from here are all that is known to be there.
+    Collection<AlertmanagerAlert> unknown = pages == null ? vanished : unwanted.values();
+    strays.onRead(unknown.stream().filter(messages::mayBePage).toList(), snapshot.now());
     if (pages != null) {
       // The next read shows any start of a page that is still to arrive.
       posted
@@ -299,16 +365,47 @@ final class Mirror {
     return strays.abandoned(now);
   }
 
-  /** Returns the ends of those whose trouble is over. The catalog must have been confirmed. */
+  /** Returns the pages that were posted from here, and that the catalog neither has nor ended. */
+  List<AlertmanagerAlert> vanished() {
+    return vanished;
+  }
+
+  /**
+   * Returns the ends of those whose alerts were removed, that go on under other labels, or whose
+   * trouble is over. The catalog must have been confirmed.
+   */
   List<AlertmanagerAlert> endsOfStrays(
+      List<AlertmanagerAlert> abandoned, AlertSnapshot snapshot, StrayPages.Cluster cluster) {
+    return ownAmong(abandoned, snapshot, cluster)
+        .filter(isOver(snapshot, cluster))
+        .map(page -> page.endingAt(snapshot.now()))
+        .toList();
+  }
+
+  /** Returns the others, each once. They are to get rows, and then end as any page does. */
+  List<AlertmanagerAlert> straysToAdopt(
+      List<AlertmanagerAlert> abandoned, AlertSnapshot snapshot, StrayPages.Cluster cluster) {
+    return ownAmong(abandoned, snapshot, cluster)
+        .filter(isOver(snapshot, cluster).negate())
+        .filter(page -> snapshot.alerts().containsKey(page.query()))
+        .filter(strays::adopt)
+        .toList();
+  }
+
+  private Stream<AlertmanagerAlert> ownAmong(
       List<AlertmanagerAlert> abandoned, AlertSnapshot snapshot, StrayPages.Cluster cluster) {
     Predicate<Map<String, String>> isOpen = isOfOpenPage(snapshot);
     return abandoned.stream()
         .filter(page -> snapshot.problem() == null && !isOpen.test(page.labels()))
-        .filter(page -> messages.isOwnPage(page, cluster.addresses()))
-        .filter(page -> StrayPages.isOver(page, snapshot, cluster))
-        .map(page -> page.endingAt(snapshot.now()))
-        .toList();
+        .filter(page -> !snapshot.pagingElsewhere().contains(page.query()))
+        .filter(page -> messages.isOwnPage(page, cluster.addresses(), snapshot));
+  }
+
+  private static Predicate<AlertmanagerAlert> isOver(
+      AlertSnapshot snapshot, StrayPages.Cluster cluster) {
+    return goesOnUnderOtherLabels(snapshot)
+        .or(page -> cluster.withdrawn().contains(page.query()))
+        .or(page -> StrayPages.isClear(page, snapshot));
   }
 
   /**
@@ -316,7 +413,7 @@ final class Mirror {
    * holds, if it can be read.
    */
   List<PageEnds.End> endsToRepeat(AlertSnapshot snapshot) {
-    return repeats.due(snapshot).stream()
+    return repeats.due(snapshot, HeldEnds.mayCloseARegionsPage(snapshot)).stream()
         .filter(end -> !snapshot.pagingElsewhere().contains(end.query()))
         .filter(hasNoOpenPage(snapshot))
         .toList();
@@ -506,7 +603,7 @@ final class Mirror {
    */
   private boolean isLeftToOthers(AlertmanagerAlert page, Instant now) {
     return held != null
-        && held.contains(page.labels())
+        && held.containsKey(page.labels())
         && !posted.containsKey(page.labels())
         && isOlderThanItsSender(page)
         && !isOld(deferredSince.computeIfAbsent(page.labels(), first -> now), now);
@@ -542,7 +639,7 @@ final class Mirror {
   private AlertmanagerAlert startOf(PageEnds.End end, AlertSnapshot snapshot) {
     Posted last = posted.get(labelsOf(end));
     return last != null
-        ? last.alert.endingAt(snapshot.now().plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS))
+        ? last.alert.of(end.page()).endingAt(snapshot.now().plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS))
         : messages.page(
             end.query(), end.metadata(), end.page(), PageFacts.ofEnded(end.page()), snapshot);
   }

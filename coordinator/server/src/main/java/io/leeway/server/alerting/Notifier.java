@@ -158,17 +158,28 @@ final class Notifier implements AutoCloseable {
       if (problem == null && reading.isPresent()) {
         endStrays(mirror.abandoned(seen.now()), coordinator);
       }
+      if (problem == null && !mirror.vanished().isEmpty()) {
+        Set<String> withdrawn = coordinator.cluster(mirror.vanished()).withdrawn();
+        endStrays(
+            mirror.vanished().stream().filter(page -> withdrawn.contains(page.query())).toList(),
+            coordinator);
+      }
     }
   }
 
   private void endStrays(List<AlertmanagerAlert> abandoned, CoordinatorAccess coordinator)
       throws ExecutionException, InterruptedException {
+    if (abandoned.isEmpty()) {
+      return;
+    }
+    coordinator.keepAnswering(abandoned.stream().map(AlertmanagerAlert::query).collect(toSet()));
     BooleanSupplier isCurrent = lifetimeFromNow();
-    if (!abandoned.isEmpty() && coordinator.confirmCatalog()) {
-      StrayPages.Cluster cluster = coordinator.cluster();
+    if (coordinator.confirmCatalog()) {
+      StrayPages.Cluster cluster = coordinator.cluster(abandoned);
       AlertSnapshot snapshot = coordinator.snapshotOfAllPages();
       postWhileCurrent(
           mirror.endsOfStrays(abandoned, snapshot, cluster), isCurrent, snapshot.now());
+      mirror.straysToAdopt(abandoned, snapshot, cluster).forEach(coordinator::adopt);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.protocol.seal.WholeFiles;
 import io.leeway.protocol.time.CatalogTimes;
@@ -17,13 +18,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the pages that have no row in the catalog, so that they outlast a restart of every
+ * Keeps the firings that page without their rows, so that they outlast a restart of every
  * coordinator. The file exists only while there are some. It has two lines: the format's version,
- * the time and the rows in Base64, and then the CRC-32C of those bytes.
+ * the time and the firings in Base64, and then the CRC-32C of those bytes.
  */
 final class PagesFile {
   /** The version in which its layout last changed. */
-  private static final int FORMAT = 13;
+  private static final int FORMAT = 14;
+
+  /** This version has the rows alone, without the texts of their queries. */
+  private static final int FORMAT_WITHOUT_TEXTS = 13;
 
   private static final Logger LOG = LoggerFactory.getLogger(PagesFile.class);
 
@@ -31,7 +35,7 @@ final class PagesFile {
   private static final long RENEWAL_US = CatalogTimes.PAGE_VALIDITY_US / 24;
 
   private final Path file;
-  private List<PageChange.Row> saved = List.of();
+  private List<Firing> saved = List.of();
   private long savedAtUs;
   private boolean isFailing;
 
@@ -40,7 +44,7 @@ final class PagesFile {
   }
 
   /** Hands over the saved pages, if there are any, and the time at which they expire. */
-  void restore(ObjLongConsumer<List<PageChange.Row>> reader) {
+  void restore(ObjLongConsumer<List<Firing>> reader) {
     if (!Files.exists(file)) {
       return;
     }
@@ -49,9 +53,10 @@ final class PagesFile {
       byte[] bytes = Base64.getDecoder().decode(text.lines().findFirst().orElse(""));
       WireReader.require(text.equals(textOf(bytes)), "a wrong checksum");
       WireReader in = WireReader.ofTrusted(bytes);
-      WireReader.require(in.unsigned() == FORMAT, "another version");
+      long format = in.unsigned();
+      WireReader.require(format == FORMAT || format == FORMAT_WITHOUT_TEXTS, "another version");
       savedAtUs = in.signed();
-      saved = PageChange.Write.read(in).rows();
+      saved = format == FORMAT ? Firing.readAll(in) : PageChange.Write.read(in).rows().stream().map(Firing::of).toList();
       reader.accept(saved, savedAtUs + CatalogTimes.PAGE_VALIDITY_US);
     } catch (IOException | IllegalArgumentException | MalformedMessageException e) {
       LOG.warn("Cannot read {}, so the pages in it will expire: {}", file, e.toString());
@@ -59,7 +64,7 @@ final class PagesFile {
   }
 
   /** A disk that fails must hold up no page, so that is only logged, and tried again next time. */
-  void save(List<PageChange.Row> rows, long nowUs) {
+  void save(List<Firing> rows, long nowUs) {
     if (rows.equals(saved) && (rows.isEmpty() || Math.abs(nowUs - savedAtUs) < RENEWAL_US)) {
       return;
     }
@@ -68,7 +73,7 @@ final class PagesFile {
         Files.deleteIfExists(file);
       } else {
         WireWriter out = new WireWriter().unsigned(FORMAT).signed(nowUs);
-        new PageChange.Write(rows).write(out);
+        Firing.writeAll(rows, out);
         WholeFiles.createParents(file);
         WholeFiles.writeDurably(file, textOf(out.toBytes()));
       }

@@ -1,5 +1,8 @@
 package io.leeway.server.alerting;
 
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.UnlistedAlerts;
@@ -16,24 +19,25 @@ import java.util.stream.Stream;
 /**
  * Follows the pages that Alertmanager holds, and of which the catalog has neither a row nor an end.
  * Such a page may be another sender's, or tell of trouble that a restored catalog does not know. So
- * it is ended only if nobody renews it, and its group is clear or its alert is gone.
+ * it is left alone while anybody renews it. After that it is ended if that is shown to be right, and
+ * is otherwise adopted.
  */
 final class StrayPages {
   /** Any sender renews its pages several times within this. */
-  private static final Duration ABANDONED_AFTER = Duration.ofMinutes(1);
+  static final Duration ABANDONED_AFTER = Duration.ofMinutes(1);
 
   private static final String EXPORTED = "exported_";
 
   /**
    * What the catalog says of the cluster as a whole.
    *
-   * @param alerts the ids of all its alerts
+   * @param withdrawn the ids of those alerts in question that an operator has removed
    * @param addresses where its coordinators serve HTTP
    */
-  record Cluster(Set<String> alerts, Set<String> addresses) {}
+  record Cluster(Set<String> withdrawn, Set<String> addresses) {}
 
   /** Each renewal moves a page's end, so no clock but this coordinator's is needed. */
-  private record Stray(AlertmanagerAlert page, Instant unchangedSince) {}
+  private record Stray(AlertmanagerAlert page, Instant unchangedSince, boolean isAdopted) {}
 
   private Map<Map<String, String>, Stray> byLabels = LabelOrder.newMap();
 
@@ -43,7 +47,7 @@ final class StrayPages {
     for (AlertmanagerAlert page : strays) {
       Stray last = byLabels.get(page.labels());
       boolean isUnchanged = last != null && last.page().endsAt().equals(page.endsAt());
-      next.put(page.labels(), isUnchanged ? last : new Stray(page, now));
+      next.put(page.labels(), isUnchanged ? last : new Stray(page, now, false));
     }
     byLabels = next;
   }
@@ -56,42 +60,44 @@ final class StrayPages {
         .toList();
   }
 
-  /** Returns whether the trouble of one of this cluster's pages is over. */
-  static boolean isOver(AlertmanagerAlert page, AlertSnapshot snapshot, Cluster cluster) {
-    AlertSnapshot.Entry alert = snapshot.alerts().get(page.query());
-    // A catalog with no alerts at all may have been lost, and be waiting for its restore.
-    return alert == null
-        ? !cluster.alerts().isEmpty() && !cluster.alerts().contains(page.query())
-        : isClear(page, alert);
+  /** Returns true only once for a stray, since its firing may find no room for a row. */
+  boolean adopt(AlertmanagerAlert page) {
+    Stray stray = byLabels.get(page.labels());
+    if (stray == null || stray.isAdopted()) {
+      return false;
+    }
+    byLabels.put(page.labels(), new Stray(stray.page(), stray.unchangedSince(), true));
+    return true;
   }
 
-  /**
-   * A tolerance passes over the page's own servers if they are missing, since no row names them.
-   */
-  private static boolean isClear(AlertmanagerAlert page, AlertSnapshot.Entry alert) {
-    Answer answer = alert.answer();
-    List<String> named =
-        new ArrayList<>(
-            List.of(page.annotations().getOrDefault(PageFacts.SERVERS, "").split(", ")));
-    named.add(page.labels().getOrDefault(Schema.INSTANCE, ""));
-    if (named.stream().anyMatch(answer.result().coverage().missing().sources()::contains)
-        || alert.pages().stream().anyMatch(row -> mayBeOf(page, row.group()))) {
+  /** Returns whether a page's group is clear over all its members, with no tolerance. */
+  static boolean isClear(AlertmanagerAlert page, AlertSnapshot snapshot) {
+    AlertSnapshot.Entry alert = snapshot.alerts().get(page.query());
+    if (alert == null || alert.pages().stream().anyMatch(row -> mayBeOf(page, row.group()))) {
       return false;
-    } else if (answer.result().alert() == AlertState.CLEAR) {
+    }
+    Answer answer = alert.answer();
+    if (isClearOnAll(answer.result())) {
       return true;
     }
     List<Answer.Group> groups = new ArrayList<>(answer.groups());
     groups.addAll(answer.unlisted().gone());
     groups.removeIf(group -> !mayBeOf(page, group.labels()));
-    List<AlertState> states =
-        (groups.isEmpty()
-                ? answer.unlisted().others().stream()
-                    .filter(others -> mayBeOf(page, others.labels()))
-                    .map(UnlistedAlerts.Others::result)
-                : groups.stream().map(Answer.Group::result))
-            .flatMap(result -> Stream.ofNullable(result.alert()))
-            .toList();
-    return !states.isEmpty() && states.stream().allMatch(AlertState.CLEAR::equals);
+    List<Result> results =
+        groups.isEmpty()
+            ? answer.unlisted().others().stream()
+                .filter(others -> mayBeOf(page, others.labels()))
+                .map(UnlistedAlerts.Others::result)
+                .toList()
+            : groups.stream().map(Answer.Group::result).toList();
+    return !results.isEmpty() && results.stream().allMatch(StrayPages::isClearOnAll);
+  }
+
+  private static boolean isClearOnAll(Result result) {
+    AlertDecision decision = result.alertDecision();
+    return decision != null
+        && decision.state() == AlertState.CLEAR
+        && decision.basis() == Basis.ALL;
   }
 
   private static boolean mayBeOf(AlertmanagerAlert page, Map<String, String> group) {

@@ -132,7 +132,7 @@ class ActiveAlertsTest {
         Set.of(),
         List.of(),
         Map.of(),
-        null);
+        null, false, 1);
   }
 
   private static Answer answer(long timestampUs, AlertState ams, AlertState fra) {

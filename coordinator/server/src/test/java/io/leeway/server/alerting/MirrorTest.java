@@ -51,6 +51,8 @@ class MirrorTest {
   private @Nullable List<AlertSnapshot.Entry> firingInRegion;
   private boolean isAnswered = true;
   private boolean isShared;
+  private boolean mayRegionPageAlone;
+  private long cluster = 1;
   private int second = 110;
 
   private List<ClusterLabels> clusterLabels = List.of();
@@ -248,11 +250,12 @@ class MirrorTest {
     }
   }
 
+  /** Bug 4141. */
   @Test
-  @ExpectedToFail("Bug 4141: without a read, a later page looks like one that was revived")
   void norIsItIfAlertmanagerCannotBeRead() {
     end("am");
     result = Snapshots.result(AlertDecision.UNKNOWN, List.of());
+    mayRegionPageAlone = true;
     for (int read = 0; read < 3; read++) {
       second += 15;
       mirror.onRead(null, snapshot());
@@ -261,8 +264,8 @@ class MirrorTest {
     }
   }
 
+  /** Bug 4420. */
   @Test
-  @ExpectedToFail("Bug 4420: it sends the end of each page that it posted, whatever it has read")
   void norByACoordinatorThatWasAwayWhenTheOthersDeliveredIt() {
     post(Fate.TAKEN);
     end("am");
@@ -270,6 +273,113 @@ class MirrorTest {
     mirror.onRead(pageOfACutOffRegion(), snapshot());
 
     assertThat(post(Fate.TAKEN)).isEmpty();
+  }
+
+  /** Bugs 5001, 5054 and 5314. Alertmanager keeps the start of the page that both sides sent. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEndWaitsWhileARegionMayRenewItsPage(boolean isRenewed) {
+    List<AlertmanagerAlert> own = post(Fate.TAKEN);
+    List<AlertmanagerAlert> ofRegion = List.of(own.get(0).of(pages.get(0).unrecorded()));
+    end("am");
+    ends.get(0).receivers().clear();
+    mayRegionPageAlone = true;
+    for (int read = 0; read < 3; read++) {
+      assertThat(mirror.dueEnds(snapshot())).isEmpty();
+      second += 15;
+      mirror.onRead(isRenewed ? ofRegion : own, snapshot());
+    }
+    assertThat(mirror.dueEnds(snapshot())).hasSize(isRenewed ? 0 : 1);
+
+    mayRegionPageAlone = false;
+    assertThat(mirror.dueEnds(snapshot())).hasSize(1);
+  }
+
+  @Test
+  void anEndIsNotRepeatedAgainstAFiringThatBeganBeforeIt() {
+    AlertmanagerAlert ofRegion = post(Fate.UNSENT).get(0).of(pages.get(0).unrecorded());
+    end("am");
+    second += 15;
+    mirror.onRead(List.of(ofRegion), snapshot());
+
+    assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
+  }
+
+  /** Bugs 5003 and 5313 did their harm in this way. */
+  @Test
+  void aPageIsNotEndedBecauseItsSenderNoLongerKnowsIt() {
+    pages = List.of(page(Map.of("site", "a")).unrecorded());
+    List<AlertmanagerAlert> sent = post(Fate.TAKEN);
+    pages = List.of();
+    second++;
+
+    assertThat(post(Fate.TAKEN)).isEmpty();
+    assertThat(mirror.vanished()).isEqualTo(sent);
+  }
+
+  @Test
+  void butItIsIfItsRowHasOtherLabels() {
+    Page page = page(Map.of("site", "a"));
+    pages = List.of(page.unrecorded());
+    post(Fate.TAKEN);
+    pages = List.of(page.stored(7, page.excused(), 1));
+    second++;
+
+    assertThat(post(Fate.TAKEN))
+        .filteredOn(alert -> !alert.endsAt().isAfter(snapshot().now()))
+        .singleElement()
+        .matches(end -> !end.labels().containsKey("leeway_page"));
+  }
+
+  /** Bug 5151. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStrayWhoseAlertIsAbsentEndsOnlyIfThatWasWithdrawn(boolean isWithdrawn) {
+    query = new StandingQuery("Later", query.query(), 3, 0, "", query.metadata());
+    List<AlertmanagerAlert> abandoned = abandon(page(Map.of()));
+    StrayPages.Cluster known =
+        new StrayPages.Cluster(isWithdrawn ? Set.of("Later") : Set.of(), Set.of());
+
+    assertThat(mirror.endsOfStrays(abandoned, snapshot(), known)).hasSize(isWithdrawn ? 1 : 0);
+    assertThat(mirror.straysToAdopt(abandoned, snapshot(), known)).isEmpty();
+  }
+
+  /** Bugs 5056 and 5307. */
+  @Test
+  void aStrayThatOnlyAToleranceClearsIsAdoptedOnceWithItsOwnGroup() {
+    Page page = page(Map.of("team", "a&b=c d", "disk", ""));
+    List<AlertmanagerAlert> abandoned = abandon(page);
+    result = Snapshots.result(AlertDecision.of(AlertState.CLEAR, Basis.REPORTED), List.of(), "b");
+    StrayPages.Cluster known = new StrayPages.Cluster(Set.of(), Set.of());
+
+    assertThat(mirror.endsOfStrays(abandoned, snapshot(), known)).isEmpty();
+    assertThat(mirror.straysToAdopt(abandoned, snapshot(), known))
+        .singleElement()
+        .matches(stray -> stray.group().orElseThrow().equals(page.group()));
+    assertThat(mirror.straysToAdopt(abandoned, snapshot(), known)).isEmpty();
+  }
+
+  /** Bug 5312. */
+  @Test
+  void aStrayOfAnotherClusterWithTheSameLabelsAndConsoleIsLeftAlone() {
+    List<AlertmanagerAlert> abandoned = abandon(page(Map.of()));
+    StrayPages.Cluster known = new StrayPages.Cluster(Set.of("Hot"), Set.of());
+    assertThat(mirror.endsOfStrays(abandoned, snapshot(), known)).hasSize(1);
+
+    cluster++;
+    assertThat(mirror.endsOfStrays(abandoned, snapshot(), known)).isEmpty();
+  }
+
+  /** Returns a page that Alertmanager has held for a minute, and that has no row. */
+  private List<AlertmanagerAlert> abandon(Page page) {
+    pages = List.of(page);
+    List<AlertmanagerAlert> held = mirror.due(snapshot(), true);
+    pages = List.of();
+    mirror.onRead(held, snapshot());
+    second += 60;
+    List<AlertmanagerAlert> abandoned = mirror.abandoned(snapshot().now());
+    assertThat(abandoned).hasSize(1);
+    return abandoned;
   }
 
   private List<AlertmanagerAlert> pageOfACutOffRegion() {
@@ -295,19 +405,21 @@ class MirrorTest {
 
   @ParameterizedTest
   @CsvSource({
-    "CLEAR, other, false, 1",
+    "CLEAR, , false, 1",
+    "CLEAR, , true, 0",
+    "CLEAR, other, false, 0",
     "CLEAR, other, true, 0",
     "CLEAR, hot, false, 0",
     "UNKNOWN, other, false, 0",
     "FIRING, other, false, 0"
   })
   void aPageWithNoRowEndsOnlyIfNobodyRenewsItAndItsServersAreHeardToBeWell(
-      AlertState state, String missing, boolean isRenewed, int ended) {
+      AlertState state, @Nullable String missing, boolean isRenewed, int ended) {
     pages = List.of(page(Map.of()).naming(List.of("hot")));
     AlertmanagerAlert page = mirror.due(snapshot(), true).get(0);
     pages = List.of();
-    result = Snapshots.result(AlertDecision.of(state, Basis.REPORTED), List.of(), missing);
-    StrayPages.Cluster cluster = new StrayPages.Cluster(Set.of("Hot"), Set.of());
+    result = missing == null ? Snapshots.result(AlertDecision.of(state, Basis.ALL), List.of()) : Snapshots.result(AlertDecision.of(state, Basis.REPORTED), List.of(), missing);
+    StrayPages.Cluster known = new StrayPages.Cluster(Set.of(), Set.of());
     for (int read = 0; read < 5; read++) {
       assertThat(mirror.abandoned(snapshot().now())).isEmpty();
       second += 15;
@@ -315,7 +427,7 @@ class MirrorTest {
       mirror.onRead(List.of(page), snapshot());
     }
 
-    assertThat(mirror.endsOfStrays(mirror.abandoned(snapshot().now()), snapshot(), cluster))
+    assertThat(mirror.endsOfStrays(mirror.abandoned(snapshot().now()), snapshot(), known))
         .hasSize(ended);
   }
 
@@ -331,14 +443,14 @@ class MirrorTest {
     pages = List.of(page(Map.of()));
     List<AlertmanagerAlert> held = sender.due(snapshot(), true);
     pages = List.of();
-    result = Snapshots.result(AlertDecision.of(AlertState.CLEAR, Basis.REPORTED), List.of());
+    result = Snapshots.result(AlertDecision.of(AlertState.CLEAR, Basis.ALL), List.of());
     reader.onRead(held, snapshot());
     second += 60;
 
     List<AlertmanagerAlert> abandoned = reader.abandoned(snapshot().now());
-    StrayPages.Cluster cluster = new StrayPages.Cluster(Set.of("Hot"), Set.of("127.0.0.1:7400"));
+    StrayPages.Cluster known = new StrayPages.Cluster(Set.of(), Set.of("127.0.0.1:7400"));
     assertThat(abandoned).hasSize(1);
-    assertThat(reader.endsOfStrays(abandoned, snapshot(), cluster)).hasSize(ended);
+    assertThat(reader.endsOfStrays(abandoned, snapshot(), known)).hasSize(ended);
   }
 
   private static Mirror mirrorOfCluster(Map<String, String> labels) {
@@ -720,6 +832,6 @@ class MirrorTest {
         Set.of(),
         clusterLabels,
         Map.of(),
-        firingInRegion);
+        firingInRegion, mayRegionPageAlone, cluster);
   }
 }

@@ -49,7 +49,7 @@ class PageFactsTest {
             Set.of(),
             List.of(),
             Map.of(),
-            null);
+            null, false, 1);
 
     PageFacts.Facts facts = new PageFacts(alert, snapshot).of(page, PageFacts.Facts.NONE);
 

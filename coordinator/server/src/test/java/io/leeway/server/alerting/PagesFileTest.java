@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import io.leeway.catalog.state.Firing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Excused;
@@ -22,13 +23,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PagesFileTest {
   private static final long DAY_US = CatalogTimes.PAGE_VALIDITY_US;
-  private static final List<PageChange.Row> ROWS =
+  private static final List<Firing> ROWS =
       List.of(
-          new PageChange.Row(
+          new Firing(
               "hot",
               5,
+ "max(heat) by (site) > 80",
               Page.none(new TreeMap<>(Map.of("site", "ams")))
-                  .opened(7, Excused.of(List.of("dead")), 3)));
+                  .opened(7, Excused.of(List.of("dead")), 3), Excused.of(List.of("dead")), true));
 
   private final Path dir;
 
@@ -70,18 +72,18 @@ class PagesFileTest {
   @ValueSource(strings = "state-fb4b3ceaa.zip")
   void theFileOfEachReleaseIsRead(String name) throws IOException {
     Timelines.unzip(name, dir);
-    List<PageChange.Row> rows = new ArrayList<>();
+    List<Firing> rows = new ArrayList<>();
 
     new PagesFile(dir.resolve("state")).restore((saved, expiresUs) -> rows.addAll(saved));
 
     assertThat(rows)
         .singleElement()
-        .extracting(PageChange.Row::query, row -> row.page().group(), row -> row.page().phase())
+        .extracting(Firing::query, row -> row.page().group(), row -> row.page().phase())
         .containsExactly("hot", Map.of("site", "ams"), Page.Phase.OPEN);
   }
 
-  private Map<Long, List<PageChange.Row>> restored() {
-    Map<Long, List<PageChange.Row>> byExpiry = new HashMap<>();
+  private Map<Long, List<Firing>> restored() {
+    Map<Long, List<Firing>> byExpiry = new HashMap<>();
     new PagesFile(dir).restore((rows, expiresUs) -> byExpiry.put(expiresUs, rows));
     return byExpiry;
   }

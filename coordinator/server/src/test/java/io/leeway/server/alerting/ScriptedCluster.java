@@ -208,6 +208,7 @@ final class ScriptedCluster {
     /** Takes what it has heard of each group of members. */
     Answer answer(List<Heard> groups) {
       lastHeard = groups;
+      keeper.firings().onConfirmed(nowUs);
       latest = keeper.review(draft(groups));
       answers.offer(latest);
       keeper.flush();
@@ -274,7 +275,7 @@ final class ScriptedCluster {
               Set.of(),
               List.of(),
               Map.of(),
-              null);
+              null, false, 1);
       post(mirror.due(snapshot, true), now);
       List<PageEnds.End> due = mirror.dueEnds(snapshot);
       if (!due.isEmpty()) {

@@ -112,6 +112,6 @@ class ServerRankingsTest {
         Set.of(),
         List.of(),
         Map.of(),
-        null);
+        null, false, 1);
   }
 }

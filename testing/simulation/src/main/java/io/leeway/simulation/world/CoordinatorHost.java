@@ -1,5 +1,6 @@
 package io.leeway.simulation.world;
 
+import io.leeway.catalog.state.Firing;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.PageChange;
@@ -98,7 +99,7 @@ public final class CoordinatorHost extends Host {
     if (standIn != null) {
       return standIn;
     }
-    List<PageChange.Row> saved = coordinator == null ? List.of() : coordinatorApi().pagesToSave();
+    List<Firing> saved = coordinator == null ? List.of() : coordinatorApi().pagesToSave();
     coordinator =
         new Coordinator(
             config,

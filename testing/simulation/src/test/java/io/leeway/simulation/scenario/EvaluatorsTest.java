@@ -156,6 +156,22 @@ class EvaluatorsTest {
     assertThat(boundedAtNextBeat()).as("an evaluator has it again").doesNotContain("many");
   }
 
+  /** Bug 5306. */
+  @Test
+  void aPageWithoutARowOutlastsTheDismissalOfItsEvaluator() {
+    cluster.put("many", "sum(sessions{site=\"a\"}) > 5000");
+    cluster.run(3 * BEAT_US);
+    Runnable restore = cluster.world.log().impair((host, way) -> true, Conditions.CUT);
+    fireBriefly();
+    cluster.world.coordinators().forEach(host -> host.evaluators().forEach(SimulatedThread::pause));
+    cluster.run(35 * BEAT_US);
+    assertThat(first.coordinatorApi().rowlessPagesOf("many")).hasSize(1);
+
+    restore.run();
+    cluster.run(8 * BEAT_US);
+    assertThat(cluster.catalog().pages().ends().all()).hasSize(1);
+  }
+
   @Test
   void aClusterOfGaugesStartsNone() {
     ScenarioCluster ofGauges = new ScenarioCluster(world -> world.setEvaluators(() -> 2));

@@ -1,5 +1,12 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.coordinator.CoordinatorApi;
+import java.util.Set;
+import io.leeway.model.query.Query;
+import io.leeway.catalog.state.Command;
+import io.leeway.coordinator.share.AnsweredQueries;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.answer.AlertState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Page;
@@ -113,6 +120,124 @@ class PagesWithoutRowsTest {
     fleet.runBeats(10);
 
     assertThat(fleet.activePages("hot")).hasSize(1);
+  }
+
+  /** Bugs 5004, 5308 and 5313. */
+  @Test
+  void aSavedPageIsOpenAndGetsItsRowThoughItsAlertIsUnavailable() {
+    Runnable restore = beginOutageWith("max(heat{instance='a'}) > 80");
+    show(99);
+    fleet.runBeats(4);
+    server.kill();
+    restartAll();
+    restore.run();
+
+    CoordinatorApi api = fleet.world.coordinators().get(0).coordinatorApi();
+    for (int step = 0; step < 1_000; step++) {
+      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 10_000);
+      if (api.catalog().revision() > 0 && fleet.activePages("hot").isEmpty()) {
+        assertThat(api.rowlessPagesOf("hot")).hasSize(1);
+      }
+    }
+    assertThat(fleet.activePages("hot")).hasSize(1);
+  }
+
+  /** Bug 5311. */
+  @Test
+  void aServerThatFiresInAnOutageLosesItsExcuseThoughEveryCoordinatorRestarts() {
+    fleet.show(fleet.addServer("c", "ams"), "heat", "disk", Map.of("d0", 50.0));
+    beginOutageWith("max(heat) > 80 tolerate 1 missing").run();
+    other.kill();
+    fleet.runBeats(12);
+    show(99);
+    fleet.runBeats(4);
+    assertThat(fleet.activePages("hot")).allMatch(page -> page.excused().contains("b")).hasSize(1);
+
+    Runnable restore = cutTheCatalog();
+    other.start();
+    fleet.show(other, "heat", "disk", Map.of("d0", 99.0));
+    fleet.runBeats(8);
+    other.kill();
+    show(50);
+    fleet.runBeats(3);
+    restartAll();
+    restore.run();
+    fleet.runBeats(12);
+
+    assertThat(fleet.activePages("hot")).hasSize(1);
+  }
+
+  /** Bug 5309. */
+  @Test
+  void aSavedPageThatHasEndedDoesNotCutShortTheNextWait() {
+    Runnable restore = beginOutageWith("heat > 80 for 36s");
+    show(99);
+    fleet.runBeats(25);
+    CoordinatorHost late = fleet.world.coordinators().get(2);
+    assertThat(late.coordinatorApi().pagesToSave()).hasSize(1);
+    late.kill();
+    restore.run();
+    show(50);
+    fleet.runBeats(20);
+    show(99);
+    fleet.runBeats(3);
+
+    late.start();
+    for (int beat = 0; beat < 10; beat++) {
+      fleet.runBeats(1);
+      assertThat(fleet.activePages("hot")).isEmpty();
+    }
+  }
+
+  /** Bugs 5053, 5102 and 5304. */
+  @Test
+  void theSeriesOfAlertsHasAPageWithoutARowAndRulesOutNoOther() {
+    fleet.put("escalate", "count(ALERTS{alertname='hot'}) > 0");
+    fleet.put("unpaged", "(count(ALERTS{alertname='hot'}) or vector(0)) < 1");
+    Runnable restore = beginOutageWith("heat > 80");
+    fleet.runBeats(3);
+    assertThat(fleet.latest("unpaged").result().alert()).isEqualTo(AlertState.UNKNOWN);
+
+    show(99);
+    fleet.runBeats(4);
+    assertThat(fleet.latest("escalate").result().alert()).isEqualTo(AlertState.FIRING);
+    assertThat(fleet.latest("unpaged").result().alert()).isEqualTo(AlertState.CLEAR);
+
+    show(50);
+    restore.run();
+    fleet.runBeats(15);
+    assertThat(fleet.latest("unpaged").result().alert()).isEqualTo(AlertState.FIRING);
+  }
+
+  /** Bug 5316. */
+  @Test
+  void aCoordinatorThatDidNotAnswerAnAlertKnowsOfItsPage() {
+    IntStream.range(0, AnsweredQueries.FEW_QUERIES)
+        .forEach(n -> fleet.submit(new Command.PutQuery("q" + n, Query.parse("sum(idle) within 1"))));
+    Runnable restore = beginOutageWith("max(heat) > 80 tolerate 1 missing");
+    restore.run();
+    fleet.runBeats(10);
+    List<CoordinatorHost> bystanders =
+        fleet.world.coordinators().stream()
+            .filter(host -> !host.coordinatorApi().answers("hot"))
+            .toList();
+    assertThat(bystanders).isNotEmpty();
+    cutTheCatalog();
+    show(99);
+    fleet.runBeats(4);
+    server.kill();
+    fleet.runBeats(3);
+
+    bystanders.forEach(host -> host.request(api -> api.keepAnswering(Set.of("hot"))));
+    fleet.runBeats(4);
+    assertThat(bystanders)
+        .allMatch(host -> fleet.latestAt(host, "hot").status() != Status.UNAVAILABLE)
+        .allMatch(host -> fleet.latestAt(host, "hot").result().alert() == AlertState.UNKNOWN);
+  }
+
+  private void restartAll() {
+    fleet.world.coordinators().forEach(Host::kill);
+    fleet.world.coordinators().forEach(Host::start);
   }
 
   @Test

@@ -325,16 +325,21 @@ public final class CatalogEndpoints {
 
   private Future<Reply> countPages(ApiRequest request) {
     return gateway
-        .readCostly(request, CatalogEndpoints::openPagesOf)
+        .read(Catalog::revision)
+        .compose(current -> gateway.askCostly(request, CatalogEndpoints::openPagesOf))
         .map(open -> Reply.json(Map.of("open", open)));
   }
 
-  private static Map<String, Long> openPagesOf(Catalog catalog) {
+  private static Map<String, Long> openPagesOf(CoordinatorApi api) {
+    Catalog catalog = api.catalog();
     Map<String, Long> open = new TreeMap<>();
     for (StandingQuery alert : catalog.alertsAndRankings()) {
       catalog.pages().of(alert.id()).values().stream()
           .filter(row -> row.phase() == Page.Phase.OPEN)
           .forEach(row -> open.merge(alert.id(), 1L, Long::sum));
+      api.rowlessPagesOf(alert.id()).stream()
+          .filter(page -> catalog.pages().rowOf(alert.id(), page.group()).phase() != Page.Phase.OPEN)
+          .forEach(page -> open.merge(alert.id(), 1L, Long::sum));
     }
     return open;
   }
