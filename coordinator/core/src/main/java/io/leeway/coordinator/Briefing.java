@@ -61,7 +61,7 @@ final class Briefing {
         new Evaluator.Outlook(
             health.trustsClock(),
             shedding.isActive(),
- mayRowsBeLacking,
+            mayRowsBeLacking,
             inTouchAtUs,
             times,
             sharers,

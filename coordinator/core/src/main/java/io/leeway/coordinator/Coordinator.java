@@ -1,16 +1,12 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.cluster.Splits;
-import io.leeway.coordinator.frame.SentFirings;
-import io.leeway.coordinator.window.AlertSeries;
-import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Announce;
 import io.leeway.catalog.state.Command.DeclareHeap;
-import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Admission;
@@ -34,6 +30,7 @@ import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Health.Reach;
 import io.leeway.coordinator.cluster.PeerLog;
 import io.leeway.coordinator.cluster.Peers;
+import io.leeway.coordinator.cluster.Splits;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.estimate.EstimateContext;
 import io.leeway.coordinator.estimate.Estimator;
@@ -52,6 +49,7 @@ import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.Confirmation;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.RecordedZones;
+import io.leeway.coordinator.frame.SentFirings;
 import io.leeway.coordinator.keeper.Steps;
 import io.leeway.coordinator.load.Shedding;
 import io.leeway.coordinator.membership.NeededZones;
@@ -72,6 +70,7 @@ import io.leeway.coordinator.share.Subscribers;
 import io.leeway.coordinator.survey.Surveyor;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.thread.Threads;
+import io.leeway.coordinator.window.AlertSeries;
 import io.leeway.coordinator.window.Lookups;
 import io.leeway.coordinator.zone.DigestBatch;
 import io.leeway.coordinator.zone.RelayManager;
@@ -458,7 +457,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     shedding.poll(now, replica.catalog(), health.isLoaded());
     nextUs =
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));
-    boolean isStalled = health.isLoaded() && (health.lacksQuorum(now.monotonicUs()) || replica.isStalled());
+    boolean isStalled =
+        health.isLoaded() && (health.lacksQuorum(now.monotonicUs()) || replica.isStalled());
     splits.follow(catalog(), peers, rounds::wasHeard, isStalled, now.monotonicUs());
     updateSubscription(now);
     updateEvaluators(now);
@@ -601,7 +601,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
     long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
     if (beatUs != staffedBeatUs && health.isLoaded()) {
       staffedBeatUs = beatUs;
-      staffing.onBeat(catalog(), lot -> evaluators.start(lot, replica, greetingsOfAll(), pages.firings().sent()));
+      staffing.onBeat(
+          catalog(),
+          lot -> evaluators.start(lot, replica, greetingsOfAll(), pages.firings().sent()));
     }
     briefing.update(beatUs, standIns, splits.mayRowsBeLacking());
     BitSet takenBack = delegation.update(query -> pages.forget(query.id()));

@@ -1,12 +1,10 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.window.AlertSeries;
-import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
-import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.DelegatedBudget;
 import io.leeway.coordinator.admission.TimeBudget.Measurement;
@@ -42,6 +40,7 @@ import io.leeway.coordinator.step.FoldedWindows;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.coordinator.window.AlertSeries;
 import io.leeway.coordinator.window.Lookups;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.ReplaysTold;

@@ -1,8 +1,7 @@
 package io.leeway.coordinator;
 
-import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.CatalogLog;
-import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.Firing;
 import io.leeway.coordinator.admission.TimeBudget.Measurement;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.evidence.SummaryParcel;

@@ -1,11 +1,11 @@
 package io.leeway.coordinator;
 
-import io.leeway.catalog.state.Firing;
 import static io.leeway.coordinator.EvaluatorHandle.decode;
 import static io.leeway.coordinator.EvaluatorHandle.encode;
 
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.evidence.Partial;
@@ -77,7 +77,8 @@ final class Evaluators {
    *
    * @param greetings by sender, the frames that stand for all that it has said so far
    */
-  void start(int lot, CatalogReplica replica, Map<String, List<Frame>> greetings, List<Firing> firings) {
+  void start(
+      int lot, CatalogReplica replica, Map<String, List<Frame>> greetings, List<Firing> firings) {
     EvaluatorHandle started = newEvaluator(lot);
     running.add(started);
 

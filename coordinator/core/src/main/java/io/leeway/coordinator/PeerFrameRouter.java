@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.frame.SentFirings;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.alert.PageKeeper;
 import io.leeway.coordinator.cluster.Acknowledgements;
@@ -18,6 +17,7 @@ import io.leeway.coordinator.frame.LogEntries;
 import io.leeway.coordinator.frame.LogPosition;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.coordinator.frame.PeerMoves;
+import io.leeway.coordinator.frame.SentFirings;
 import io.leeway.coordinator.frame.StatisticsReply;
 import io.leeway.coordinator.frame.StatisticsRequest;
 import io.leeway.coordinator.frame.StepFrame;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.catalog.state.Firing;
 import static io.leeway.coordinator.CoordinatorFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +8,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.Command.PutQuery;
-import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.WriteKey;
 import io.leeway.coordinator.admission.TimeBudget.Measurement;
 import io.leeway.coordinator.answer.Answer;

@@ -148,7 +148,8 @@ public final class Catalog {
 
   /** Returns whether a query was deleted, or a restore has finished without it. */
   public boolean lacksQueryForGood(String id) {
-    return !queries().containsKey(id) && (writeOrder.wasDeleted(Edit.ofQuery(id)) || origin.hasRestored());
+    return !queries().containsKey(id)
+        && (writeOrder.wasDeleted(Edit.ofQuery(id)) || origin.hasRestored());
   }
 
   /** Returns the queries' ids in the order in which they were last put. */

@@ -47,7 +47,9 @@ public record Firing(
   public Firing and(Firing other) {
     Firing first = isSent || !other.isSent ? this : other;
     boolean isOtherLater =
-        other.page.atUs() == page.atUs() ? other.sinceUs >= sinceUs : other.page.atUs() > page.atUs();
+        other.page.atUs() == page.atUs()
+            ? other.sinceUs >= sinceUs
+            : other.page.atUs() > page.atUs();
     Firing last = isOtherLater ? other : this;
     return new Firing(
         query,
@@ -73,5 +75,4 @@ public record Firing(
     Page shared = Page.none(Page.OVERFLOW).opened(page.atUs(), excusedInAll, page.members());
     return new Firing(query, sinceUs, asked, shared, excusedInAll, false);
   }
-
 }

@@ -1,7 +1,6 @@
 package io.leeway.catalog.state;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.model.formula.Labels;
 import io.leeway.protocol.wire.Versions;

@@ -1,12 +1,11 @@
 package io.leeway.coordinator.alert;
 
-import io.leeway.catalog.state.Firing;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Pages;
 import io.leeway.catalog.state.SenderCount;
@@ -26,7 +25,6 @@ import io.leeway.model.query.Query;
 import io.leeway.model.query.ResultForm;
 import io.leeway.model.query.Schema;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

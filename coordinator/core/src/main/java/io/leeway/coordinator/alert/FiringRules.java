@@ -1,8 +1,8 @@
 package io.leeway.coordinator.alert;
 
-import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.formula.Labels;

@@ -1,14 +1,13 @@
 package io.leeway.coordinator.alert;
 
-import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Pages;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.formula.Labels;
 import io.leeway.protocol.time.CatalogTimes;
-
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -73,7 +72,9 @@ public final class Firings {
     StandingQuery alert = catalog.get().queries().get(query);
     if (alert != null) {
       long beatUs = catalog.get().settings().timetable().beatAtOrBefore(latestTimeUs.getAsLong());
-      Page page = AlertPages.labelled(Page.none(group).opened(beatUs, Excused.NOBODY, 0), alert, catalog.get());
+      Page page =
+          AlertPages.labelled(
+              Page.none(group).opened(beatUs, Excused.NOBODY, 0), alert, catalog.get());
       send(new Firing(query, Long.MIN_VALUE, "", page, Excused.NOBODY, false), alert);
     }
   }

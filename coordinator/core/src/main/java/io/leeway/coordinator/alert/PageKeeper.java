@@ -14,7 +14,6 @@ import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Silence;
-import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.coordinator.failure.FailureListener;
@@ -42,7 +41,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,7 +209,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
                   gaps,
                   sendersOf(query.id()),
                   new Absentees(absenteesSteps),
- firings),
+                  firings),
               answer);
       byQuery.put(query.id(), followed);
     } else if (answer.timestampUs() < followed.latest.timestampUs()) {
@@ -266,7 +264,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   public boolean hasUnwritten(StandingQuery query) {
     Followed followed = byQuery.get(query.id());
     return (followed != null && followed.pages.hasUnwrittenFailures())
- || !firings.of(query.id()).isEmpty();
+        || !firings.of(query.id()).isEmpty();
   }
 
   @Override

@@ -71,5 +71,4 @@ record Sighting(
   boolean fires() {
     return decision.state() == AlertState.FIRING;
   }
-
 }

@@ -1,10 +1,8 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.catalog.state.Remembered;
 import io.leeway.catalog.state.Excused;
-import java.util.Map;
+import io.leeway.catalog.state.Remembered;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The servers that one answer lets its pages excuse. Thousands of pages share a few lists, so what

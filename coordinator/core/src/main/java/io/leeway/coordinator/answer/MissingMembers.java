@@ -1,7 +1,7 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.catalog.state.Remembered;
 import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.Remembered;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;

@@ -1,8 +1,8 @@
 package io.leeway.coordinator.cluster;
 
-import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.CatalogTimes;
 import java.util.function.Predicate;
 
 /** Tells when pages may be open of which neither the catalog nor this coordinator knows. */

@@ -1,14 +1,9 @@
 package io.leeway.coordinator.window;
 
-import java.util.function.BooleanSupplier;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.List;
-import java.util.Collection;
-import io.leeway.coordinator.alert.Firings;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.alert.Firings;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Sample;
 import io.leeway.model.formula.Vector;
@@ -16,15 +11,20 @@ import io.leeway.model.query.Selector;
 import io.leeway.model.template.Template;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
 /**
- * Makes Prometheus's {@code ALERTS} from the catalog's pages and the stored firings. It is a fact about Leeway and not
- * about the fleet, so an alert whose verdict is unknown does not make it unknown. But while
- * a page or a wait may have begun without its row, any other series is possible.
+ * Makes Prometheus's {@code ALERTS} from the catalog's pages and the stored firings. It is a fact
+ * about Leeway and not about the fleet, so an alert whose verdict is unknown does not make it
+ * unknown. But while a page or a wait may have begun without its row, any other series is possible.
  */
 public final class AlertSeries {
   private static final String NAME = "alertname";

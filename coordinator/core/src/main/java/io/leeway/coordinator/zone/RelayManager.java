@@ -452,12 +452,15 @@ public final class RelayManager {
               .afterBeat(
                   replica.catalog(),
                   ownedZone.relaySession() != null && health.mayWrite(),
+                  seats,
                   claim ->
-                      seats.takeIf(
-                          () ->
-                              (pins == null || pins.allows(claim.member()))
-                                  && rosterUpdater.wouldRecord(zone, claim, now)),
+                      (pins == null || pins.allows(claim.member()))
+                          && rosterUpdater.wouldRecord(zone, claim, now),
                   now);
+      List<RunClaim> orphans = ownedZone.amender().orphans();
+      if (!orphans.isEmpty() && mayPropose(ownedZone)) {
+        rosterUpdater.propose(zone, orphans, now);
+      }
       if (news != null) {
         news.applyTo(replica.catalog().rosters().amendments(), self);
         peers.broadcast(news);

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps one zone's {@link Amendment}, as its owner. While the catalog takes no writes, a new run
  * counts under its own description and one that has said goodbye does not, as their records would
  * have it. Neither agent is told so, since nothing here is durable. Each entry lasts until the
- * roster says the same, or the relay stops claiming it.
+ * roster says the same, or the relay stops claiming it. But a new server that has counted may be
+ * behind a page, so the owner has it recorded if no relay does.
  */
 final class ZoneAmender {
   /** An amendment counts for so many beats without being renewed. */
@@ -67,6 +68,9 @@ final class ZoneAmender {
 
   /** For each id of the amendment, the beats that have closed since it was last claimed. */
   private final Map<String, Integer> unclaimedBeats = new HashMap<>();
+
+  /** The claims of the new servers that have counted, and that no relay claims any more. */
+  private final List<RunClaim> orphans = new ArrayList<>();
 
   private long toldUntilUs = Long.MIN_VALUE;
   private int untilWhole;
@@ -103,15 +107,21 @@ final class ZoneAmender {
    * @param wouldBeRecorded tests whether the catalog would record a new run
    */
   @Nullable ZoneAmendment afterBeat(
-      Catalog catalog, boolean isHeard, Predicate<RunClaim> wouldBeRecorded, TimeFix now) {
+      Catalog catalog,
+      boolean isHeard,
+      Seats seats,
+      Predicate<RunClaim> wouldBeRecorded,
+      TimeFix now) {
+    orphans.clear();
     Amendment present = catalog.rosters().amendments().latestOf(number);
     Roster settled = catalog.rosters().settledAt(now.time().earliestUs());
     if (settled == null || (present.isEmpty() && unreviewed.isEmpty())) {
       return null;
     }
     Review review = new Review(catalog, settled, present, now.time().earliestUs());
-    review.dropWhatIsOver(isHeard);
-    unreviewed.forEach((id, claims) -> review.follow(id, claims, wouldBeRecorded));
+    review.dropWhatIsOver(isHeard, wouldBeRecorded);
+    Predicate<RunClaim> isSeated = claim -> seats.takeIf(() -> wouldBeRecorded.test(claim));
+    unreviewed.forEach((id, claims) -> review.follow(id, claims, isSeated));
     unreviewed.clear();
     Amendment next = present.with(review.dropped, review.added);
     if (present.isEmpty() && next.isEmpty()) {
@@ -126,6 +136,11 @@ final class ZoneAmender {
         ? new ZoneAmendment(number, fromUs, toldUntilUs, true, List.of(), next)
         : new ZoneAmendment(
             number, fromUs, toldUntilUs, false, List.copyOf(review.dropped), review.added);
+  }
+
+  /** Returns the claims that the last beat left to the owner to propose. */
+  List<RunClaim> orphans() {
+    return List.copyOf(orphans);
   }
 
   /** Returns what a peer on a new link is to be told. */
@@ -165,15 +180,20 @@ final class ZoneAmender {
       }
     }
 
-    void dropWhatIsOver(boolean isHeard) {
+    void dropWhatIsOver(boolean isHeard, Predicate<RunClaim> wouldBeRecorded) {
       for (Seat seat : present.joined().values()) {
         String id = seat.member().id();
         boolean isOnItsWay = !isNeededIn(latest, seat);
         if (!isNeededIn(recorded, seat)
             || catalog.fleet().runs().hasEnded(seat.claim())
-            || (!isOnItsWay
-                && (isUnclaimed(id, isHeard) || (seat.isOfNewServer() && isResting(id))))) {
+            || (!isOnItsWay && seat.isOfNewServer() && isResting(id))) {
           drop(id);
+        } else if (!isOnItsWay && isUnclaimed(id, isHeard)) {
+          if (seat.isOfNewServer() && wouldBeRecorded.test(seat.claim())) {
+            orphans.add(seat.claim());
+          } else {
+            drop(id);
+          }
         }
       }
       for (String id : present.left().keySet()) {

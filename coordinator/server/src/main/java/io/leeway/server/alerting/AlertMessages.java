@@ -89,12 +89,15 @@ final class AlertMessages {
       String query, Metadata metadata, Page page, Facts facts, AlertSnapshot snapshot) {
     Map<String, String> labels = labels(query, metadata, page);
     return new AlertmanagerAlert(
-        labels,
-        facts,
-        () -> annotations(query, metadata, page, labels, facts),
-        console.get() + pagePathIn(snapshot) + URLEncoder.encode(query, UTF_8).replace("+", "%20"),
-        snapshot.pastInstantOf(page.sinceUs()),
-        snapshot.now().plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS)).of(page);
+            labels,
+            facts,
+            () -> annotations(query, metadata, page, labels, facts),
+            console.get()
+                + pagePathIn(snapshot)
+                + URLEncoder.encode(query, UTF_8).replace("+", "%20"),
+            snapshot.pastInstantOf(page.sinceUs()),
+            snapshot.now().plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS))
+        .of(page);
   }
 
   /** A page's link has this after the console's address. The console ignores its parameter. */
@@ -113,8 +116,9 @@ final class AlertMessages {
   }
 
   /**
-   * Returns whether a page was sent under this cluster's name and exactly its labels, and links to its console
-   * or to one of these addresses. An address alone may be another cluster's too, as loopback is.
+   * Returns whether a page was sent under this cluster's name and exactly its labels, and links to
+   * its console or to one of these addresses. An address alone may be another cluster's too, as
+   * loopback is.
    */
   boolean isOwnPage(AlertmanagerAlert held, Set<String> addresses, AlertSnapshot snapshot) {
     String pagePath = pagePathIn(snapshot);

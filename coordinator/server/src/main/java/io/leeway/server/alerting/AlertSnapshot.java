@@ -15,7 +15,6 @@ import io.leeway.model.profile.RestingHolders;
 import io.leeway.model.roster.Roster;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * @param unheardZones the names of the zones of which the last beat had no digest
  * @param resting for each alert that lacks data, its terms' holders that are in maintenance
  * @param firingInRegion null unless it {@linkplain CoordinatorApi#answersForItsRegion answers for
- *     its region}. These are then the alerts with only their stored firings, since any row may have ended
+ *     its region}. These are then the alerts with only their stored firings, since any row may have
+ *     ended
  * @param mayRegionPageAlone whether a region that is out of reach may be sending pages of its own
  * @param cluster the name that tells this cluster's pages from those of others
  */
@@ -84,7 +84,7 @@ public record AlertSnapshot(
       if (query.query().alert() != null && !api.answers(query.id())) {
         isShared = true;
         if (catalog.pages().of(query.id()).values().stream().anyMatch(Page::isSent)
- || !api.rowlessPagesOf(query.id()).isEmpty()) {
+            || !api.rowlessPagesOf(query.id()).isEmpty()) {
           pagingElsewhere.add(query.id());
         }
       } else if (query.query().alert() != null) {
@@ -109,8 +109,8 @@ public record AlertSnapshot(
         catalog.pages().clusterLabels(),
         restingHoldersOf(alerts, catalog),
         api.answersForItsRegion() ? withStoredFirings(alerts.values(), api) : null,
- api.mayRegionPageAlone(),
- api.clusterName());
+        api.mayRegionPageAlone(),
+        api.clusterName());
   }
 
   /** An input that has never been read changes no page, but is told of while an alert is clear. */

@@ -1,7 +1,7 @@
 package io.leeway.server.alerting;
 
-import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.ClusterLabels;
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.coordinator.CoordinatorApi;
 import io.micrometer.core.instrument.Gauge;

@@ -1,16 +1,17 @@
 package io.leeway.server.alerting;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.net.URLEncoder.encode;
 import static java.net.URLDecoder.decode;
-import java.util.StringJoiner;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Optional;
+import static java.net.URLEncoder.encode;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.leeway.catalog.state.Page;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**

@@ -1,10 +1,10 @@
 package io.leeway.server.alerting;
 
-import io.leeway.catalog.state.Firing;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.StandingQuery;

@@ -1,6 +1,5 @@
 package io.leeway.server.alerting;
 
-import java.util.function.Predicate;
 import io.leeway.catalog.state.PageEnds;
 import java.time.Duration;
 import java.time.Instant;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the ends that one Alertmanager has taken, and should be sent again. */

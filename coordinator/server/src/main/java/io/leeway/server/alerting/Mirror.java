@@ -1,6 +1,5 @@
 package io.leeway.server.alerting;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -305,7 +305,9 @@ final class Mirror {
                   }
                   // A later page that another has posted would be closed by one more copy.
                   return last.needsEnd(snapshot.now())
-                      && !(isDelivered && holdsLaterPage(end) && !last.alert.isLaterThan(end.page()));
+                      && !(isDelivered
+                          && holdsLaterPage(end)
+                          && !last.alert.isLaterThan(end.page()));
                 })
             .toList();
     return heldEnds.released(due, snapshot, this::holdsLaterPage);
@@ -639,7 +641,9 @@ final class Mirror {
   private AlertmanagerAlert startOf(PageEnds.End end, AlertSnapshot snapshot) {
     Posted last = posted.get(labelsOf(end));
     return last != null
-        ? last.alert.of(end.page()).endingAt(snapshot.now().plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS))
+        ? last.alert
+            .of(end.page())
+            .endingAt(snapshot.now().plus(CatalogTimes.PAGE_VALIDITY_US, ChronoUnit.MICROS))
         : messages.page(
             end.query(), end.metadata(), end.page(), PageFacts.ofEnded(end.page()), snapshot);
   }

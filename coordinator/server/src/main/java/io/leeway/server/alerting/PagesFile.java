@@ -56,7 +56,10 @@ final class PagesFile {
       long format = in.unsigned();
       WireReader.require(format == FORMAT || format == FORMAT_WITHOUT_TEXTS, "another version");
       savedAtUs = in.signed();
-      saved = format == FORMAT ? Firing.readAll(in) : PageChange.Write.read(in).rows().stream().map(Firing::of).toList();
+      saved =
+          format == FORMAT
+              ? Firing.readAll(in)
+              : PageChange.Write.read(in).rows().stream().map(Firing::of).toList();
       reader.accept(saved, savedAtUs + CatalogTimes.PAGE_VALIDITY_US);
     } catch (IOException | IllegalArgumentException | MalformedMessageException e) {
       LOG.warn("Cannot read {}, so the pages in it will expire: {}", file, e.toString());

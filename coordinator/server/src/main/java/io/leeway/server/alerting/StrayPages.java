@@ -1,12 +1,11 @@
 package io.leeway.server.alerting;
 
-import io.leeway.coordinator.answer.Result;
-import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.UnlistedAlerts;
-import io.leeway.model.query.Schema;
 import io.leeway.server.series.LabelOrder;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,8 +18,8 @@ import java.util.stream.Stream;
 /**
  * Follows the pages that Alertmanager holds, and of which the catalog has neither a row nor an end.
  * Such a page may be another sender's, or tell of trouble that a restored catalog does not know. So
- * it is left alone while anybody renews it. After that it is ended if that is shown to be right, and
- * is otherwise adopted.
+ * it is left alone while anybody renews it. After that it is ended if that is shown to be right,
+ * and is otherwise adopted.
  */
 final class StrayPages {
   /** Any sender renews its pages several times within this. */

@@ -132,7 +132,9 @@ class ActiveAlertsTest {
         Set.of(),
         List.of(),
         Map.of(),
-        null, false, 1);
+        null,
+        false,
+        1);
   }
 
   private static Answer answer(long timestampUs, AlertState ams, AlertState fra) {

@@ -34,7 +34,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MirrorTest {
   private final Mirror mirror =
@@ -418,7 +417,10 @@ class MirrorTest {
     pages = List.of(page(Map.of()).naming(List.of("hot")));
     AlertmanagerAlert page = mirror.due(snapshot(), true).get(0);
     pages = List.of();
-    result = missing == null ? Snapshots.result(AlertDecision.of(state, Basis.ALL), List.of()) : Snapshots.result(AlertDecision.of(state, Basis.REPORTED), List.of(), missing);
+    result =
+        missing == null
+            ? Snapshots.result(AlertDecision.of(state, Basis.ALL), List.of())
+            : Snapshots.result(AlertDecision.of(state, Basis.REPORTED), List.of(), missing);
     StrayPages.Cluster known = new StrayPages.Cluster(Set.of(), Set.of());
     for (int read = 0; read < 5; read++) {
       assertThat(mirror.abandoned(snapshot().now())).isEmpty();
@@ -832,6 +834,8 @@ class MirrorTest {
         Set.of(),
         clusterLabels,
         Map.of(),
-        firingInRegion, mayRegionPageAlone, cluster);
+        firingInRegion,
+        mayRegionPageAlone,
+        cluster);
   }
 }

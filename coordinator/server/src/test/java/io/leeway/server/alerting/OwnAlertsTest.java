@@ -413,7 +413,9 @@ class OwnAlertsTest {
               unheardZones,
               List.of(),
               alerts.keySet().stream().collect(Collectors.toMap(id -> id, id -> resting)),
-              isCutOff ? List.of() : null, false, 1);
+              isCutOff ? List.of() : null,
+              false,
+              1);
       ownAlerts.after(snapshot).forEach(alert -> raised.add(alert.labels()));
     }
     return raised;

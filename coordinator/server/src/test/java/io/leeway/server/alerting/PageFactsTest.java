@@ -49,7 +49,9 @@ class PageFactsTest {
             Set.of(),
             List.of(),
             Map.of(),
-            null, false, 1);
+            null,
+            false,
+            1);
 
     PageFacts.Facts facts = new PageFacts(alert, snapshot).of(page, PageFacts.Facts.NONE);
 

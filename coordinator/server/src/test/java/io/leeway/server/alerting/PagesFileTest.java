@@ -1,11 +1,10 @@
 package io.leeway.server.alerting;
 
-import io.leeway.catalog.state.Firing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.Page;
-import io.leeway.catalog.state.PageChange;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.server.timeline.Timelines;
 import java.io.IOException;
@@ -28,9 +27,11 @@ class PagesFileTest {
           new Firing(
               "hot",
               5,
- "max(heat) by (site) > 80",
+              "max(heat) by (site) > 80",
               Page.none(new TreeMap<>(Map.of("site", "ams")))
-                  .opened(7, Excused.of(List.of("dead")), 3), Excused.of(List.of("dead")), true));
+                  .opened(7, Excused.of(List.of("dead")), 3),
+              Excused.of(List.of("dead")),
+              true));
 
   private final Path dir;
 

@@ -275,7 +275,9 @@ final class ScriptedCluster {
               Set.of(),
               List.of(),
               Map.of(),
-              null, false, 1);
+              null,
+              false,
+              1);
       post(mirror.due(snapshot, true), now);
       List<PageEnds.End> due = mirror.dueEnds(snapshot);
       if (!due.isEmpty()) {

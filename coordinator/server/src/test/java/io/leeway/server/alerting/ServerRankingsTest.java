@@ -112,6 +112,8 @@ class ServerRankingsTest {
         Set.of(),
         List.of(),
         Map.of(),
-        null, false, 1);
+        null,
+        false,
+        1);
   }
 }

@@ -1,9 +1,8 @@
 package io.leeway.simulation.world;
 
-import io.leeway.catalog.state.Firing;
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.catalog.state.PageChange;
+import io.leeway.catalog.state.Firing;
 import io.leeway.coordinator.Coordinator;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.CoordinatorConfig;

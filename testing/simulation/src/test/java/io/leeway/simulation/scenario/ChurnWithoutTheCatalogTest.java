@@ -243,6 +243,25 @@ class ChurnWithoutTheCatalogTest {
         .allMatch(answer -> answer.missingSources().equals(List.of("a3")));
   }
 
+  /** Bug 5310. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void itIsRecordedEvenIfTheOnlyRelayThatHeardItIsLost(int lost) {
+    Runnable restore = beginOutage();
+    scene.startRun("a3", "a", 1);
+    scene.run(3 * BEAT_US);
+    scene.source("a3").kill();
+    scene.run(5 * BEAT_US);
+    scene.world.relaysOf("a").get(lost).kill();
+    scene.run(6 * BEAT_US);
+
+    restore.run();
+    assertThat(answersTo("all", scene.run(15 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.missingSources().equals(List.of("a3")));
+    assertThat(scene.catalog().rosters().homeOf("a3")).isNotNull();
+  }
+
   @Test
   void aNewServerThatIsRetiredAsTheCatalogReturnsIsGoneFromTheNextBeats() {
     Runnable restore = beginOutage();

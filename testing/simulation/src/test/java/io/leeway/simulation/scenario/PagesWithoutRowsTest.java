@@ -1,22 +1,22 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.coordinator.CoordinatorApi;
-import java.util.Set;
-import io.leeway.model.query.Query;
-import io.leeway.catalog.state.Command;
-import io.leeway.coordinator.share.AnsweredQueries;
-import io.leeway.coordinator.answer.Status;
-import io.leeway.coordinator.answer.AlertState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageEnds;
+import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.share.AnsweredQueries;
+import io.leeway.model.query.Query;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -213,7 +213,8 @@ class PagesWithoutRowsTest {
   @Test
   void aCoordinatorThatDidNotAnswerAnAlertKnowsOfItsPage() {
     IntStream.range(0, AnsweredQueries.FEW_QUERIES)
-        .forEach(n -> fleet.submit(new Command.PutQuery("q" + n, Query.parse("sum(idle) within 1"))));
+        .forEach(
+            n -> fleet.submit(new Command.PutQuery("q" + n, Query.parse("sum(idle) within 1"))));
     Runnable restore = beginOutageWith("max(heat) > 80 tolerate 1 missing");
     restore.run();
     fleet.runBeats(10);

@@ -338,7 +338,8 @@ public final class CatalogEndpoints {
           .filter(row -> row.phase() == Page.Phase.OPEN)
           .forEach(row -> open.merge(alert.id(), 1L, Long::sum));
       api.rowlessPagesOf(alert.id()).stream()
-          .filter(page -> catalog.pages().rowOf(alert.id(), page.group()).phase() != Page.Phase.OPEN)
+          .filter(
+              page -> catalog.pages().rowOf(alert.id(), page.group()).phase() != Page.Phase.OPEN)
           .forEach(page -> open.merge(alert.id(), 1L, Long::sum));
     }
     return open;
