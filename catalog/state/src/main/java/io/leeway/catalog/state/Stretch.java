@@ -2,7 +2,7 @@ package io.leeway.catalog.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.model.query.StepSource;
+import io.leeway.protocol.time.StepTimes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -67,7 +67,7 @@ public record Stretch(
   private static long alikeFromUs(List<StepEra> eras) {
     boolean areApart = eras.stream().anyMatch(era -> era.putUs() != eras.get(0).putUs());
     return eras.stream()
-        .filter(era -> areApart && era.beginningUs() - era.putUs() > StepSource.FILLED_AT_ONCE_US)
+        .filter(era -> areApart && era.beginningUs() - era.putUs() > StepTimes.FILLED_AT_ONCE_US)
         .mapToLong(StepEra::beginningUs)
         .max()
         .orElse(Long.MIN_VALUE);

@@ -16,9 +16,6 @@ public record StepSource(String id, Expression expression, Tolerance tolerance) 
   /** Begins each such id. */
   public static final String PREFIX = "steps-of:";
 
-  /** Agents have a record from which they give whole values at once, if the warm-up is so short. */
-  public static final long FILLED_AT_ONCE_US = 15 * 60_000_000L + AnswerTimes.FIRST_REPORTS_US;
-
   /** Its steps are probed until they are exact, so this only matters when a probe fails. */
   private static final Bound BOUND = new Bound(0, 0.02);
 

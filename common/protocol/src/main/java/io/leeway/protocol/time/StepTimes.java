@@ -23,6 +23,12 @@ public final class StepTimes {
   /** A thread forgets the value of a window that it has not read for this long. */
   public static final long UNREAD_US = 60_000_000;
 
+  /** A cut is noticed within this time, and answers are whole again this long after it. */
+  public static final long AROUND_A_CUT_US = 6_000_000;
+
+  /** Agents have a record from which they give whole values at once, if the warm-up is so short. */
+  public static final long FILLED_AT_ONCE_US = 15 * 60_000_000L + AnswerTimes.FIRST_REPORTS_US;
+
   public static final long DAY_US = 86_400_000_000L;
 
   /**

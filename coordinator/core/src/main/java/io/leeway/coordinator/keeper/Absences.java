@@ -1,5 +1,6 @@
 package io.leeway.coordinator.keeper;
 
+import io.leeway.protocol.time.StepTimes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,9 +12,6 @@ import java.util.Set;
  * differ, so they compare them afterwards.
  */
 final class Absences {
-  /** A cut is noticed within this time, and answers are whole again this long after it. */
-  private static final long MARGIN_US = 6_000_000;
-
   /** A time that covers one peer's absence. */
   record Absence(String peer, long fromUs, long untilUs) {}
 
@@ -34,8 +32,9 @@ final class Absences {
         awayAtUs.put(peer, nowUs);
       } else if (awayUs == null) {
         even.setValue(nowUs);
-      } else if (Math.abs(nowUs - awayUs) > MARGIN_US) {
-        over.add(new Absence(peer, Math.min(even.getValue(), nowUs) - MARGIN_US, nowUs));
+      } else if (Math.abs(nowUs - awayUs) > StepTimes.AROUND_A_CUT_US) {
+        over.add(
+            new Absence(peer, Math.min(even.getValue(), nowUs) - StepTimes.AROUND_A_CUT_US, nowUs));
         awayAtUs.remove(peer);
         even.setValue(nowUs);
       }
