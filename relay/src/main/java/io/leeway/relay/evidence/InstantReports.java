@@ -9,7 +9,6 @@ import io.leeway.link.evidence.RangeCheck;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.keyed.ReadingsDecoder;
-import io.leeway.protocol.number.Range;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -145,10 +144,10 @@ public final class InstantReports {
   private void checkRange(int source, SourceReport said, Metric metric, RangeCheck check) {
     Reading reading = said.gauge(metric.name());
     if (reading.isKnown()) {
-      Range assumed = metric.assumedRange(sources.get(source).limits());
+      int ends = SourceReport.endsPassedBy(reading, metric, sources.get(source).limits());
       check.measured().set(source);
-      check.outliers().above().set(source, reading.hi() > assumed.hi());
-      check.outliers().below().set(source, reading.lo() < assumed.lo());
+      check.outliers().above().set(source, (ends & SourceReport.ABOVE) != 0);
+      check.outliers().below().set(source, (ends & SourceReport.BELOW) != 0);
     }
   }
 }

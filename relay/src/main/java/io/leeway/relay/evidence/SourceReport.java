@@ -24,6 +24,9 @@ public record SourceReport(
     Fingerprint fingerprint,
     List<String> gauges,
     ReadingsDecoder.Readings expressions) {
+  static final int ABOVE = 1;
+  static final int BELOW = 2;
+
   SourceReport withOnlyGauges() {
     return new SourceReport(report, member, fingerprint, gauges, ReadingsDecoder.Readings.NO_ROOM);
   }
@@ -32,14 +35,17 @@ public record SourceReport(
   public boolean leavesARange(List<Metric> metrics, Limits limits) {
     for (int index = 0; index < metrics.size(); index++) {
       Reading reading = gauge(metrics.get(index).name());
-      if (reading.isKnown()) {
-        Range assumed = metrics.get(index).assumedRange(limits);
-        if (reading.hi() > assumed.hi() || reading.lo() < assumed.lo()) {
-          return true;
-        }
+      if (reading.isKnown() && endsPassedBy(reading, metrics.get(index), limits) != 0) {
+        return true;
       }
     }
     return false;
+  }
+
+  /** Returns {@link #ABOVE} and {@link #BELOW}, as far as a known reading leaves its range. */
+  static int endsPassedBy(Reading reading, Metric metric, Limits limits) {
+    Range assumed = metric.assumedRange(limits);
+    return (reading.hi() > assumed.hi() ? ABOVE : 0) | (reading.lo() < assumed.lo() ? BELOW : 0);
   }
 
   /** Returns its reading of a gauge, which is unknown if the agent has no such gauge. */

@@ -59,7 +59,7 @@ class RestingHoldersTest {
   private static long garbageOf(Supplier<RestingHolders> search) {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
-    search.get();
+    var unused = search.get();
     return threads.getCurrentThreadAllocatedBytes() - before;
   }
 }

@@ -615,7 +615,7 @@ layout.apply(
     A_VALUE_HEARD_ABOVE_ITS_LIMIT_IS_ASSUMED_BELOW_IT_ONCE_MISSING(
         "KnownOutliers",
         new Patch(
-            "relay.evidence.InstantReports",
+            "relay.evidence.SourceReport",
             "reading.hi() > assumed.hi()",
             "reading.hi() > metric.max()")),
 
