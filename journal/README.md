@@ -298,6 +298,7 @@ These explain today's design.
 | [many-silent-servers](many-silent-servers.md) | A silent zone keeps its relay and its session, and an owner paces the last reports of all its zones together. |
 | [trying-the-last-fixes](trying-the-last-fixes.md) | Eleven late fixes were tried on real processes. Two kinds of page do not end. |
 | [unread-inputs](unread-inputs.md) | An exporter that has never answered is judged by what its job gives on other servers. Where that leaves doubt, agents go on, and coordinators open the answer. |
+| [one-store-of-firings](one-store-of-firings.md) | A firing that has no row stays in one store, which threads and coordinators copy, until the catalog covers it. |
 
 ## Bugs
 

@@ -801,3 +801,10 @@ The first two now demand the exact widths of 500 ppm, and the third 0.006, where
 
 `KeeperTest` demanded that the time between earlier steps and a new beginning be a gap, which is [bug 5113](bugs/bug-5113-a-rolled-back-rule.md). It keeps its workload, and now demands exactly as many holes, and no gap.
 `StepTest` also demands that the hull of two contradicting copies be marked, and stay as wide. The planted bug of a keeper that asks for nothing follows the line that it patches.
+
+## Awaiting a second reader: a page that nobody knows is not ended for that
+
+Three tests demanded [ends that were bugs](bugs/bug-5001-senders-ended-pages-that-they-did-not-know.md). Two in `MirrorTest` had a stray end under a tolerance. It must now stay there, and end when its group is clear over all members.
+One in `AlertmanagerTest` had the stray of an alert that never existed end. Its alert is now put and deleted, and the stray of one that never existed must stay.
+
+The marked test of bug 4141 never told its sender that a region was out of reach, which no sender could know from its other inputs. It now does, and its assertion is the same.

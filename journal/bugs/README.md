@@ -797,7 +797,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [4043](bug-4043-one-token-takes-all-steps.md) | One token can take all the room for steps. |
 | [4044](bug-4044-too-many-series-look-like-a-gap.md) | A window over more than 1,000 series does not say why it is unknown. |
 | [4060](bug-4060-a-lost-report-restarts-a-wait.md) | One lost report of the server at fault started an aggregate's wait again, so it might never page. |
-| [4140](bug-4140-an-old-end-ends-a-regions-page.md) | An old end kept ending a page of a region that was cut off. The entry has 4141 too, which is *open.* |
+| [4140](bug-4140-an-old-end-ends-a-regions-page.md) | An old end kept ending a page of a region that was cut off. The entry has 4141 too. |
 | [4142](bug-4142-a-late-word-of-no-sample.md) | A wait left out a beat on a late word that no client was told. |
 | [3940](bug-3940-puts-overload-the-cluster.md) | The puts that waited for an overload to end began the next. |
 | [3941](bug-3941-a-little-lateness-shed-half.md) | Answers that were a little late shed half of the work, for a long time. |
@@ -852,7 +852,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [4381](bug-4381-a-move-from-a-slot-that-came-and-went.md) | A move from a position that its session had just gained threw an exception. |
 | [4260](bug-4260-clear-in-a-surge.md) | An alert was clear in a surge, and the judge says that it held. |
 | [4203](bug-4203-a-change-counts-early.md) | A slow change of the roster counts before its reply says. |
-| [4420](bug-4420-faults-from-the-last-check.md) | A coordinator that returned from a cut closed another region's page. The entry has 4421 to 4423 too. *Open.* |
+| [4420](bug-4420-faults-from-the-last-check.md) | A coordinator that returned from a cut closed another region's page. The entry has 4421 to 4423 too, which are *open.* |
 | [5360](bug-5360-a-server-that-gets-no-replies.md) | With security on, a server that got no replies was left out of bounded answers. |
 | [5409](bug-5409-beyond-max-servers.md) | A server beyond the limit of its join token was left out of bounded answers. |
 | [5357](bug-5357-a-delayed-hello-enrolled-again.md) | One delayed hello enrolled a server again after its goodbye. |
@@ -905,3 +905,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5107](bug-5107-one-of-two-confirms-a-gap.md) | One coordinator of two took the other's lost steps for a gap, and ended a page. |
 | [5113](bug-5113-a-rolled-back-rule.md) | A rule that was rolled back could not fire. |
 | [5255](bug-5255-an-idle-ratio.md) | The ratio of an idle service paged as absent. The entry has 6250 too. |
+| [5154](bug-5154-each-page-cost-all-the-silent.md) | Beside many silent servers, a wide incident hung the coordinators, or no page was posted. The entry has 5503 too. |
+| [5301](bug-5301-a-hung-disk-stopped-every-page.md) | A hung disk stopped every page. |
+| [5003](bug-5003-firings-without-rows-were-dropped.md) | A snapshot, a restart or an edit resolved a page that had no row. The entry has 5004, 5051, 5055, 5303, 5305, 5306, 5308, 5309, 5311, 5313, 5316 and 5651 too. |
+| [5001](bug-5001-senders-ended-pages-that-they-did-not-know.md) | Senders ended the pages of a cut-off region, of a restore and of another cluster. The entry has 5054, 5056, 5151, 5307, 5312 and 5314 too. |
+| [5053](bug-5053-alerts-lacked-pages-without-rows.md) | `ALERTS` lacked the pages of an outage. The entry has 5102 and 5304 too. |
+| [5310](bug-5310-a-new-server-was-forgotten-with-its-relay.md) | A server that joined and died in an outage was forgotten with its relay, and its page ended. |
+| [6200](bug-6200-a-restored-page-keeps-old-excuses.md) | A restored page excuses a server that was at fault after its backup. *Open.* |

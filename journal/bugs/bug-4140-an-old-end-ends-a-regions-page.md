@@ -6,9 +6,9 @@
 
 **Mend.** A page that starts after the end is not the one that ended. It is treated as any page that the catalog does not know, which stays while somebody renews it.
 
-**Bug 4141 is what is left.** If Alertmanager cannot be read, ends are repeated blindly for 15 minutes, and each repeat ends such a page until the region renews it. To hold them back while a zone is unheard
-would leave a revived page open for a day wherever a zone is dead, so that was not done.
+**Bug 4141 was what was left.** If Alertmanager could not be read, ends were repeated blindly for 15 minutes, and each repeat ended such a page until the region renewed it. To hold them back while a zone is unheard
+would leave a revived page open for a day wherever a zone is dead, so that was not done then. They now [wait only while a region may page alone](bug-5001-senders-ended-pages-that-they-did-not-know.md).
 
-**Tests.** `MirrorTest.anEndIsNotSentAgainForALaterPageThatACutOffRegionKeepsRenewing`, and the one after it, which is expected to fail.
+**Tests.** `MirrorTest.anEndIsNotSentAgainForALaterPageThatACutOffRegionKeepsRenewing`, and the one after it.
 
 **Seen again.** The independent recorder's seed 30003, on version 13, had two pages that ended inside a cut and came back 2 s later. Both had opened in the region, and both groups had had a page that ended 15 s before the cut, which is this bug.

@@ -1,6 +1,6 @@
 # Bugs 4420 to 4423: faults that the last check of version 14 found
 
-[That check](../last-check-of-version-14.md) found them on real processes, after the last change of the product. All are open, and only 4420 has a test. Times are from the start of the faults.
+[That check](../last-check-of-version-14.md) found them on real processes, after the last change of the product. 4420 has [been mended](bug-5001-senders-ended-pages-that-they-did-not-know.md). The others are open, and have no test. Times are from the start of the faults.
 
 ## 4420: a returning coordinator ends another region's page
 
@@ -10,7 +10,7 @@ All three were closed at 30.2 s, and were back at 30.7 s with the same starts.
 **Cause.** `Mirror.dueEnds` gives the end of every page that this coordinator has posted, even one that another has delivered, since its own start may have come later. Unlike `onRead` since [4140](bug-4140-an-old-end-ends-a-regions-page.md),
 it does not ask whether Alertmanager holds a later page. The record does not show who posted the ends, but they came 0.8 s after k1's return.
 
-**Test.** `MirrorTest.norByACoordinatorThatWasAwayWhenTheOthersDeliveredIt` is expected to fail.
+**Test.** `MirrorTest.norByACoordinatorThatWasAwayWhenTheOthersDeliveredIt`.
 
 ## 4421: `keep_firing_for` counts from before an outage
 

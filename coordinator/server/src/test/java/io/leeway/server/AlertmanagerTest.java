@@ -81,7 +81,7 @@ class AlertmanagerTest {
   /** An end that was only repeated at growing intervals would leave the later revivals open. */
   @Test
   void aPageThatHeldStartsKeepRevivingIsEndedEachTime() throws Exception {
-    JsonNode start = fireAndEnd();
+    JsonNode start = fireAndEnd(cluster.coordinator("c1"));
 
     for (int revival = 0; revival < 5; revival++) {
       alertmanager.post(start);
@@ -91,11 +91,19 @@ class AlertmanagerTest {
 
   @Test
   void aPageThatTheCatalogDoesNotKnowEndsUnlessItIsAnotherClusters() throws Exception {
-    ObjectNode ofGoneRule = fireAndEnd().deepCopy();
+    CoordinatorHost host = cluster.coordinator("c1");
+    LeewayClient client = cluster.client(host);
+    ObjectNode ofGoneRule = fireAndEnd(host).deepCopy();
     ofGoneRule.withObject("/labels").put("alertname", "Gone").put("query", "Gone");
     ObjectNode ofStaging =
         ofGoneRule.deepCopy().put("generatorURL", "http://staging/#/queries/Gone");
     ofStaging.withObject("/labels").put("env", "staging");
+    // Bug 5151. An alert that was never deleted may be waiting for a restore.
+    ObjectNode ofLaterRule = ofGoneRule.deepCopy();
+    ofLaterRule.withObject("/labels").put("alertname", "Later").put("query", "Later");
+    client.putQuery("Gone", "max(load) > 990");
+    client.deleteQuery("Gone");
+    alertmanager.post(ofLaterRule);
     alertmanager.post(ofGoneRule);
     alertmanager.post(ofStaging);
 
@@ -105,11 +113,11 @@ class AlertmanagerTest {
     assertThat(await(() -> alertmanager.active("Gone"), active -> active.size() < 2))
         .extracting(page -> page.at("/labels/env").asText())
         .containsExactly("staging");
+    assertThat(alertmanager.active("Later")).hasSize(1);
   }
 
   /** Returns the page as it was while it fired. */
-  private JsonNode fireAndEnd() throws Exception {
-    CoordinatorHost host = cluster.coordinator("c1");
+  private JsonNode fireAndEnd(CoordinatorHost host) throws Exception {
     LeewayClient client = cluster.client(host);
     client.putMetric(Cluster.LOAD);
     Agent hot = cluster.agent("hot", cluster.relay("ams", host).address(), 950);

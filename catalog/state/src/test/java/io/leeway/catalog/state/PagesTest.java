@@ -169,6 +169,20 @@ class PagesTest {
   }
 
   @Test
+  void anEndKeepsItsListUntilNewerOnesNeedTheRoom() {
+    for (int site = 0; site < 60; site++) {
+      write("hot", row("s" + site).opened(1, Excused.of(Set.of(site + "x".repeat(50_000))), 3));
+      end("s" + site);
+    }
+
+    List<PageEnds.End> ends = catalog.pages().ends().all();
+    assertThat(ends).hasSize(60);
+    assertThat(ends.get(0).page().excused()).isEqualTo(Excused.EVERYBODY);
+    assertThat(ends.get(59).page().excused().ids()).hasSize(1);
+    assertThat(row("s59").excused()).isEqualTo(Excused.NOBODY);
+  }
+
+  @Test
   void listsOfTheExcusedCrowdOutNoPage() {
     for (int site = 0; site < 100; site++) {
       write("hot", row("s" + site).opened(1, Excused.of(Set.of(site + "x".repeat(50_000))), 3));

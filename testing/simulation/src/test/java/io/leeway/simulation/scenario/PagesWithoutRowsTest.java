@@ -1,14 +1,19 @@
 package io.leeway.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.PageEnds;
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.share.AnsweredQueries;
+import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -17,11 +22,13 @@ import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Alerts page while the catalog takes no writes, and get their rows when it is back. */
 class PagesWithoutRowsTest {
@@ -234,6 +241,48 @@ class PagesWithoutRowsTest {
     assertThat(bystanders)
         .allMatch(host -> fleet.latestAt(host, "hot").status() != Status.UNAVAILABLE)
         .allMatch(host -> fleet.latestAt(host, "hot").result().alert() == AlertState.UNKNOWN);
+  }
+
+  @Test
+  void anAdoptedPageWaitsForEveryMissingServerAndThenEnds() {
+    beginOutageWith("max(heat) > 80 tolerate 1 missing").run();
+    show(99);
+    fleet.runBeats(3);
+    server.kill();
+    fleet.runBeats(3);
+    fleet.put("copy", "max(heat) > 80 tolerate 1 missing");
+    fleet.runBeats(3);
+
+    fleet.world.coordinators().get(0).request(api -> api.adoptPage("copy", new TreeMap<>()));
+    fleet.runBeats(8);
+    assertThat(fleet.activePages("copy")).hasSize(1);
+
+    server.start();
+    show(50);
+    fleet.runBeats(10);
+    assertThat(fleet.activePages("copy")).isEmpty();
+    assertThat(fleet.world.coordinators())
+        .allMatch(host -> host.coordinatorApi().pagesToSave().isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail("Bug 6200: a restored page excuses a server that was at fault after its backup")
+  void aRestoredPageWaitsForAServerThatWasLastHeardAtFault() {
+    String rule = "max(heat) > 80 tolerate 1 missing";
+    beginOutageWith(rule).run();
+    show(99);
+    fleet.runBeats(3);
+    server.kill();
+    fleet.runBeats(3);
+    StandingQuery saved = new StandingQuery("saved", Query.parse(rule), 1, 0, "", Metadata.NONE);
+    Page page = Page.none(new TreeMap<>()).opened(1, Excused.of(List.of("a")), 2);
+
+    fleet.submit(new PageChange.Restore(saved, List.of(page)));
+    fleet.submit(new Command.RestoreQueries(1, List.of(saved)));
+    assumeThat(fleet.activePages("saved")).hasSize(1);
+    fleet.runBeats(10);
+
+    assertThat(fleet.activePages("saved")).hasSize(1);
   }
 
   private void restartAll() {
