@@ -908,7 +908,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5154](bug-5154-each-page-cost-all-the-silent.md) | Beside many silent servers, a wide incident hung the coordinators, or no page was posted. The entry has 5503 too. |
 | [5301](bug-5301-a-hung-disk-stopped-every-page.md) | A hung disk stopped every page. |
 | [5003](bug-5003-firings-without-rows-were-dropped.md) | A snapshot, a restart or an edit resolved a page that had no row. The entry has 5004, 5051, 5055, 5303, 5305, 5306, 5308, 5309, 5311, 5313, 5316 and 5651 too. |
-| [5001](bug-5001-senders-ended-pages-that-they-did-not-know.md) | Senders ended the pages of a cut-off region, of a restore and of another cluster. The entry has 5054, 5056, 5151, 5307, 5312 and 5314 too. |
+| [5001](bug-5001-senders-ended-pages-that-they-did-not-know.md) | Senders ended the pages of a cut-off region, of a restore and of another cluster. The entry has 5054, 5056, 5151, 5307, 5312, 5314 and 6002 too. |
 | [5053](bug-5053-alerts-lacked-pages-without-rows.md) | `ALERTS` lacked the pages of an outage. The entry has 5102 and 5304 too. |
 | [5310](bug-5310-a-new-server-was-forgotten-with-its-relay.md) | A server that joined and died in an outage was forgotten with its relay, and its page ended. |
 | [6200](bug-6200-a-restored-page-keeps-old-excuses.md) | A restored page excuses a server that was at fault after its backup. *Open.* |

@@ -11,8 +11,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -26,6 +28,27 @@ final class HeldEnds {
   /** Since when each end has been held, by its version. */
   private Map<Long, Instant> heldSince = Map.of();
 
+  /** The versions of the ends that have been in doubt since a region went out of reach. */
+  private final Set<Long> doubted = new HashSet<>();
+
+  /**
+   * Tests whether an end could close a region's page. That stays so when the region is heard again,
+   * since its firings have yet to be told.
+   */
+  Predicate<PageEnds.End> inDoubt(AlertSnapshot snapshot) {
+    if (!snapshot.mayRegionPageAlone()) {
+      doubted.clear();
+      return end -> false;
+    }
+    Predicate<PageEnds.End> isOfRegion = mayBeOfARegion(snapshot);
+    Set<Long> before = Set.copyOf(doubted);
+    doubted.clear();
+    snapshot.ends().stream()
+        .filter(end -> before.contains(end.page().version()) || isOfRegion.test(end))
+        .forEach(end -> doubted.add(end.page().version()));
+    return end -> doubted.contains(end.page().version());
+  }
+
   /**
    * Returns those of the due ends that may go now.
    *
@@ -33,7 +56,7 @@ final class HeldEnds {
    */
   List<PageEnds.End> released(
       List<PageEnds.End> due, AlertSnapshot snapshot, Predicate<PageEnds.End> isOvertaken) {
-    Predicate<PageEnds.End> isInDoubt = mayCloseARegionsPage(snapshot);
+    Predicate<PageEnds.End> isInDoubt = inDoubt(snapshot);
     Map<Long, Instant> stillHeld = new HashMap<>();
     List<PageEnds.End> released = new ArrayList<>();
     for (PageEnds.End end : due) {
@@ -52,12 +75,12 @@ final class HeldEnds {
   }
 
   /** Tests whether an end's group may have members in a region that may be paging by itself. */
-  static Predicate<PageEnds.End> mayCloseARegionsPage(AlertSnapshot snapshot) {
+  private static Predicate<PageEnds.End> mayBeOfARegion(AlertSnapshot snapshot) {
     Map<String, Map<Labels, Result>> results = new HashMap<>();
     return end -> {
       AlertSnapshot.Entry alert = snapshot.alerts().get(end.query());
-      if (!snapshot.mayRegionPageAlone() || alert == null) {
-        return snapshot.mayRegionPageAlone();
+      if (alert == null) {
+        return true;
       }
       Labels group = end.page().labels();
       Result result =
@@ -69,9 +92,7 @@ final class HeldEnds {
       boolean isOfOneServer =
           !own.isEmpty()
               && !alert.query().query().expression().replacedLabels().contains(Schema.INSTANCE);
-      // Just after a cut has healed nobody is missing, but the region's firing has yet to be told.
       return result.status() == Status.UNAVAILABLE
-          || snapshot.unheardZones().isEmpty()
           || (missing.count() > 0
               && missing.reason().compareTo(Reason.ZONE_SILENT) >= 0
               && (!isOfOneServer || missing.mayInclude(own)));

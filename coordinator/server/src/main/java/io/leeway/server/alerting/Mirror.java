@@ -415,7 +415,7 @@ final class Mirror {
    * holds, if it can be read.
    */
   List<PageEnds.End> endsToRepeat(AlertSnapshot snapshot) {
-    return repeats.due(snapshot, HeldEnds.mayCloseARegionsPage(snapshot)).stream()
+    return repeats.due(snapshot, heldEnds.inDoubt(snapshot)).stream()
         .filter(end -> !snapshot.pagingElsewhere().contains(end.query()))
         .filter(hasNoOpenPage(snapshot))
         .toList();

@@ -12,6 +12,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.roster.Roster;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -253,14 +255,43 @@ class MirrorTest {
   @Test
   void norIsItIfAlertmanagerCannotBeRead() {
     end("am");
-    result = Snapshots.result(AlertDecision.UNKNOWN, List.of());
-    mayRegionPageAlone = true;
+    cutOffARegion();
     for (int read = 0; read < 3; read++) {
       second += 15;
       mirror.onRead(null, snapshot());
 
       assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
     }
+  }
+
+  /** Bug 6002. The cut has kept this sender from reading the region's Alertmanager. */
+  @Test
+  void norAsTheCutHealsWhileTheRegionHasYetToTellOfItsPage() {
+    end("am");
+    cutOffARegion();
+    mirror.onRead(null, snapshot());
+    assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
+    second += 40;
+
+    result = Snapshots.result(AlertDecision.UNKNOWN, List.of());
+    assertThat(mirror.endsToRepeat(snapshot())).isEmpty();
+    mayRegionPageAlone = false;
+    assertThat(mirror.endsToRepeat(snapshot())).isEqualTo(ends);
+  }
+
+  @Test
+  void theEndOfAGroupWithNoMemberInThatRegionDoesNotWait() {
+    end("another");
+    result = Snapshots.result(AlertDecision.of(AlertState.CLEAR, Basis.REPORTED), List.of(), "b");
+    mayRegionPageAlone = true;
+
+    assertThat(mirror.dueEnds(snapshot())).isEqualTo(ends);
+  }
+
+  private void cutOffARegion() {
+    MissingMembers beyond = MissingMembers.listedLater(2, Stream::empty);
+    result = Snapshots.result(AlertDecision.UNKNOWN, List.of(), beyond);
+    mayRegionPageAlone = true;
   }
 
   /** Bug 4420. */
@@ -282,7 +313,7 @@ class MirrorTest {
     List<AlertmanagerAlert> ofRegion = List.of(own.get(0).of(pages.get(0).unrecorded()));
     end("am");
     ends.get(0).receivers().clear();
-    mayRegionPageAlone = true;
+    cutOffARegion();
     for (int read = 0; read < 3; read++) {
       assertThat(mirror.dueEnds(snapshot())).isEmpty();
       second += 15;

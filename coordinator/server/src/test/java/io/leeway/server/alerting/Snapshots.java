@@ -48,8 +48,12 @@ final class Snapshots {
 
   static Result result(@Nullable AlertDecision decision, List<Ranked> ranking, String... missing) {
     List<MissingMembers.Part> parts = Stream.of(missing).map(ScriptedEvidence::silent).toList();
-    Coverage coverage =
-        new Coverage(3 + missing.length, new MissingMembers(missing.length, parts), true, 0);
+    return result(decision, ranking, new MissingMembers(missing.length, parts));
+  }
+
+  static Result result(
+      @Nullable AlertDecision decision, List<Ranked> ranking, MissingMembers missing) {
+    Coverage coverage = new Coverage(3 + missing.count(), missing, true, 0);
     return new Result(
         Status.WIDENED,
         new Range(1, 2),
