@@ -212,7 +212,7 @@ final class WindowValue {
   private boolean isTolerated(Group group) {
     return isTolerant
         && unknown == folded.gaps()
-        && (onAgents == null || onAgents.unloaded() == 0 || onAgents.steps() > 0)
+        && (onAgents == null || onAgents.unloaded() <= MOST_UNSEEN || onAgents.steps() > 0)
         && hasHalf(group)
         && OF_STEPS.allows(lackedBy(group), length);
   }

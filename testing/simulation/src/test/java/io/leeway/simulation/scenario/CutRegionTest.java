@@ -158,8 +158,9 @@ class CutRegionTest {
   }
 
   /** Bugs 5005 and 5058. */
-  @Test
-  void alertsOnWindowsPageInsideThoughTheQueriesAreShared() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void alertsOnWindowsPageInsideThoughTheQueriesAreShared(int inside) {
     for (int index = 0; index < AnsweredQueries.FEW_QUERIES; index++) {
       scene.put("other" + index, "sum(load{site=\"d\"}) within 5%");
     }
@@ -170,7 +171,7 @@ class CutRegionTest {
                 id, "max_over_time(max(load{site=\"a\"})[10s:2s]) > 500 allow partial windows"));
     sites.addServer("a3", "a");
     scene.run(8 * BEAT_US);
-    CoordinatorHost local = scene.ownerOf("a");
+    CoordinatorHost local = hosts.get(inside);
     sites.cutOff(local);
     scene.run(5 * SECOND_US);
     scene.set("a3", 900);

@@ -134,6 +134,25 @@ class LongRatesTest {
     assertThat(fleet.activePages("q")).hasSize(1);
   }
 
+  @Test
+  void aShareIsClearAtEveryBeatWhileTheAgentsOwnWindowsFill() {
+    SourceHost dead = fleet.addServer("dead", "ams");
+    fleet.show(dead, "failures", "k", Map.of("a", 0.0));
+    for (int beat = 0; beat < BEATS_TO_FILL + 4 * BEATS_OF_A_ROUND; beat++) {
+      counts.put("b", 100.0 * beat);
+      if (beat == BEATS_TO_FILL) {
+        putRule("sum(rate(failures{k=\"a\"}[1h])) / sum(rate(failures[1h])) > 0.01");
+        dead.kill();
+      } else if (beat == BEATS_TO_FILL + BEATS_OF_A_ROUND) {
+        fleet.submit(new Command.Retire(List.of("dead")));
+      }
+      run(1);
+      if (beat > BEATS_TO_FILL + BEATS_OF_A_ROUND) {
+        assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
+      }
+    }
+  }
+
   private void putRule(String rule) {
     run(1);
     RecordedRules none = new RecordedRules(name -> false, name -> false);
