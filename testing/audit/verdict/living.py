@@ -195,7 +195,7 @@ def a_restore_gives_all_back(record: LivingRecord) -> Verdicts:
     Profiles follow the servers' series, so it need only have one for each of the same servers."""
     for restored in record.restores:
         before, after = _lasting(restored["before"]), _lasting(restored["after"])
-        for part in before.keys() - {"revision", "outliers"}:
+        for part in before.keys() - {"revision", "saved_at_us", "outliers"}:
             yield before[part] == after.get(part), part
         dead = [id for id, life in record.lives.items() if not life.teams(restored["at_us"])]
         metrics = [metric["name"] for metric in before["metrics"]]
@@ -215,11 +215,21 @@ def _marks(backup: Json) -> set[tuple[str, str, str]]:
 
 
 def _lasting(backup: Json) -> Json:
-    """Zones are in no order, and the pages of the random queries come and go."""
+    """Zones and lists of the excused are in no order, and the pages of the random queries come and
+    go."""
     zones = {zone["name"]: zone for zone in backup["zones"]}
-    pages = [page for page in backup["pages"] if page["query"].startswith("Page")]
+    lists = dict(enumerate(backup.get("excused", ())))
+    pages = [
+        page | {"groups": [_with_list(each, lists) for each in page["groups"]]}
+        for page in backup["pages"]
+        if page["query"].startswith("Page")
+    ]
     profiled = sorted(itertools.chain(*backup["profiles"]["servers"]))
-    return backup | {"zones": zones, "pages": pages, "profiles": profiled}
+    return backup | {"zones": zones, "pages": pages, "profiles": profiled, "excused": None}
+
+
+def _with_list(page: Json, lists: dict[int, list[str]]) -> Json:
+    return page | {"excused_list": lists[page["excused_list"]] if "excused_list" in page else []}
 
 
 def _changed(id: str, test: Callable[[Json], bool], change: Callable[[Json], Json]) -> Forgery:

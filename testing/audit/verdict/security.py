@@ -24,7 +24,8 @@ def refused_attacks_change_nothing(record):
     """Other clients put queries meanwhile, and alerts fire and clear. A backup leaves out a part
     that is empty."""
     before, after = (state["backup"] for state in record.states)
-    for part in (before.keys() | after.keys()) - {"revision", "queries", "pages"}:
+    changing = {"revision", "saved_at_us", "queries", "steps", "pages", "excused"}
+    for part in (before.keys() | after.keys()) - changing:
         yield before.get(part) == after.get(part), (part, before.get(part), after.get(part))
     yield from _pages_follow_answers(record, *map(_pages_in, (before, after)))
 
@@ -50,7 +51,10 @@ def _pages_follow_answers(record, before, after):
 def _pages_in(backup):
     """By query, group and beginning, the owner of each page and the servers that it excuses."""
     return {
-        (saved["query"], _group_of(each), each["fired_us"]): (saved["owner"], each["excused"])
+        (saved["query"], _group_of(each), each["fired_us"]): (
+            saved["owner"],
+            backup["excused"][each["excused_list"]] if "excused_list" in each else [],
+        )
         for saved in backup.get("pages", ())
         for each in saved["groups"]
     }
