@@ -808,3 +808,8 @@ Three tests demanded [ends that were bugs](bugs/bug-5001-senders-ended-pages-tha
 One in `AlertmanagerTest` had the stray of an alert that never existed end. Its alert is now put and deleted, and the stray of one that never existed must stay.
 
 The marked test of bug 4141 never told its sender that a region was out of reach, which no sender could know from its other inputs. It now does, and its assertion is the same.
+## Awaiting a second reader: backups of format 4, and a prune of a paging alert
+
+- The audit's `refused_attacks_change_nothing` and `a_restore_gives_all_back` compare each page's list of the excused through its new place in the backup. They pass over the backup's own time, and the first also over `steps`, which follows the queries that it never compared.
+- `RandomBackupsTest` demanded that no query exist before any command of a restore. A last command now follows the queries, and the test demands them there and nowhere earlier.
+- `ApplyCommandTest` demanded that a paging alert be pruned with only a warning, which is [bug 5464](bugs/bug-5464-a-prune-ends-a-page.md). It now demands a refusal, and the same warning under `--force`.

@@ -912,3 +912,13 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5053](bug-5053-alerts-lacked-pages-without-rows.md) | `ALERTS` lacked the pages of an outage. The entry has 5102 and 5304 too. |
 | [5310](bug-5310-a-new-server-was-forgotten-with-its-relay.md) | A server that joined and died in an outage was forgotten with its relay, and its page ended. |
 | [6200](bug-6200-a-restored-page-keeps-old-excuses.md) | A restored page excuses a server that was at fault after its backup. *Open.* |
+| [5455, 5153](bug-5455-large-backups.md) | A backup failed once profiles passed 15 MB, and one from an incident could not be restored. |
+| [5452, 5104](bug-5452-the-clusters-name.md) | The right backup after a wrong one, or deleting `timeline` after a restore, lost the history and the steps. |
+| [5453](bug-5453-two-backups-were-mixed.md) | The right backup after an older one left the older fleet in force. |
+| [5458](bug-5458-a-restore-confirms-retirements.md) | A restore confirmed the automatic retirements. |
+| [5152](bug-5152-a-step-of-half-a-roster.md) | A restore stored a step by the roster from before it. |
+| [6150](bug-6150-steps-were-in-no-backup.md) | The steps of windows were in no backup. |
+| [5155](bug-5155-an-old-client-erases-settings.md) | An older `leeway settings` erased the settings that it did not know. |
+| [5464](bug-5464-a-prune-ends-a-page.md) | `apply --prune` of a cut file ended a page, and exited with 0. |
+| [5462, 5114](bug-5462-copies-of-the-history.md) | History stayed on one disk after a folder was rolled back, and nothing showed unfinished copies. |
+| [5410](bug-5410-a-waiting-deploy-pauses-another.md) | A deploy that only waited for its turn ended another's maintenance. |

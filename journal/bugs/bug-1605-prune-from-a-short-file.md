@@ -16,4 +16,4 @@ Found by the test of the fix for bug 117.
 
 **Cost.** A large clean-up needs `--force`.
 
-**Defence.** A prune that deletes an alert with an open page says so, in a dry run too (`ApplyCommandTest.pruningAnAlertThatIsPagingIsWarnedOf`). It is no refusal, since deleting a noisy alert while it pages is ordinary.
+**Since.** A prune that would end a page or a long window needs `--force` ([bug 5464](bug-5464-a-prune-ends-a-page.md)).

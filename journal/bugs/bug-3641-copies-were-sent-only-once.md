@@ -15,4 +15,4 @@ from the beginning when a peer's number changes or the peer is forgotten. A rece
 
 A folder also takes a new number when a file of hours or transitions is found damaged, which was part of bug 3646. It does not remember which files those were, so each restart can start a pass again until they have expired.
 
-**Left.** A folder that is put back from an old snapshot keeps its number, and starts no pass.
+A folder that is put back from an old snapshot started no pass until [bug 5462](bug-5462-copies-of-the-history.md) was mended.
