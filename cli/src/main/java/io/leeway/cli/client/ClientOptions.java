@@ -74,6 +74,11 @@ final class ClientOptions {
     return clientUnlessTold(BULK_TIMEOUT);
   }
 
+  /** Allows a second more for each megabyte, since a restore writes all of them to the catalog. */
+  LeewayClient clientForRestoring(long bytes) {
+    return clientUnlessTold(BULK_TIMEOUT.plusSeconds(bytes >> 20));
+  }
+
   LeewayClient clientForQuestions() {
     return clientUnlessTold(QUESTION_TIMEOUT);
   }

@@ -32,7 +32,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    LeewayClient client = options.patientClient();
+    LeewayClient client = options.clientForRestoring(Files.size(file));
     if (stepsOnly) {
       client.restoreSteps(file);
       options.print(

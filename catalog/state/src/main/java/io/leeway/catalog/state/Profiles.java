@@ -98,7 +98,7 @@ public final class Profiles implements ProfileView {
     SortedMap<Integer, ZoneProfiles> zones = new TreeMap<>(byZone);
     zones.values().removeIf(zone -> zone.byServer().isEmpty());
     draft.later(
-        out -> out.bytes(new WireWriter().list(zones.entrySet(), Profiles::writeZone).toBytes()));
+        out -> out.bytesOf(WireWriter.inPieces(own -> own.list(zones.entrySet(), Profiles::writeZone))));
   }
 
   private static void writeZone(Map.Entry<Integer, ZoneProfiles> zone, WireWriter out) {

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.nio.ByteBuffer;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,8 +34,9 @@ final class SnapshotDraft {
   }
 
   byte[] finish() {
-    WireWriter out = new WireWriter();
-    parts.forEach(part -> part.accept(out));
-    return out.toBytes();
+    List<byte[]> pieces = WireWriter.inPieces(out -> parts.forEach(part -> part.accept(out)));
+    ByteBuffer whole = ByteBuffer.allocate(pieces.stream().mapToInt(piece -> piece.length).sum());
+    pieces.forEach(whole::put);
+    return whole.array();
   }
 }

@@ -1,5 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import static io.leeway.catalog.zookeeper.Request.await;
 
 import io.leeway.catalog.state.Fingerprints;
@@ -56,6 +58,41 @@ final class Snapshots {
     }
   }
 
+  /** Cuts what is written into chunks at once, so that a large snapshot is not copied again. */
+  private static final class Chunks extends OutputStream {
+    final List<byte[]> all = new ArrayList<>();
+    private final ByteBuffer last = ByteBuffer.allocate(CHUNK_BYTES);
+
+    @Override
+    public void write(int octet) {
+      write(new byte[] {(byte) octet}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int from, int length) {
+      for (int done = 0; done < length; ) {
+        int some = Math.min(length - done, last.remaining());
+        last.put(bytes, from + done, some);
+        done += some;
+        if (!last.hasRemaining()) {
+          endChunk();
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      if (last.position() > 0) {
+        endChunk();
+      }
+    }
+
+    private void endChunk() {
+      all.add(Arrays.copyOf(last.array(), last.position()));
+      last.clear();
+    }
+  }
+
   private final Ensemble ensemble;
 
   Snapshots(Ensemble ensemble) {
@@ -105,13 +142,12 @@ final class Snapshots {
 
   private Manifest writeChunks(Snapshot snapshot, Outline outline)
       throws KeeperException, InterruptedException, IOException {
-    byte[] packed = pack(snapshot.state());
-    int chunks = (packed.length + CHUNK_BYTES - 1) / CHUNK_BYTES;
+    List<byte[]> packed = pack(snapshot.state());
+    int chunks = packed.size();
     Manifest manifest = describe(snapshot.index(), chunks, outline);
     Deque<CompletableFuture<String>> writes = new ArrayDeque<>();
     for (int chunk = 0; chunk < chunks; chunk++) {
-      int from = chunk * CHUNK_BYTES;
-      byte[] data = Arrays.copyOfRange(packed, from, Math.min(packed.length, from + CHUNK_BYTES));
+      byte[] data = packed.get(chunk);
       String path = manifest.chunkPath(chunk);
       writes.add(ensemble.transfer(0, Request.create(path, data, CreateMode.PERSISTENT)));
       awaitAllBut(Ensemble.PARTS_AT_ONCE - 1, writes);
@@ -153,12 +189,12 @@ final class Snapshots {
   }
 
   /** Gzip also brings a checksum, which covers the cutting and joining of chunks. */
-  private static byte[] pack(byte[] state) throws IOException {
-    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+  private static List<byte[]> pack(byte[] state) throws IOException {
+    Chunks packed = new Chunks();
     try (OutputStream out = new QuickGzip(packed)) {
       out.write(state);
     }
-    return packed.toByteArray();
+    return packed.all;
   }
 
   private void publish(Manifest manifest) throws KeeperException, InterruptedException {

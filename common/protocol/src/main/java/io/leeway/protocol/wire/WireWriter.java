@@ -1,5 +1,8 @@
 package io.leeway.protocol.wire;
 
+import java.util.function.Consumer;
+import java.util.ArrayList;
+import java.util.List;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
 import java.lang.invoke.MethodHandles;
@@ -32,6 +35,11 @@ public final class WireWriter {
   private static final VarHandle LITTLE_ENDIAN =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final int PIECE_BYTES = 256 << 10;
+
+  /** What has been written before {@link #bytes}, if the message is written in pieces. */
+  private @Nullable List<byte[]> pieces;
+
   private byte[] bytes;
   private int size;
   private @Nullable Map<Object, Integer> sharedNumbers;
@@ -44,6 +52,32 @@ public final class WireWriter {
   /** Starts with room for a little more than so many bytes. */
   public WireWriter(int expectedBytes) {
     bytes = new byte[expectedBytes + SPARE_BYTES];
+  }
+
+  /**
+   * Encodes a message that may take much of the heap. One array that doubles would need three times
+   * the message's size, and more to be cut to length.
+   */
+  public static List<byte[]> inPieces(Consumer<WireWriter> message) {
+    List<byte[]> all = new ArrayList<>();
+    WireWriter out = new WireWriter();
+    out.pieces = all;
+    message.accept(out);
+    all.add(out.toBytes());
+    return all;
+  }
+
+  /** Writes pieces as {@link #bytes(byte[])} would write them joined, and empties their list. */
+  public WireWriter bytesOf(List<byte[]> some) {
+    unsigned(some.stream().mapToLong(piece -> piece.length).sum());
+    some.replaceAll(
+        piece -> {
+          makeRoom(piece.length);
+          System.arraycopy(piece, 0, bytes, size, piece.length);
+          size += piece.length;
+          return NO_TEXT;
+        });
+    return this;
   }
 
   public WireWriter octet(int value) {
@@ -229,6 +263,16 @@ public final class WireWriter {
   }
 
   private void makeRoom(int more) {
+    if (more > bytes.length - size) {
+      grow(more);
+    }
+  }
+
+  private void grow(int more) {
+    if (pieces != null && size >= PIECE_BYTES) {
+      pieces.add(toBytes());
+      size = 0;
+    }
     if (more > bytes.length - size) {
       bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more + SPARE_BYTES));
     }

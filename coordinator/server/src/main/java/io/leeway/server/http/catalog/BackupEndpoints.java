@@ -1,5 +1,8 @@
 package io.leeway.server.http.catalog;
 
+import java.util.HashMap;
+import java.util.Queue;
+import java.util.ArrayDeque;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
@@ -37,10 +40,10 @@ public final class BackupEndpoints {
 
   record Restored(int metrics, int sources, int queries) {}
 
-  private record Restoration(Backup backup, List<Command> commands) {
+  private record Restoration(Backup backup, Queue<Command> commands) {
     static Restoration of(PackedBody body) throws IOException {
       Backup backup = Backup.read(HeapGuard.of(body.open()));
-      return new Restoration(backup, backup.commands());
+      return new Restoration(backup, new ArrayDeque<>(backup.commands()));
     }
   }
 
@@ -57,6 +60,11 @@ public final class BackupEndpoints {
               .findFirst());
     }
   }
+
+  private record Attempt(String key, int checksum) {}
+
+  /** The restores that are under way. It belongs to the API's loop. */
+  private final Map<Attempt, Future<Reply>> running = new HashMap<>();
 
   private final CoordinatorGateway gateway;
   private final Timeline timeline;
@@ -76,11 +84,22 @@ public final class BackupEndpoints {
     routes.add(
         PUT,
         "/v1/backup",
-        request ->
-            request
-                .packed(MAX_PACKED_BYTES)
-                .compose(text -> routes.offLoop(request, () -> Restoration.of(text)))
-                .compose(restoration -> restore(request, restoration)));
+        request -> request.packed(MAX_PACKED_BYTES).compose(body -> restoreOnce(request, body, routes)));
+  }
+
+  /** A long restore can outlast its connection, and the heap has no room for its retry beside it. */
+  private Future<Reply> restoreOnce(ApiRequest request, PackedBody body, Routes routes) {
+    Attempt attempt = new Attempt(request.idempotencyKey(), body.checksum());
+    Future<Reply> reply = running.get(attempt);
+    if (reply == null) {
+      reply =
+          routes
+              .offLoop(request, () -> Restoration.of(body))
+              .compose(restoration -> restore(request, restoration));
+      running.put(attempt, reply);
+      reply.onComplete(ended -> running.remove(attempt));
+    }
+    return reply;
   }
 
   private Future<PackedBody> save(ApiRequest request, Routes routes) {
@@ -93,6 +112,8 @@ public final class BackupEndpoints {
   /** A restore is judged before it begins, so that one that is refused overtakes no other write. */
   private Future<Reply> restore(ApiRequest request, Restoration restoration) {
     Backup backup = restoration.backup();
+    // The writing must not refer to the backup, which would stay in memory beside the catalog.
+    Queue<Command> commands = restoration.commands();
     int sources = backup.zones().stream().mapToInt(zone -> zone.sources().size()).sum();
     return gateway
         .read(catalog -> Present.in(catalog, backup))
@@ -104,7 +125,7 @@ public final class BackupEndpoints {
               }
               return gateway.begin(request, BeginWrite.Scope.EVERYTHING, request.sequenceSeen());
             })
-        .compose(begun -> gateway.writeAll(request, begun, restoration.commands()))
+        .compose(begun -> gateway.writeAll(request, begun, commands))
         .compose(written -> gateway.read(BackupEndpoints::effectIn))
         .compose(gateway::awaitEffect)
         .map(Reply.json(new Restored(backup.metrics().size(), sources, backup.queries().size())));

@@ -40,8 +40,6 @@ import java.util.TreeMap;
 record SavedProfiles(
     @JsonDeserialize(using = SavedProfiles.Pieces.class) List<byte[]> records,
     @JsonSetter(contentNulls = Nulls.FAIL) List<List<String>> servers) {
-  private static final int PIECE_BYTES = 192 << 10;
-
   static final SavedProfiles NONE = of(Map.of());
 
   /** Decodes each text as it is read, so that none is held as text, whatever its length. */
@@ -96,12 +94,14 @@ record SavedProfiles(
         (zone, profiles) ->
             new TreeMap<>(profiles.retired())
                 .forEach((id, record) -> retired.add(new Retired(zone.name(), id, record))));
-    WireWriter out = new WireWriter().list(byRecord.keySet(), ProfileRecord::write);
-    byte[] encoded = (retired.isEmpty() ? out : out.list(retired, Retired::write)).toBytes();
-    List<byte[]> pieces = new ArrayList<>();
-    for (int from = 0; from < encoded.length; from += PIECE_BYTES) {
-      pieces.add(Arrays.copyOfRange(encoded, from, Math.min(encoded.length, from + PIECE_BYTES)));
-    }
+    List<byte[]> pieces =
+        WireWriter.inPieces(
+            out -> {
+              out.list(byRecord.keySet(), ProfileRecord::write);
+              if (!retired.isEmpty()) {
+                out.list(retired, Retired::write);
+              }
+            });
     return new SavedProfiles(pieces, List.copyOf(byRecord.values()));
   }
 

@@ -1,5 +1,7 @@
 package io.leeway.server.http.gateway;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.BeginWrite;
@@ -454,6 +456,11 @@ public final class CoordinatorGateway {
    * kind that fails is followed by no other. A command that is pending holds up only the reply.
    */
   public Future<?> writeAll(ApiRequest request, long begun, List<Command> commands) {
+    return writeAll(request, begun, new ArrayDeque<>(commands));
+  }
+
+  /** Does the same, and takes each command from the queue so that its memory is freed. */
+  public Future<?> writeAll(ApiRequest request, long begun, Queue<Command> commands) {
     return writeParts(request, begun, commands, new TreeSet<>());
   }
 
@@ -473,19 +480,19 @@ public final class CoordinatorGateway {
   }
 
   private Future<?> writeParts(
-      ApiRequest request, long begun, List<Command> commands, Set<String> whyPending) {
+      ApiRequest request, long begun, Queue<Command> commands, Set<String> whyPending) {
     if (commands.isEmpty()) {
       return whyPending.isEmpty()
           ? Future.succeededFuture()
           : Future.failedFuture(ApiException.pending(whyPending.iterator().next()));
     }
-    Class<?> kind = commands.get(0).getClass();
+    Class<?> kind = commands.element().getClass();
     List<Command> next =
         commands.stream().limit(COMMANDS_AT_ONCE).takeWhile(kind::isInstance).toList();
-    List<Command> rest = commands.subList(next.size(), commands.size());
+    next.forEach(taken -> commands.remove());
     return Future.all(
             next.stream().map(command -> writePart(request, begun, command, whyPending)).toList())
-        .compose(done -> writeParts(request, begun, rest, whyPending));
+        .compose(done -> writeParts(request, begun, commands, whyPending));
   }
 
   private Future<Outcome> writePart(

@@ -50,6 +50,11 @@ public final class PackedBody extends OutputStream {
     plainBytes += length;
   }
 
+  /** Returns a checksum of what has been written. Call it before {@link #open}. */
+  public int checksum() {
+    return deflater.getAdler();
+  }
+
   long plainBytes() {
     return plainBytes;
   }
