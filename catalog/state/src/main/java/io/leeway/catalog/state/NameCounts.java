@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.function.BiPredicate;
 import io.leeway.protocol.profile.Profile;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,10 +16,12 @@ final class NameCounts {
   private static final int MOST_NAMES = 100_000;
 
   private final Supplier<Stream<Profile>> distinct;
+  private final BiPredicate<Profile, String> hasName;
   private final Map<String, Integer> byName = new HashMap<>();
   private boolean hasNews;
 
-  NameCounts(Supplier<Stream<Profile>> distinct) {
+  NameCounts(Supplier<Stream<Profile>> distinct, BiPredicate<Profile, String> hasName) {
+    this.hasName = hasName;
     this.distinct = distinct;
   }
 
@@ -35,7 +38,7 @@ final class NameCounts {
     }
     byName.replaceAll(
         (name, count) -> {
-          int next = profile.hasName(name) ? count + sign : count;
+          int next = hasName.test(profile, name) ? count + sign : count;
           hasNews |= (count == 0) != (next == 0);
           return next;
         });
@@ -49,6 +52,6 @@ final class NameCounts {
   }
 
   private int count(String name) {
-    return (int) distinct.get().filter(profile -> profile.hasName(name)).count();
+    return (int) distinct.get().filter(profile -> hasName.test(profile, name)).count();
   }
 }

@@ -40,6 +40,11 @@ public final class Origin {
     return restore != null && !hasRestored();
   }
 
+  /** Returns whether a restore has begun, whether or not it has finished. */
+  public boolean hasBegunRestore() {
+    return restore != null;
+  }
+
   public boolean hasRestored() {
     return restoredAtUs != 0;
   }

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import io.leeway.protocol.profile.Job;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.ProfileTable;
 import io.leeway.model.profile.ProfileView;
@@ -19,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** The catalog's memory of which metrics each server has. The zones' owners keep it up to date. */
 public final class Profiles implements ProfileView {
   private final Map<Integer, ZoneProfiles> byZone = new HashMap<>();
-  private final NameCounts names = new NameCounts(this::distinct);
-  private final ProfileTable table = new ProfileTable(names::add);
+  private final NameCounts names = new NameCounts(this::distinct, Profile::hasName);
+  private final NameCounts pushedNames = new NameCounts(this::distinct, Profiles::mayBePushed);
+  private final ProfileTable table = new ProfileTable(this::count);
   private final ZoneProfiles none = ZoneProfiles.none();
   private long edition;
 
@@ -42,6 +44,25 @@ public final class Profiles implements ProfileView {
   /** Returns whether some server has a name, or cannot list its names and so may have it. */
   public boolean mayIncludeName(String name) {
     return names.includes(name) || includes(Profile.UNLISTED);
+  }
+
+  /** Returns whether a listed name may be pushed. Only the first call looks through the profiles. */
+  public boolean mayPushName(String name) {
+    return pushedNames.includes(name);
+  }
+
+  /** An agent before protocol version 13 lists no values, and does not say which jobs are pushed. */
+  private static boolean mayBePushed(Profile profile, String name) {
+    return profile.jobs().stream()
+        .anyMatch(
+            job ->
+                (job.values() == null || job.names().includes(Job.PUSHED))
+                    && job.names().includes(name));
+  }
+
+  private void count(Profile profile, int sign) {
+    names.add(profile, sign);
+    pushedNames.add(profile, sign);
   }
 
   /** Returns whether {@link #mayIncludeName} may have changed since the last call. */

@@ -20,16 +20,9 @@ import java.util.stream.Collectors;
 final class PushedServers {
   private PushedServers() {}
 
-  /**
-   * An agent before protocol version 13 lists no values, and does not say which jobs are pushed.
-   */
   static boolean mayAnyBe(Query alert, Profiles profiles) {
-    List<String> metrics = metricsOf(alert);
-    Predicate<Job> mayBe =
-        job ->
-            (job.values() == null || job.names().includes(Job.PUSHED))
-                && metrics.stream().anyMatch(job.names()::includes);
-    return profiles.distinct().anyMatch(it -> !it.isListed() || it.jobs().stream().anyMatch(mayBe));
+    return profiles.includes(Profile.UNLISTED)
+        || metricsOf(alert).stream().anyMatch(profiles::mayPushName);
   }
 
   static Set<Profile> profilesOf(Query alert, Profiles profiles) {

@@ -41,8 +41,8 @@ public final class BackupEndpoints {
   record Restored(int metrics, int sources, int queries) {}
 
   private record Restoration(Backup backup, Queue<Command> commands) {
-    static Restoration of(PackedBody body) throws IOException {
-      Backup backup = Backup.read(HeapGuard.of(body.open()));
+    static Restoration of(PackedBody body, boolean isRepeated) throws IOException {
+      Backup backup = Backup.read(HeapGuard.of(body.open(), isRepeated));
       return new Restoration(backup, new ArrayDeque<>(backup.commands()));
     }
   }
@@ -93,8 +93,9 @@ public final class BackupEndpoints {
     Future<Reply> reply = running.get(attempt);
     if (reply == null) {
       reply =
-          routes
-              .offLoop(request, () -> Restoration.of(body))
+          gateway
+              .<Boolean>visit((api, done) -> done.accept(api.catalog().origin().hasBegunRestore()))
+              .compose(isRepeated -> routes.offLoop(request, () -> Restoration.of(body, isRepeated)))
               .compose(restoration -> restore(request, restoration));
       running.put(attempt, reply);
       reply.onComplete(ended -> running.remove(attempt));
@@ -125,7 +126,7 @@ public final class BackupEndpoints {
               }
               return gateway.begin(request, BeginWrite.Scope.EVERYTHING, request.sequenceSeen());
             })
-        .compose(begun -> gateway.writeAll(request, begun, commands))
+        .compose(begun -> gateway.writeLong(request, begun, commands))
         .compose(written -> gateway.read(BackupEndpoints::effectIn))
         .compose(gateway::awaitEffect)
         .map(Reply.json(new Restored(backup.metrics().size(), sources, backup.queries().size())));

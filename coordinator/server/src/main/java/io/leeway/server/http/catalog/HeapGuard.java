@@ -12,8 +12,11 @@ import java.util.function.LongSupplier;
  * tell that, since the catalog keeps once what the file repeats.
  */
 final class HeapGuard extends FilterInputStream {
-  /** The contents are held twice: as they were read, and in the catalog. */
+  /** The contents need room again in the catalog, and in its snapshots. */
   private static final double MOST_OF_HEAP = 0.4;
+
+  /** When a restore is repeated, the catalog may have all of them already. */
+  private static final double MOST_IF_REPEATED = 0.7;
 
   /** A file of this part of the heap always fits, so its reading pauses nothing for a check. */
   private static final int PART_UNCHECKED = 16;
@@ -21,22 +24,24 @@ final class HeapGuard extends FilterInputStream {
   private static final int PART_BETWEEN_CHECKS = 64;
 
   private final long heapBytes;
+  private final double mostOfHeap;
   private final LongSupplier usedBytes;
   private final Runnable collector;
   private long bytesUntilCheck;
 
-  HeapGuard(InputStream text, long heapBytes, LongSupplier usedBytes, Runnable collector) {
+  HeapGuard(InputStream text, long heapBytes, double mostOfHeap, LongSupplier usedBytes, Runnable collector) {
     super(text);
     this.heapBytes = heapBytes;
+    this.mostOfHeap = mostOfHeap;
     this.usedBytes = usedBytes;
     this.collector = collector;
     this.bytesUntilCheck = heapBytes / PART_UNCHECKED;
   }
 
-  static HeapGuard of(InputStream text) {
+  static HeapGuard of(InputStream text, boolean isRepeated) {
     Runtime jvm = Runtime.getRuntime();
     return new HeapGuard(
-        text, jvm.maxMemory(), () -> jvm.totalMemory() - jvm.freeMemory(), jvm::gc);
+        text, jvm.maxMemory(), isRepeated ? MOST_IF_REPEATED : MOST_OF_HEAP, () -> jvm.totalMemory() - jvm.freeMemory(), jvm::gc);
   }
 
   @Override
@@ -51,10 +56,10 @@ final class HeapGuard extends FilterInputStream {
   }
 
   private void requireRoom() {
-    if (usedBytes.getAsLong() > MOST_OF_HEAP * heapBytes) {
+    if (usedBytes.getAsLong() > mostOfHeap * heapBytes) {
       collector.run();
     }
-    if (usedBytes.getAsLong() > MOST_OF_HEAP * heapBytes) {
+    if (usedBytes.getAsLong() > mostOfHeap * heapBytes) {
       throw new ApiException(
           Code.TOO_LARGE,
           "the backup does not fit in a heap of %d MiB; give the coordinators the heap that they had when it was taken"

@@ -49,6 +49,7 @@ public final class CoordinatorGateway {
 
   /** As many as the coordinator can apply between two other pieces of work without being missed. */
   private static final int COMMANDS_AT_ONCE = 16;
+  private static final int TRIES_OF_A_PART = 8;
 
   private static final long BEAT_POLL_MS = 10;
 
@@ -417,8 +418,13 @@ public final class CoordinatorGateway {
         .map(CoordinatorGateway::requireDone);
   }
 
-  private Future<Outcome> submit(WriteKey key, Command command) {
-    return visit((api, reply) -> api.submit(key, command, reply));
+  private Future<Outcome> submit(WriteKey key, Command command, int tries) {
+    return this.<Outcome>visit((api, reply) -> api.submit(key, command, reply))
+        .compose(
+            outcome ->
+                outcome.kind() == Outcome.Kind.UNCERTAIN && tries > 1
+                    ? submit(key, command, tries - 1)
+                    : Future.succeededFuture(outcome));
   }
 
   /**
@@ -456,12 +462,15 @@ public final class CoordinatorGateway {
    * kind that fails is followed by no other. A command that is pending holds up only the reply.
    */
   public Future<?> writeAll(ApiRequest request, long begun, List<Command> commands) {
-    return writeAll(request, begun, new ArrayDeque<>(commands));
+    return writeParts(request, begun, new ArrayDeque<>(commands), 1, new TreeSet<>());
   }
 
-  /** Does the same, and takes each command from the queue so that its memory is freed. */
-  public Future<?> writeAll(ApiRequest request, long begun, Queue<Command> commands) {
-    return writeParts(request, begun, commands, new TreeSet<>());
+  /**
+   * Does the same for a write that may take minutes. It takes each command from the queue, so that
+   * its memory is freed, and repeats one that is late, since the client would have to repeat them all.
+   */
+  public Future<?> writeLong(ApiRequest request, long begun, Queue<Command> commands) {
+    return writeParts(request, begun, commands, TRIES_OF_A_PART, new TreeSet<>());
   }
 
   /** Fails if a write of one of some things stays pending. */
@@ -480,7 +489,7 @@ public final class CoordinatorGateway {
   }
 
   private Future<?> writeParts(
-      ApiRequest request, long begun, Queue<Command> commands, Set<String> whyPending) {
+      ApiRequest request, long begun, Queue<Command> commands, int tries, Set<String> whyPending) {
     if (commands.isEmpty()) {
       return whyPending.isEmpty()
           ? Future.succeededFuture()
@@ -491,13 +500,13 @@ public final class CoordinatorGateway {
         commands.stream().limit(COMMANDS_AT_ONCE).takeWhile(kind::isInstance).toList();
     next.forEach(taken -> commands.remove());
     return Future.all(
-            next.stream().map(command -> writePart(request, begun, command, whyPending)).toList())
-        .compose(done -> writeParts(request, begun, commands, whyPending));
+            next.stream().map(command -> writePart(request, begun, command, tries, whyPending)).toList())
+        .compose(done -> writeParts(request, begun, commands, tries, whyPending));
   }
 
   private Future<Outcome> writePart(
-      ApiRequest request, long begun, Command command, Set<String> whyPending) {
-    return submit(WriteKeys.ofPart(request, command, begun), command)
+      ApiRequest request, long begun, Command command, int tries, Set<String> whyPending) {
+    return submit(WriteKeys.ofPart(request, command, begun), command, tries)
         .map(
             outcome -> {
               if (outcome.kind() == Outcome.Kind.STALE) {

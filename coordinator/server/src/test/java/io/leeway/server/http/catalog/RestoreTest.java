@@ -249,12 +249,12 @@ class RestoreTest {
     assertThatThrownBy(
             () ->
                 Backup.read(
-                    new HeapGuard(new ByteArrayInputStream(backup), heap, () -> used[0], () -> {})))
+                    new HeapGuard(new ByteArrayInputStream(backup), heap, 0.4, () -> used[0], () -> {})))
         .hasMessageStartingWith("the backup does not fit in a heap");
     Backup read =
         Backup.read(
             new HeapGuard(
-                new ByteArrayInputStream(backup), heap, () -> used[0], () -> used[0] = 0));
+                new ByteArrayInputStream(backup), heap, 0.4, () -> used[0], () -> used[0] = 0));
     assertThat(read.zones().get(0).sources()).hasSize(2_000);
   }
 
