@@ -922,3 +922,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5464](bug-5464-a-prune-ends-a-page.md) | `apply --prune` of a cut file ended a page, and exited with 0. |
 | [5462, 5114](bug-5462-copies-of-the-history.md) | History stayed on one disk after a folder was rolled back, and nothing showed unfinished copies. |
 | [5410](bug-5410-a-waiting-deploy-pauses-another.md) | A deploy that only waited for its turn ended another's maintenance. |
+| [6151](bug-6151-a-large-restore-never-ended.md) | A restore of the largest catalog ran out of heap, or began again for ever. |

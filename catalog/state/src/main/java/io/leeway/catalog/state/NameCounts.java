@@ -1,9 +1,9 @@
 package io.leeway.catalog.state;
 
-import java.util.function.BiPredicate;
 import io.leeway.protocol.profile.Profile;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 

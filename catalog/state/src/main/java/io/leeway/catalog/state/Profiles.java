@@ -1,11 +1,11 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.profile.Job;
 import io.leeway.model.profile.ProfileRecord;
 import io.leeway.model.profile.ProfileTable;
 import io.leeway.model.profile.ProfileView;
 import io.leeway.model.profile.ZoneProfiles;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.profile.Job;
 import io.leeway.protocol.profile.Profile;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
@@ -46,12 +46,16 @@ public final class Profiles implements ProfileView {
     return names.includes(name) || includes(Profile.UNLISTED);
   }
 
-  /** Returns whether a listed name may be pushed. Only the first call looks through the profiles. */
+  /**
+   * Returns whether a listed name may be pushed. Only the first call looks through the profiles.
+   */
   public boolean mayPushName(String name) {
     return pushedNames.includes(name);
   }
 
-  /** An agent before protocol version 13 lists no values, and does not say which jobs are pushed. */
+  /**
+   * An agent before protocol version 13 lists no values, and does not say which jobs are pushed.
+   */
   private static boolean mayBePushed(Profile profile, String name) {
     return profile.jobs().stream()
         .anyMatch(
@@ -119,7 +123,9 @@ public final class Profiles implements ProfileView {
     SortedMap<Integer, ZoneProfiles> zones = new TreeMap<>(byZone);
     zones.values().removeIf(zone -> zone.byServer().isEmpty());
     draft.later(
-        out -> out.bytesOf(WireWriter.inPieces(own -> own.list(zones.entrySet(), Profiles::writeZone))));
+        out ->
+            out.bytesOf(
+                WireWriter.inPieces(own -> own.list(zones.entrySet(), Profiles::writeZone))));
   }
 
   private static void writeZone(Map.Entry<Integer, ZoneProfiles> zone, WireWriter out) {

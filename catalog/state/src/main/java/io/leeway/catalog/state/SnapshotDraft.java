@@ -1,7 +1,7 @@
 package io.leeway.catalog.state;
 
-import java.nio.ByteBuffer;
 import io.leeway.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -1,7 +1,5 @@
 package io.leeway.catalog.zookeeper;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import static io.leeway.catalog.zookeeper.Request.await;
 
 import io.leeway.catalog.state.Fingerprints;
@@ -11,7 +9,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;

@@ -1,21 +1,21 @@
 package io.leeway.protocol.wire;
 
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import java.util.List;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

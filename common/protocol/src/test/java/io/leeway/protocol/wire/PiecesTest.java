@@ -21,7 +21,8 @@ class PiecesTest {
     WireWriter whole = new WireWriter();
     inner.accept(whole);
 
-    List<byte[]> pieces = WireWriter.inPieces(out -> out.octet(7).bytesOf(WireWriter.inPieces(inner)));
+    List<byte[]> pieces =
+        WireWriter.inPieces(out -> out.octet(7).bytesOf(WireWriter.inPieces(inner)));
 
     ByteArrayOutputStream joined = new ByteArrayOutputStream();
     pieces.forEach(joined::writeBytes);

@@ -1,8 +1,5 @@
 package io.leeway.server.http.catalog;
 
-import java.util.HashMap;
-import java.util.Queue;
-import java.util.ArrayDeque;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
@@ -24,10 +21,13 @@ import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.timeline.Timeline;
 import io.vertx.core.Future;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -84,10 +84,13 @@ public final class BackupEndpoints {
     routes.add(
         PUT,
         "/v1/backup",
-        request -> request.packed(MAX_PACKED_BYTES).compose(body -> restoreOnce(request, body, routes)));
+        request ->
+            request.packed(MAX_PACKED_BYTES).compose(body -> restoreOnce(request, body, routes)));
   }
 
-  /** A long restore can outlast its connection, and the heap has no room for its retry beside it. */
+  /**
+   * A long restore can outlast its connection, and the heap has no room for its retry beside it.
+   */
   private Future<Reply> restoreOnce(ApiRequest request, PackedBody body, Routes routes) {
     Attempt attempt = new Attempt(request.idempotencyKey(), body.checksum());
     Future<Reply> reply = running.get(attempt);
@@ -95,7 +98,8 @@ public final class BackupEndpoints {
       reply =
           gateway
               .<Boolean>visit((api, done) -> done.accept(api.catalog().origin().hasBegunRestore()))
-              .compose(isRepeated -> routes.offLoop(request, () -> Restoration.of(body, isRepeated)))
+              .compose(
+                  isRepeated -> routes.offLoop(request, () -> Restoration.of(body, isRepeated)))
               .compose(restoration -> restore(request, restoration));
       running.put(attempt, reply);
       reply.onComplete(ended -> running.remove(attempt));

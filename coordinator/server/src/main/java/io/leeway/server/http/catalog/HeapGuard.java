@@ -29,7 +29,12 @@ final class HeapGuard extends FilterInputStream {
   private final Runnable collector;
   private long bytesUntilCheck;
 
-  HeapGuard(InputStream text, long heapBytes, double mostOfHeap, LongSupplier usedBytes, Runnable collector) {
+  HeapGuard(
+      InputStream text,
+      long heapBytes,
+      double mostOfHeap,
+      LongSupplier usedBytes,
+      Runnable collector) {
     super(text);
     this.heapBytes = heapBytes;
     this.mostOfHeap = mostOfHeap;
@@ -41,7 +46,11 @@ final class HeapGuard extends FilterInputStream {
   static HeapGuard of(InputStream text, boolean isRepeated) {
     Runtime jvm = Runtime.getRuntime();
     return new HeapGuard(
-        text, jvm.maxMemory(), isRepeated ? MOST_IF_REPEATED : MOST_OF_HEAP, () -> jvm.totalMemory() - jvm.freeMemory(), jvm::gc);
+        text,
+        jvm.maxMemory(),
+        isRepeated ? MOST_IF_REPEATED : MOST_OF_HEAP,
+        () -> jvm.totalMemory() - jvm.freeMemory(),
+        jvm::gc);
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.leeway.server.http.gateway;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.BeginWrite;
@@ -23,10 +21,12 @@ import io.leeway.server.http.request.PacedQueue.Timed;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
@@ -49,6 +49,7 @@ public final class CoordinatorGateway {
 
   /** As many as the coordinator can apply between two other pieces of work without being missed. */
   private static final int COMMANDS_AT_ONCE = 16;
+
   private static final int TRIES_OF_A_PART = 8;
 
   private static final long BEAT_POLL_MS = 10;
@@ -467,7 +468,8 @@ public final class CoordinatorGateway {
 
   /**
    * Does the same for a write that may take minutes. It takes each command from the queue, so that
-   * its memory is freed, and repeats one that is late, since the client would have to repeat them all.
+   * its memory is freed, and repeats one that is late, since the client would have to repeat them
+   * all.
    */
   public Future<?> writeLong(ApiRequest request, long begun, Queue<Command> commands) {
     return writeParts(request, begun, commands, TRIES_OF_A_PART, new TreeSet<>());
@@ -500,7 +502,9 @@ public final class CoordinatorGateway {
         commands.stream().limit(COMMANDS_AT_ONCE).takeWhile(kind::isInstance).toList();
     next.forEach(taken -> commands.remove());
     return Future.all(
-            next.stream().map(command -> writePart(request, begun, command, tries, whyPending)).toList())
+            next.stream()
+                .map(command -> writePart(request, begun, command, tries, whyPending))
+                .toList())
         .compose(done -> writeParts(request, begun, commands, tries, whyPending));
   }
 

@@ -249,7 +249,8 @@ class RestoreTest {
     assertThatThrownBy(
             () ->
                 Backup.read(
-                    new HeapGuard(new ByteArrayInputStream(backup), heap, 0.4, () -> used[0], () -> {})))
+                    new HeapGuard(
+                        new ByteArrayInputStream(backup), heap, 0.4, () -> used[0], () -> {})))
         .hasMessageStartingWith("the backup does not fit in a heap");
     Backup read =
         Backup.read(
