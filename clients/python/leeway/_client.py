@@ -227,6 +227,7 @@ class Client:
         deadline_s = local_s() + self._timeout_s
         failures: dict[str, str] = {}
         pending: Unavailable | None = None
+        extra_s = attempt_s - _ATTEMPT_S
         while local_s() < deadline_s:
             for address in self._coordinators.in_order():
                 path_s = 2 * (self._coordinators.round_trip_s(address) or 0)
@@ -234,6 +235,9 @@ class Client:
                 if limit_s <= 0:
                     break
                 try:
+                    if extra_s:  # A coordinator that hangs must leave the others time to reply.
+                        short_s = min(attempt_s - extra_s + path_s, limit_s)
+                        self._coordinators.await_sign_of_life(address, short_s)
                     return self._attempt(address, method, path, body, limit_s, headers)
                 except FAILURES as failure:
                     failures[address] = str(failure)

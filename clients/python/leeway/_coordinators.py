@@ -20,6 +20,9 @@ from ._model import BadRequest, Conflict, Denied, Json, LeewayError, NotFound, U
 # that cannot be read.
 FAILURES = (Unavailable, OSError, HTTPException, ValueError, KeyError)
 
+# A server or a proxy refuses a body, a URL or headers with these, before the API sees them.
+_TOO_LARGE = (413, 414, 431)
+
 _PROBE_INTERVAL_S = 10.0
 _DOUBT_FACTOR = 10  # One whose readiness or distance is in doubt is probed this much more often.
 _PROBE_TIMEOUT_S = 3.0
@@ -101,6 +104,12 @@ class Coordinators:
         with self._lock:
             self._paths[address].failed_s = local_s()
 
+    def await_sign_of_life(self, address: str, limit_s: float) -> None:
+        """Raises one of `FAILURES` unless the coordinator gives some reply in time."""
+        with closing(self._connection(address, limit_s)) as connection:
+            connection.request("GET", "/readyz")
+            connection.getresponse().close()
+
     def probe_if_due(self) -> None:
         """Returns at once."""
         with self._lock:
@@ -181,6 +190,8 @@ def _refusal(response: HTTPResponse) -> LeewayError:
         error = json.load(response)["error"]
         details = error["message"], error["code"], error.get("column")
     except (ValueError, KeyError, TypeError):
+        if response.status in _TOO_LARGE:
+            return BadRequest(f"HTTP {response.status}: the request is too large", "too_large")
         return Unavailable(f"HTTP {response.status}, and not from a Leeway coordinator")
     if response.status // 100 != 4:
         unavailable = Unavailable(*details)

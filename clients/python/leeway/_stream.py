@@ -13,7 +13,7 @@ from http.client import HTTPResponse
 
 from ._coordinators import FAILURES, Coordinators
 from ._latest import ServerTime, local_s
-from ._model import Denied, Json, LeewayError, Unavailable
+from ._model import Json, LeewayError, Unavailable
 
 _LOG = logging.getLogger("leeway")
 
@@ -56,7 +56,7 @@ class StreamReader(threading.Thread):
         self._failures_in_a_row = 0
         self._wants_to_move = False
         self._next_attempt_s = 0.0  # To leave an unhealthy coordinator, once all have been tried.
-        self._denial: Denied | None = None  # The first since a heartbeat.
+        self._denial: LeewayError | None = None  # The first refusal since a heartbeat.
         self._tries_left = 0
 
     def run(self) -> None:
@@ -85,7 +85,8 @@ class StreamReader(threading.Thread):
 
     def _raise_if_denied_by_all(self, failure: Exception) -> None:
         """A refusal is final once every coordinator has been tried since."""
-        if self._denial is None and isinstance(failure, Denied):
+        may_pass = isinstance(failure, Unavailable)
+        if self._denial is None and isinstance(failure, LeewayError) and not may_pass:
             self._denial, self._tries_left = failure, len(self._coordinators.in_order())
         self._tries_left -= 1
         if self._denial and self._tries_left <= 0:

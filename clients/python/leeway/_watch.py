@@ -24,7 +24,8 @@ class Watch:
     consumer skips to the newest answers and estimates, and beyond 10,000 waiting notices it loses
     the oldest. Use it in a `with` block, or call `close`.
 
-    It raises `Denied` once its token is refused, and then none of its answers stands any longer.
+    It raises `Denied` once its token is refused, or `BadRequest` if it has too many ids. None of
+    its answers stands any longer then.
     """
 
     def __init__(self, coordinators: Coordinators, latest: LatestAnswers, ids: list[str]) -> None:

@@ -41,6 +41,7 @@ class FakeCoordinator(ThreadingHTTPServer):
         self.busy_replies = 0  # So many requests are told to come back in a second.
         self.healthy = True
         self.paused = False
+        self.hangs_on_probes = False  # Otherwise it says that it is not ready while it is paused.
         self.round_trip_s = 0.0  # How far it seems to a probe.
         self.lag_us = 0  # How stale its heartbeats are, after a stream's first.
         self.stopped = threading.Event()
@@ -88,6 +89,8 @@ class _Handler(BaseHTTPRequestHandler):
 
     def _answer_probe(self) -> None:
         time.sleep(self.server.round_trip_s)
+        if self.server.paused and self.server.hangs_on_probes:
+            self.server.stopped.wait()
         ready = self.server.healthy and not self.server.paused
         with contextlib.suppress(ConnectionError):
             self.send_response(self.server.reply[0] if ready else 503)

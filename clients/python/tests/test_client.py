@@ -46,6 +46,19 @@ class RequestsTest(WithTwoCoordinators):
         self.assertEqual(self.first.authorization, "Bearer secret")
         self.assertEqual(self.second.keys, [])
 
+    def test_a_long_read_has_time_left_beside_a_coordinator_that_hangs(self) -> None:
+        self.first.paused = self.first.hangs_on_probes = True
+        self.second.reply = 200, {"writes": [{"kind": "query", "name": "q"}]}
+        client = Client([self.first.address, self.second.address], timeout_s=6)
+
+        self.assertEqual(client.list_pending(), [("query", "q")])
+
+    def test_a_url_that_is_too_long_is_not_sent_again(self) -> None:
+        self.first.reply = self.second.reply = 414, {}
+
+        with self.assertRaises(BadRequest):
+            self.client.list_queries()
+
     def test_maintenance_is_started_and_its_window_returned(self) -> None:
         self.first.reply = 200, {"name": "w", "sources": ["s1"], "until_us": 7, "owner": "ci"}
 
@@ -248,6 +261,17 @@ class WatchTest(WithTwoCoordinators):
 
         with self.assertRaises(Denied):
             next(self.watch())
+
+    def test_ends_if_every_coordinator_finds_it_too_large(self) -> None:
+        too_large = 413, {"error": {"code": "too_large", "message": "watch fewer"}}
+        self.first.reply = self.second.reply = too_large
+        watch = self.watch()
+        patience = threading.Timer(10, watch.close)
+        patience.start()
+        self.addCleanup(patience.cancel)
+
+        with self.assertRaises(BadRequest):
+            next(watch)
 
     def test_outlasts_a_refusal_by_one_coordinator(self) -> None:
         self.first.reply = 401, {"error": {"code": "unauthenticated", "message": "who?"}}

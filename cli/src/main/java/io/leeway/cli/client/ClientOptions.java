@@ -11,7 +11,9 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -65,6 +67,9 @@ final class ClientOptions {
   @Option(names = "--json", description = "Print JSON, spelled as in the HTTP API.")
   boolean json;
 
+  /** These are kept by their timeouts, since a client remembers which coordinators have failed. */
+  private final Map<Duration, LeewayClient> clients = new HashMap<>();
+
   LeewayClient client() {
     return client(timeout);
   }
@@ -89,6 +94,10 @@ final class ClientOptions {
   }
 
   private LeewayClient client(Duration patience) {
+    return clients.computeIfAbsent(patience, this::newClient);
+  }
+
+  private LeewayClient newClient(Duration patience) {
     String scheme = authority == null ? "http://" : "https://";
     List<URI> addresses =
         servers.stream()

@@ -19,7 +19,7 @@ public final class MetricCommand {
   @Command(
       description = "Declare a metric, so that queries can use it.",
       footer = {
-        "%nA source that says nothing is taken to hold anything in the range, so a tight range makes widened answers more useful. A value outside the range counts as unknown.",
+        "%nA source that says nothing is taken to hold anything in the range, so a tight range makes widened answers more useful. A value outside the range counts as it is, and leaves the interval open on that side if its source then falls silent.",
         "%nExample:",
         "  leeway metric add egress_mbps --unit Mbit/s --min 0 --max 40000 --resolution 0.01"
       })
@@ -50,18 +50,14 @@ public final class MetricCommand {
           double resolution,
       @Mixin ClientOptions options) {
     LeewayClient client = options.client();
-    Metric metric =
-        new Metric(name, unit == null ? unitOf(name, client) : unit, min, max, resolution);
-    client.putMetric(metric);
+    Metric metric;
+    if (unit == null) {
+      metric = client.putMetricRange(name, min, max, resolution);
+    } else {
+      metric = new Metric(name, unit, min, max, resolution);
+      client.putMetric(metric);
+    }
     options.print(metric, () -> "Declared " + name + ".");
-  }
-
-  private static String unitOf(String name, LeewayClient client) {
-    return client.listMetrics().stream()
-        .filter(old -> old.name().equals(name))
-        .map(Metric::unit)
-        .findAny()
-        .orElse("");
   }
 
   @Command(description = "Delete a metric's declaration, unless a query uses it.")

@@ -8,12 +8,14 @@ import io.leeway.client.Interval;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.MissingMembers;
+import io.leeway.client.PendingWrite;
 import io.leeway.client.Query;
 import io.leeway.model.query.Metadata;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,29 +55,15 @@ public final class QueryCommand {
       @Parameters(paramLabel = "QUERY", description = "The query, in single quotes.") String text,
       @Mixin ClientOptions options) {
     LeewayClient client = options.client();
-    Metadata kept = metadataOf(id, client);
-    Query query =
-        QueryMistakes.pointingInto(
-            text, sent -> client.putQuery(id, sent, kept.labels(), kept.annotationsToSend()));
+    UnaryOperator<Map<String, String>> kept =
+        annotations -> Metadata.of(Map.of(), annotations).annotationsToSend();
+    Query query = QueryMistakes.pointingInto(text, sent -> client.putQueryText(id, sent, kept));
     options.print(
         query,
         () ->
             "Registered %s at revision %d. Follow it with: leeway watch %s"
                 .formatted(id, query.revision(), id));
     options.warnOf(query);
-  }
-
-  /** Returns the labels and annotations that a query has now, by which its pages are routed. */
-  private static Metadata metadataOf(String id, LeewayClient client) {
-    try {
-      Query old = client.getQuery(id);
-      return Metadata.of(old.labels(), old.annotations());
-    } catch (LeewayException e) {
-      if (e.kind() != LeewayException.Kind.NOT_FOUND) {
-        throw e;
-      }
-      return Metadata.NONE;
-    }
   }
 
   @Command(description = "List the registered queries, with their text.")
@@ -171,11 +159,26 @@ public final class QueryCommand {
     LeewayClient client = options.client();
     if (!force) {
       // The API deletes an unknown id without complaint, which would hide a typing mistake.
-      ids.forEach(client::getQuery);
+      ids.forEach(id -> requireRegisteredOrPending(id, client));
     }
-    for (String id : ids) {
-      long revision = client.deleteQuery(id);
-      options.print(Map.of("id", id, "revision", revision), () -> "Deleted " + id + ".");
+    Batch.run(
+        ids,
+        options::remark,
+        id -> {
+          long revision = client.deleteQuery(id);
+          options.print(Map.of("id", id, "revision", revision), () -> "Deleted " + id + ".");
+        });
+  }
+
+  /** A query whose deletion is pending is not gone, since a region may still answer it. */
+  private static void requireRegisteredOrPending(String id, LeewayClient client) {
+    try {
+      client.getQuery(id);
+    } catch (LeewayException e) {
+      if (e.kind() != LeewayException.Kind.NOT_FOUND
+          || !client.listPending().contains(new PendingWrite("query", id))) {
+        throw e;
+      }
     }
   }
 

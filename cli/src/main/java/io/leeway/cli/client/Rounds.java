@@ -59,7 +59,7 @@ final class Rounds {
     }
     Plan plan = begin.get();
     for (int count = 0; count < MAX_ROUNDS + made.size(); count++) {
-      Round round = read.get();
+      Round round = readAgain(read);
       round.steps().keySet().forEach(change -> stopIfUndone(change, round));
       if (make(round, plan) && (round.steps().isEmpty() || !round.dependsOnOthers())) {
         return;
@@ -69,6 +69,21 @@ final class Rounds {
     throw new CommandFailure(
         Exit.FAILED,
         "others kept changing the same queries; apply the file again to make the rest");
+  }
+
+  /** A later reading may be refused too, and its exit code must not deny the changes so far. */
+  private Round readAgain(Supplier<Round> read) {
+    try {
+      return read.get();
+    } catch (CommandFailure | LeewayException e) {
+      if (made.isEmpty()
+          || (e instanceof LeewayException failure
+              && failure.kind() == LeewayException.Kind.UNAVAILABLE)) {
+        throw e;
+      }
+      throw new CommandFailure(
+          Exit.FAILED, describe() + " The rest was then refused: " + e.getMessage());
+    }
   }
 
   /** A refusal may change what else is to be done, so it is followed by another round. */

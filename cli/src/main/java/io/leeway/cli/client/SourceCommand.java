@@ -74,14 +74,18 @@ public final class SourceCommand {
       @Mixin ClientOptions options) {
     LeewayClient client = options.client();
     Set<String> expected = Set.copyOf(client.fleet().listInventory());
-    for (String id : ids) {
-      long effectiveUs = client.retireSource(id);
-      String note =
-          expected.contains(id) ? " It is still missing, since the inventory lists it." : "";
-      options.print(
-          Map.of("id", id, "effective_us", effectiveUs),
-          () -> "Retired %s, from %s.%s".formatted(id, AnswerText.timeOfDay(effectiveUs), note));
-    }
+    Batch.run(
+        ids,
+        options::remark,
+        id -> {
+          long effectiveUs = client.retireSource(id);
+          String note =
+              expected.contains(id) ? " It is still missing, since the inventory lists it." : "";
+          options.print(
+              Map.of("id", id, "effective_us", effectiveUs),
+              () ->
+                  "Retired %s, from %s.%s".formatted(id, AnswerText.timeOfDay(effectiveUs), note));
+        });
   }
 
   @Command(
@@ -97,10 +101,13 @@ public final class SourceCommand {
           List<String> ids,
       @Mixin ClientOptions options) {
     LeewayClient client = options.client();
-    for (String id : ids) {
-      client.forgetSenders(id);
-      options.print(Map.of("id", id), () -> "Forgot the silent senders of %s.".formatted(id));
-    }
+    Batch.run(
+        ids,
+        options::remark,
+        id -> {
+          client.forgetSenders(id);
+          options.print(Map.of("id", id), () -> "Forgot the silent senders of %s.".formatted(id));
+        });
   }
 
   @Command(

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -91,6 +92,38 @@ public final class LeewayClient implements AutoCloseable {
   public Query putQuery(
       String id, String query, Map<String, String> labels, Map<String, String> annotations) {
     return requests.put(path("queries", id), definitionOf(query, labels, annotations), Query.class);
+  }
+
+  /**
+   * Registers a query, or replaces its text. It keeps the labels that the query has, even if
+   * someone else changes them at the same time.
+   *
+   * @param annotations gives those to keep, from those that the query has
+   */
+  public Query putQueryText(
+      String id, String query, UnaryOperator<Map<String, String>> annotations) {
+    return requests.update(
+        () -> findQuery(id),
+        (write, old) ->
+            requests.put(
+                write,
+                path("queries", id),
+                definitionOf(
+                    query,
+                    old.map(Query::labels).orElse(Map.of()),
+                    annotations.apply(old.map(Query::annotations).orElse(Map.of()))),
+                Query.class));
+  }
+
+  private Optional<Query> findQuery(String id) {
+    try {
+      return Optional.of(getQuery(id));
+    } catch (LeewayException e) {
+      if (e.kind() != LeewayException.Kind.NOT_FOUND) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   /** Throws what {@link #putQuery} would as things stand, and changes nothing. */
@@ -222,6 +255,20 @@ public final class LeewayClient implements AutoCloseable {
     requests.put(path("metrics", metric.name()), declarationOf(metric), Object.class);
   }
 
+  /**
+   * Declares a metric, or replaces its range and resolution. It keeps the unit that the metric has,
+   * even if someone else changes that at the same time.
+   */
+  public Metric putMetricRange(String name, double min, double max, double resolution) {
+    return requests.update(
+        () -> listMetrics().stream().filter(old -> old.name().equals(name)).findAny(),
+        (write, old) -> {
+          Metric metric = new Metric(name, old.map(Metric::unit).orElse(""), min, max, resolution);
+          requests.put(write, path("metrics", name), declarationOf(metric), Object.class);
+          return metric;
+        });
+  }
+
   static Map<String, Object> declarationOf(Metric metric) {
     return Map.of(
         "unit",
@@ -293,7 +340,13 @@ public final class LeewayClient implements AutoCloseable {
    * same time: the function is then called again, with the newer settings.
    */
   public Settings updateSettings(UnaryOperator<Settings> change) {
-    return requests.update("/v1/settings", Settings.class, change);
+    return requests.update(
+        this::getSettings,
+        (write, old) -> {
+          Settings changed = change.apply(old);
+          requests.put(write, "/v1/settings", changed, Object.class);
+          return changed;
+        });
   }
 
   /** The queries, metrics, sources and settings as of one moment, as JSON. */

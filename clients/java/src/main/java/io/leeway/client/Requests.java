@@ -16,10 +16,12 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +43,11 @@ final class Requests {
   /** The wait is longer by these: one each for TCP, TLS and the request. */
   private static final int ROUND_TRIPS_PER_ATTEMPT = 3;
 
-  /** However slow the last put was, the next has time for so many attempts. */
+  /** A request that waits long for each coordinator still has time for so many attempts. */
   private static final int ATTEMPTS_AT_LEAST = 3;
+
+  /** A server or a proxy refuses a body, a URL or headers with these, before the API sees them. */
+  private static final Set<Integer> TOO_LARGE = Set.of(413, 414, 431);
 
   private static final long PAUSE_BETWEEN_ROUNDS_US = 100_000;
   static final String SERVER_TIME_HEADER = "Leeway-Now-Us";
@@ -84,7 +89,7 @@ final class Requests {
 
   /** For a read that may wait for another coordinator, so that a second is not tried as soon. */
   <T> T getPatiently(String path, Class<T> type) {
-    return send(transport.newRequest().GET(), path, type, QUESTION_ATTEMPT_US).body();
+    return send(transport.newRequest().GET(), path, type, patientAttemptUs()).body();
   }
 
   /** Reads an answer without waiting for one that other coordinators may already have given. */
@@ -92,15 +97,22 @@ final class Requests {
     return send(transport.newRequest().header("Last-Event-ID", "0").GET(), path, type);
   }
 
-  /** Reads a thing and writes it back changed, and begins again if it was written in between. */
-  <T> T update(String path, Class<T> type, UnaryOperator<T> change) {
+  /**
+   * Reads a thing and writes it back changed, and begins again if it was written in between.
+   *
+   * @param write sends the request that it is given, with a body that follows from what was read
+   */
+  <S, T> T update(Supplier<S> read, BiFunction<HttpRequest.Builder, S, T> write) {
     long deadlineUs = clock.nowUs() + timeoutUs;
     while (true) {
-      HttpRequest.Builder request = write().header(AFTER_SEQUENCE_HEADER, Long.toString(sequence));
-      T changed = change.apply(get(path, type).body());
+      long seen = sequence;
+      S old = read.get();
+      if (seen == 0 && sequence != 0) {
+        // A write that followed nothing would be stale, and would cost another token its turn.
+        continue;
+      }
       try {
-        send(withJson(request, "PUT", Json.write(changed)), path, Object.class);
-        return changed;
+        return write.apply(write().header(AFTER_SEQUENCE_HEADER, Long.toString(seen)), old);
       } catch (LeewayException e) {
         if (!e.code().equals(STALE_WRITE) || clock.nowUs() >= deadlineUs) {
           throw e;
@@ -142,15 +154,17 @@ final class Requests {
   /** For a read that waits for the fleet, so that another coordinator is not tried as soon. */
   <T> Reply<T> ask(String path, Object body, Class<T> type) {
     return send(
-        withJson(transport.newRequest(), "POST", Json.write(body)),
-        path,
-        type,
-        QUESTION_ATTEMPT_US);
+        withJson(transport.newRequest(), "POST", Json.write(body)), path, type, patientAttemptUs());
   }
 
   /** Like {@link #ask}, for a read with no body. */
   <T> T getOfFleet(String path, Class<T> type) {
-    return send(transport.newRequest().GET(), path, type, QUESTION_ATTEMPT_US).body();
+    return send(transport.newRequest().GET(), path, type, patientAttemptUs()).body();
+  }
+
+  /** A coordinator that hangs must leave the others time to reply. */
+  private long patientAttemptUs() {
+    return Math.min(QUESTION_ATTEMPT_US, timeoutUs / ATTEMPTS_AT_LEAST);
   }
 
   /** Reads a document that grows with the cluster, so another coordinator is not tried soon. */
@@ -360,7 +374,10 @@ final class Requests {
     } catch (IOException e) {
       error = null;
     }
-    if (error == null) {
+    if (error == null && TOO_LARGE.contains(httpStatus)) {
+      return new LeewayException(
+          Kind.BAD_REQUEST, "too_large", "HTTP " + httpStatus + ": the request is too large", 0);
+    } else if (error == null) {
       return LeewayException.unavailable(
           "HTTP " + httpStatus + ", and not from a Leeway coordinator");
     }

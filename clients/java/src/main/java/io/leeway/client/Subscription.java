@@ -48,8 +48,11 @@ final class Subscription implements EventStream.Owner {
   /** Kept until it has brought all the notices that were sent before its successor subscribed. */
   private @Nullable EventStream previous;
 
-  /** The first refusal of the token since any stream was heard from. */
+  /** The first refusal, of the token or of the request, that no stream has disproved since. */
   private @Nullable LeewayException denial;
+
+  /** The queries that were asked for in that request. */
+  private WatchedQueries denied = WatchedQueries.NONE;
 
   private int failuresSinceDenial;
   private int failuresInARow;
@@ -117,7 +120,9 @@ final class Subscription implements EventStream.Owner {
 
   @Override
   public void onHeartbeat(EventStream stream) {
-    denial = null;
+    if (stream.selection() == denied || isTokenDenied()) {
+      denial = null;
+    }
     coordinators.probeIfDue();
     if (stream == previous && (current == null || stream.hasReached(current))) {
       closePrevious();
@@ -138,8 +143,10 @@ final class Subscription implements EventStream.Owner {
 
   @Override
   public void onBroken(EventStream stream, LeewayException why) {
-    if (denial == null && why.kind() == LeewayException.Kind.DENIED) {
+    if (why.kind() != LeewayException.Kind.UNAVAILABLE
+        && (denial == null || stream.selection() != denied)) {
       denial = why;
+      denied = stream.selection();
       failuresSinceDenial = 0;
     }
     drop(stream, String.valueOf(why.getMessage()));
@@ -288,9 +295,17 @@ final class Subscription implements EventStream.Owner {
           clock.nowUs() + ThreadLocalRandom.current().nextLong(pauseUs / 2, pauseUs * 3 / 2);
     }
     dispatcher.trouble(stream.coordinator(), why);
-    if (denial != null && ++failuresSinceDenial >= coordinators.count() && current == null) {
+    // A stream that is open shows that the token is good, but not that other queries would pass.
+    if (denial != null
+        && (isTokenDenied() || stream.selection() == denied)
+        && ++failuresSinceDenial >= coordinators.count()
+        && (current == null || (!isTokenDenied() && current.selection() != denied))) {
       onDenied.accept(denial);
     }
+  }
+
+  private boolean isTokenDenied() {
+    return denial != null && denial.kind() == LeewayException.Kind.DENIED;
   }
 
   private void closePrevious() {

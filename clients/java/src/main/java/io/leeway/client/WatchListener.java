@@ -30,11 +30,11 @@ public interface WatchListener {
   default void onTrouble(URI coordinator, String why) {}
 
   /**
-   * A coordinator refused the token and no other would serve the watch, which has ended with its
-   * answers withdrawn.
+   * A coordinator refused the token or the request, and no other would serve the watch, which has
+   * ended with its answers withdrawn.
    */
   default void onDenied(LeewayException refusal) {
     System.getLogger(Watch.class.getName())
-        .log(System.Logger.Level.ERROR, "a watch has ended, since its token was refused", refusal);
+        .log(System.Logger.Level.ERROR, "a watch has ended, since it was refused", refusal);
   }
 }

@@ -220,4 +220,26 @@ class RequestsTest {
         .extracting(FakeCoordinator.Request::target)
         .containsOnlyOnce("/v1/backup");
   }
+
+  @Test
+  void aPatientReadHasTimeLeftBesideAPausedCoordinator() {
+    first.paused = true;
+    second.replyWith(200, "{\"writes\":[]}");
+    LeewayClient brief =
+        LeewayClient.builder(List.of(first.address(), second.address()))
+            .timeout(Duration.ofSeconds(5))
+            .build();
+
+    assertThat(brief.listPending()).isEmpty();
+  }
+
+  @Test
+  void aUrlThatIsTooLongIsNotSentAgain() {
+    first.replyWith(414, "");
+    second.replyWith(414, "");
+
+    assertThatExceptionOfType(LeewayException.class)
+        .isThrownBy(client::listQueries)
+        .satisfies(e -> assertThat(e.kind()).isEqualTo(LeewayException.Kind.BAD_REQUEST));
+  }
 }

@@ -46,6 +46,11 @@ class WatchTest {
         }
 
         @Override
+        public void onDenied(LeewayException refusal) {
+          heard.add("refused as " + refusal.code());
+        }
+
+        @Override
         public void onDeleted(String query) {
           heard.add(query + " deleted");
         }
@@ -56,6 +61,33 @@ class WatchTest {
     client.close();
     first.close();
     second.close();
+  }
+
+  @Test
+  void endsIfEveryCoordinatorFindsItTooLarge() throws InterruptedException {
+    refuseAsTooLarge();
+    client.watch(List.of("a"), listener);
+
+    expect("refused as too_large");
+  }
+
+  @Test
+  void endsIfItGrowsTooLargeWhileAStreamIsOpen() throws InterruptedException {
+    first.opening.add(answered("a", "bounded", 200));
+    second.opening.addAll(first.opening);
+    Watch watch = client.watch(List.of("a"), listener);
+    expect("a bounded 200");
+
+    refuseAsTooLarge();
+    watch.add("b");
+
+    expect("a unavailable 200", "refused as too_large");
+  }
+
+  private void refuseAsTooLarge() {
+    String refusal = "{\"error\":{\"code\":\"too_large\",\"message\":\"watch fewer\"}}";
+    first.replyWith(413, refusal);
+    second.replyWith(413, refusal);
   }
 
   @Test
