@@ -23,6 +23,8 @@ None of the options that were not chosen was built.
 - No snapshot is stored until the log itself has delivered its last entry.
 - A coordinator shows its signed position to each peer that dials it. One that cannot reach the catalog thus has it marked by those that can.
 
+`RandomRollbacksTest` draws writes, compactions, new foundings, moves and rollbacks for one member and one witness, and compares what is served with what was acknowledged. It draws no cuts between coordinators.
+
 ## What is left
 
 The outline goes by the leaders' clocks. It misses a dropped entry if old disks start with their clock set back into the lost time, and then give out the same zxids at about the same indexes.

@@ -845,6 +845,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5451](bug-5451-unsafe-restarts-were-called-safe.md) | Restarts that stopped the catalog or a zone were called safe. The entry has 5456 too. |
 | [5460](bug-5460-an-old-catalog-was-served-until-a-relay-dialled.md) | An old catalog was served until a witness dialled, and witnesses learned of a write too late. The entry has 6100 too. |
 | [6101](bug-6101-a-region-answers-for-ever.md) | A cut-off coordinator that was forgotten by force, or missed in a restore, answers by replaced queries. *Open.* |
+| [6102](bug-6102-a-late-partial-is-not-counted.md) | Just after a cut, an answer named as unheard a zone whose partial had come. *Open.* |
 | [4241](bug-4241-a-region-revives-pages-beyond-its-cut.md) | A region that was cut off kept reviving pages that had ended beyond it. |
 | [4340](bug-4340-unlisted-series-that-equal-an-aggregate.md) | Most series of an overflowing list get no page if they equal the aggregate that they are held against. *Open.* |
 | [4380](bug-4380-a-new-lease-lost-partials.md) | A coordinator that heard last of a new lease lost its peers' partials for one beat. |
