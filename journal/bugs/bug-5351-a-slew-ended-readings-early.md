@@ -15,6 +15,7 @@ Found by a review of admitted faults, and shown by an independent test of agents
 **Failed attempts.** The first version took the relay's time at a report's arrival. An agent that was dated again still went by a time that the relay had since corrected, so the agent's own dating counts too. The stamps were first kept for each session. The silent zone then turned to its other relay, which was slewed too and had no past. They are now kept for each link, standbys' heartbeats included.
 
 **Cost.** A zone is silent while its relay gains over about 3,000 ppm, at those beats that no heartbeat proves. It also loses a beat if its stamp is the quickest in a minute by 5 ms while that beat's heartbeat is late.
+One replay each of `--planet --sources 1500 --queries 200 --seconds 120 --seed 4401`, with `--clock-error 1ms`, had 99.79% of answers bounded both before and after. The 99th percentile of their age went from 0.214 to 0.229 s, with other changes in between too.
 
 **Test.** `WrongRateTest.aSlewOfARelaysHostGivesNoEarlierValue`.
 
