@@ -924,3 +924,15 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5462, 5114](bug-5462-copies-of-the-history.md) | History stayed on one disk after a folder was rolled back, and nothing showed unfinished copies. |
 | [5410](bug-5410-a-waiting-deploy-pauses-another.md) | A deploy that only waited for its turn ended another's maintenance. |
 | [6151](bug-6151-a-large-restore-never-ended.md) | A restore of the largest catalog ran out of heap, or began again for ever. |
+| [6032](bug-6032-query-add-undoes-labels.md) | `query add` undid another's change of labels. |
+| [6069](bug-6069-an-inventory-acknowledged-early.md) | An inventory load was acknowledged before it counted. |
+| [6033](bug-6033-an-autoscaler-told-zero.md) | An autoscaler was told 0 while every server was missing. |
+| [5408](bug-5408-a-late-forget.md) | A retried `source forget` ended a later page. |
+| [5402](bug-5402-apply-beside-a-hung-coordinator.md) | `apply` failed at every run while the first coordinator hung. |
+| [5404](bug-5404-exit-codes-after-a-change.md) | A command exited with "nothing was changed" after a change. The entry has 6031 too. |
+| [5405](bug-5405-a-check-passes-what-a-put-refuses.md) | A check and a dry run passed what the put refused. |
+| [5406](bug-5406-a-refused-watch-for-ever.md) | A watch that got a 413 was sent again for ever. |
+| [6034](bug-6034-prometheus-api-drops-retry-after.md) | Prometheus's API dropped `Retry-After`. |
+| [6062](bug-6062-lingering-servers-block-the-inventory.md) | Servers that were unlisted but alive added up until every load was refused. |
+| [6068](bug-6068-a-drained-survivor.md) | A drained coordinator that was the last one alive turned clients away. |
+| [5553](bug-5553-guides-that-did-not-work.md) | The guides did not work as written. The entry has 5556 and 5557 too. |

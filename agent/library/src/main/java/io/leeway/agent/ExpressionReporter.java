@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.agent.series.ClockSlips;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.Streaks;
@@ -283,6 +284,10 @@ final class ExpressionReporter {
 
   private @Nullable ForgottenValues readForgotten(ReplayRequest request, TimeFix now) {
     if (ForgottenValues.areDroppedBy(request)) {
+      long askedAtUs = -request.untilUs();
+      if (now.time().earliestUs() > askedAtUs + CatalogTimes.ORDER_TO_FORGET_US) {
+        return null;
+      }
       store.dropSilentSenders();
       return ForgottenValues.UNKNOWN;
     }

@@ -303,8 +303,7 @@ public final class CoordinatorApi {
     CoordinatorEntry entry = catalog().placement().coordinator(id);
     return health.isCutOff()
         && health.mayAnswerFor(Reach.SOME_ZONES)
-        && entry != null
-        && !entry.draining();
+        && entry != null && !catalog().placement().isRelieved(id);
   }
 
   /** How many writes of clients this coordinator has applied. Any thread may call this. */
@@ -320,8 +319,7 @@ public final class CoordinatorApi {
   /** Why clients should turn to another coordinator, or null if they need not. */
   public @Nullable String problem() {
     String fault = fault();
-    CoordinatorEntry entry = catalog().placement().coordinator(id);
-    return fault == null && entry != null && entry.draining() ? "it is draining" : fault;
+    return fault == null && catalog().placement().isRelieved(id) ? "it is draining" : fault;
   }
 
   /** Returns the names of the zones of which the last beat had no digest. */

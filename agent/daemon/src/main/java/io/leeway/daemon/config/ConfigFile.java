@@ -78,6 +78,14 @@ public final class ConfigFile {
     }
   }
 
+  /** Returns the folder that systemd has made for the service, or the first if it has several. */
+  private static Optional<Path> stateDirOfUnit() {
+    return Optional.ofNullable(System.getenv("STATE_DIRECTORY"))
+        .map(folders -> folders.split(":", 2)[0])
+        .filter(first -> !first.isEmpty())
+        .map(Path::of);
+  }
+
   DaemonConfig parse(String text) {
     Section root = Section.of(text);
     root.allowOnly(
@@ -120,7 +128,7 @@ public final class ConfigFile {
         // is off because it gives its counters and the inputs' names to anyone who connects. Turn
         // it on where only your monitoring can reach the port. No journal entry weighs it;
         // SECURITY.md has the risk.
-        root.optional("state_dir", folder::resolve),
+        root.optional("state_dir", folder::resolve).or(ConfigFile::stateDirOfUnit),
         root.optional("metrics_listen", this::address),
         // [relay] runs one of the zone's relays here and saves a process, a gain that was not
         // measured. It is off because a zone needs only two. Turn it on for two servers of a site

@@ -68,6 +68,9 @@ public final class Catalog {
   private static final String FORMERLY_TOO_COSTLY =
       "the regular expressions cost too much for the release that took this write; send it again";
 
+  private static final String HIDDEN =
+      "this id is for the steps of other queries' windows; change those instead";
+
   private final RosterScanner scanner;
   private final Queries queries;
   private final LinkedHashMap<String, Outcome> outcomes = new LinkedHashMap<>();
@@ -432,6 +435,11 @@ public final class Catalog {
         : writeOrder.refusalOf(key, edits);
   }
 
+  /** Returns whether some try of a write has been applied. */
+  public boolean hasOutcomeOf(WriteKey key) {
+    return outcomes.containsKey(key.id());
+  }
+
   /** Returns whether a write is to wait, because its token keeps making another's stale. */
   public boolean mustPause(WriteKey key, Command command, long nowUs) {
     return !outcomes.containsKey(key.id())
@@ -465,9 +473,7 @@ public final class Catalog {
         return Outcome.failed(Kind.CONFLICT, "a user's query has the id of this ranking");
       }
       if (changesHiddenQuery(request.command())) {
-        return Outcome.failed(
-            Kind.INVALID,
-            "this id is for the steps of other queries' windows; change those instead");
+        return Outcome.failed(Kind.INVALID, HIDDEN);
       }
       if (request.command() instanceof FleetChange.StartMaintenance start
           && wasTooCostlyIn(request.version(), start.selector())) {
@@ -609,8 +615,7 @@ public final class Catalog {
         && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());
     }
-    boolean costsNoMore = old != null && old.costsNoLessThan(query);
-    String problem = costsNoMore ? null : problemWith(put, version);
+    String problem = problemWith(put, version);
     if (problem != null) {
       return Outcome.failed(Kind.INVALID, problem);
     }
@@ -639,8 +644,17 @@ public final class Catalog {
             > MAX_MATCHING_COST;
   }
 
+  /** Returns why a compiled put would be refused if it were applied now, or null if it would not. */
+  public @Nullable String problemWith(PutQuery put) {
+    return changesHiddenQuery(put) ? HIDDEN : problemWith(put, Versions.STORED);
+  }
+
   private @Nullable String problemWith(PutQuery put, int version) {
     Expression expression = put.query().expression();
+    StandingQuery old = queries.queryOrQuestion(put.id());
+    if (old != null && old.costsNoLessThan(put.query().withDeclared(areGauges(expression)))) {
+      return null;
+    }
     if (expression.terms().stream().anyMatch(term -> wasTooCostlyIn(version, term.selector()))) {
       return FORMERLY_TOO_COSTLY;
     }
@@ -704,8 +718,9 @@ public final class Catalog {
     placement.newcomers().write(draft.now());
     pending.write(draft);
     origin.write(draft.now());
-    return draft;
-  }
+    draft.now().texts(List.copyOf(fleet.unlisted()));
+ return draft;
+ }
 
   /** Only keeps the scanner for later, so any thread may call this. */
   static Catalog fromSnapshot(byte[] snapshot, RosterScanner scanner) {
@@ -754,7 +769,10 @@ public final class Catalog {
     if (in.hasRemaining()) {
       catalog.origin.read(in);
     }
-    // The snapshot has the hidden queries already, unless an earlier release made it.
+    if (in.hasRemaining()) {
+ catalog.fleet.unlist(in.texts());
+ }
+ // The snapshot has the hidden queries already, unless an earlier release made it.
     catalog.queries.followReaders(catalog.revision, catalog.queries.latestSinceUs(), Map.of());
     return catalog;
   }

@@ -107,7 +107,8 @@ public record Edit(String thing, @Nullable String before, @Nullable String after
       return List.of(new Edit(RETIREMENTS, hasNone ? null : PRESENT, null));
     } else if (command instanceof FleetChange.Expect
         || command instanceof FleetChange.RestoreRetired
-        || command instanceof FleetChange.StopExpecting) {
+        || command instanceof FleetChange.Unlist
+|| command instanceof FleetChange.StopExpecting) {
       return touching(Stream.of(INVENTORY));
     }
     return List.of();

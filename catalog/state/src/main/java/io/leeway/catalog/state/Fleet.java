@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Command.Enrol;
@@ -44,6 +45,8 @@ public final class Fleet {
   /** Each of these is on the roster, enrolled or not. */
   private final SortedMap<String, Member> inventory = new TreeMap<>();
 
+  private final Set<String> unlisted = new TreeSet<>();
+
   Fleet(RosterHistory rosters) {
     this.rosters = rosters;
     this.runs = new RecordedRuns(rosters, inventory);
@@ -68,6 +71,15 @@ public final class Fleet {
   /** The sources that are expected, by id, with the labels that the inventory gives them. */
   public SortedMap<String, Member> inventory() {
     return Collections.unmodifiableSortedMap(inventory);
+  }
+
+  /** Returns those of the inventory that a load has left out, and that wait to fall silent. */
+  public Set<String> unlisted() {
+    return Collections.unmodifiableSet(unlisted);
+  }
+
+  void unlist(List<String> sources) {
+    sources.stream().filter(inventory::containsKey).forEach(unlisted::add);
   }
 
   /** Whether a long silence is a reason to retire a source. */
@@ -290,7 +302,8 @@ public final class Fleet {
     }
     for (Member member : fitting) {
       inventory.put(member.id(), member);
-      retirements.onReturned(member.id());
+ unlisted.remove(member.id());
+ retirements.onReturned(member.id());
     }
     Outcome outcome = commit(edit, effect);
     return fitting.size() == expected.size() ? outcome : FULL;
@@ -378,7 +391,8 @@ public final class Fleet {
   Outcome stopExpecting(List<String> sources, Effect effect) {
     RosterEdit edit = new RosterEdit(rosters);
     for (String source : sources) {
-      if (inventory.remove(source) != null && !rosters.isEnrolled(source)) {
+      unlisted.remove(source);
+ if (inventory.remove(source) != null && !rosters.isEnrolled(source)) {
         edit.remove(source);
       }
     }

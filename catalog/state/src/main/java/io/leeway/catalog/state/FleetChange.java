@@ -128,6 +128,28 @@ public sealed interface FleetChange extends Command {
     }
   }
 
+  /**
+   * Marks sources that a load no longer lists. They stay in the inventory until a later load finds
+   * them silent, or lists them again.
+   */
+  record Unlist(List<String> sources) implements FleetChange {
+    @Override
+    public void write(WireWriter out) {
+      out.texts(sources);
+    }
+  }
+
+  /**
+   * Follows an agent's giving up of its silent senders. It changes nothing, but uses up the request's
+   * key, so that a try which was held up is not carried out again.
+   */
+  record NoteForgottenSenders(String source) implements FleetChange {
+    @Override
+    public void write(WireWriter out) {
+      out.text(source);
+    }
+  }
+
   /** Removes sources from the inventory. Those that are enrolled stay on the roster. */
   record StopExpecting(List<String> sources) implements FleetChange {
     @Override

@@ -62,6 +62,8 @@ final class FleetChangeHandler {
       return fleet.stopExpecting(stop.sources(), effect);
     } else if (command instanceof FleetChange.RecordRuns runs) {
       return fleet.recordRuns(runs.zone(), runs.claims(), effect);
+    } else if (command instanceof FleetChange.Unlist unlist) {
+      fleet.unlist(unlist.sources());
     } else if (command instanceof FleetChange.PinZone pin) {
       fleet.runs().pin(pin.zone(), pin.pins());
     } else if (command instanceof MarkOutliers marks) {

@@ -114,7 +114,7 @@ final class HoldRules {
             || command instanceof Command.Enrol
             || command instanceof FleetChange.EndMaintenance;
     boolean changesNoAnswer =
-        command instanceof Command.Drain || command instanceof FleetChange.ConfirmRetirements;
+        command instanceof Command.Drain || command instanceof FleetChange.ConfirmRetirements || command instanceof FleetChange.Unlist;
     return isHeldByWhatItChanges || hasChangedNothing || changesNoAnswer;
   }
 

@@ -136,6 +136,12 @@ public final class Placement {
     return entry != null && entry.active();
   }
 
+  /** Returns whether a coordinator is draining, and has another to hand its clients to. */
+  public boolean isRelieved(String id) {
+    CoordinatorEntry entry = coordinators.get(id);
+    return entry != null && entry.draining() && !ids(this::isServing).isEmpty();
+  }
+
   /** Whether it is active and not draining. */
   public boolean isServing(String id) {
     CoordinatorEntry entry = coordinators.get(id);

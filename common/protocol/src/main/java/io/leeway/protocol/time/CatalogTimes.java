@@ -88,6 +88,12 @@ public final class CatalogTimes {
   /** A far member stays out of an election for this long, so that the near ones settle it. */
   public static final long ABSTENTION_US = 2_000_000;
 
+  /**
+   * A coordinator passes on an order to forget silent senders only this long after it came, and an
+   * agent obeys it only this long after that. A later one might end the page of a later sender.
+   */
+  public static final long ORDER_TO_FORGET_US = 5_000_000;
+
   /** The longest maintenance window: 30 days. */
   public static final long LONGEST_MAINTENANCE_US = 30 * 24 * 3_600_000_000L;
 

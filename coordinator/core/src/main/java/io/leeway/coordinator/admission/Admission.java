@@ -1,5 +1,6 @@
 package io.leeway.coordinator.admission;
 
+import java.util.ArrayList;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.Command.Refuse;
@@ -240,7 +241,15 @@ public final class Admission {
 
   /** Returns why a put would be refused as things stand, or null if it would be admitted. */
   public @Nullable String refusalOf(PutQuery asTyped) {
-    return tryAdmit(asTyped, (put, release) -> release.run());
+    List<PutQuery> admitted = new ArrayList<>();
+    String problem =
+        tryAdmit(
+            asTyped,
+            (put, release) -> {
+              release.run();
+              admitted.add(put);
+            });
+    return problem != null ? problem : replica.catalog().problemWith(admitted.get(0));
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.leeway.server.series;
 
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.model.query.Tolerance;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.query.Matcher;
@@ -151,10 +153,12 @@ public final class PromSelector {
   /**
    * Returns the values at one instant. An autoscaler takes an empty or infinite result for 0, so
    * this throws {@link NoUsableInterval} instead if an end of one query's interval is asked for.
+   *
+   * @param tolerance that query's. An answer stays usable beside more servers if they are in doubt
    */
-  public Results evaluateAt(Recall recall, long instantUs) {
+  public Results evaluateAt(Recall recall, long instantUs, Tolerance tolerance) {
     requireKnownName();
-    Evaluation evaluation = new Evaluation(recall, Steps.only(instantUs));
+    Evaluation evaluation = new Evaluation(recall, Steps.only(instantUs), tolerance);
     Results results = evaluation.results();
     String query = requiredValueOf(Series.QUERY_LABEL);
     String name = name();
@@ -182,7 +186,7 @@ public final class PromSelector {
   }
 
   public Results evaluate(Recall recall, Steps steps) {
-    return new Evaluation(recall, steps).results();
+    return new Evaluation(recall, steps, Tolerance.NONE).results();
   }
 
   private void requireKnownName() {
@@ -246,9 +250,11 @@ public final class PromSelector {
     final List<MetricFamily> families = families();
     final TrackFilter filter = filter();
     final Sampling sampling;
+    final Tolerance tolerance;
     boolean selectsUnusable;
 
-    Evaluation(Recall recall, Steps steps) {
+    Evaluation(Recall recall, Steps steps, Tolerance tolerance) {
+      this.tolerance = tolerance;
       sampling = new Sampling(recall, steps, meter);
       for (String query : recall.rows().keySet()) {
         if (filter.mayPassAnyOf(query, meter)) {
@@ -267,7 +273,7 @@ public final class PromSelector {
       }
       boolean counts = !results.isEmpty() || name.isWhole();
       return (atUs, shown, track, point) -> {
-        selectsUnusable |= counts && point.actOn() == null;
+        selectsUnusable |= counts && (point.actOn() == null || lacksTooMany(point));
         for (Result result : results) {
           Double value = valueOf(result.match().series(), atUs, shown, track, point);
           if (value != null) {
@@ -275,6 +281,13 @@ public final class PromSelector {
           }
         }
       };
+    }
+
+    /** A tolerance applies to each group by itself, and their whole has no interval. */
+    boolean lacksTooMany(Point point) {
+      return point.actOn() == Basis.REPORTED
+          && (point.lo() != null || tolerance.isNone())
+          && !tolerance.allows(point.missing(), point.members());
     }
 
     Results results() {

@@ -1,5 +1,6 @@
 package io.leeway.server.series;
 
+import io.leeway.model.query.Tolerance;
 import static io.leeway.server.timeline.Timelines.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -330,7 +331,7 @@ class HistoryTest {
 
     PromSelector all =
         PromSelector.parse("leeway_query_usable_hi{query='q'}", WorkMeter.unlimited());
-    assertThatThrownBy(() -> all.evaluateAt(small, 2 * SECOND))
+    assertThatThrownBy(() -> all.evaluateAt(small, 2 * SECOND, Tolerance.NONE))
         .isInstanceOf(PromSelector.NoUsableInterval.class);
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.server.timeline;
 
+import io.leeway.model.query.Tolerance;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.HistoryId;
@@ -159,7 +160,7 @@ public final class Timelines implements AutoCloseable {
   public List<PromSelector.Result> evaluateAt(String id, String selector, long atUs) {
     PromSelector selection = PromSelector.parse(selector, WorkMeter.unlimited());
     Read read = Read.at(selection.queries(), selection.filter(), Steps.only(atUs));
-    return selection.evaluateAt(read(id, read), atUs).series();
+    return selection.evaluateAt(read(id, read), atUs, Tolerance.NONE).series();
   }
 
   @Override

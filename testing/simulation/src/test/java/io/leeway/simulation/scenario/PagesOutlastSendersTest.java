@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.simulation.world.Conditions;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -127,6 +128,24 @@ class PagesOutlastSendersTest {
     assertThat(forgetSenders()).containsExactly(true);
     run(6);
     assertThat(pages()).isEmpty();
+  }
+
+  @Test
+  void anOperatorsWordThatIsHeldUpOnItsWayToTheAgentEndsNoPage() {
+    pageFor("depth > 100");
+    die("a");
+    run(SILENT_BEATS);
+    Runnable heal =
+        fleet.world.network().impair((from, to) -> to.equals(worker), Conditions.delayed(8_000_000, 0));
+    CoordinatorApi api = fleet.world.coordinators().get(0).coordinatorApi();
+    int zone = requireNonNull(api.catalog().rosters().zoneOf("worker")).number();
+
+    api.dropSilentSenders("worker", zone, isDone -> {});
+    fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 50_000);
+    heal.run();
+    run(12);
+
+    assertThat(pages()).hasSize(1);
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.leeway.server.http.catalog;
 
+import java.util.HashSet;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
@@ -26,11 +27,16 @@ final class InventoryChange {
   private static final int PERCENT_AT_ONCE = 10;
   private static final int MAX_WARNINGS = 10;
 
-  /** The catalog's inventory, its latest roster and its write sequence. */
-  record Current(Map<String, Member> inventory, Roster roster, long sequence) {
+  /**
+   * The catalog's inventory, its latest roster and its write sequence.
+   *
+   * @param unlisted those of the inventory that an earlier load has left out
+   */
+  record Current(Map<String, Member> inventory, Set<String> unlisted, Roster roster, long sequence) {
     static Current of(Catalog catalog) {
       return new Current(
           new HashMap<>(catalog.fleet().inventory()),
+ new HashSet<>(catalog.fleet().unlisted()),
           catalog.rosters().latest(),
           catalog.writeSequence());
     }
@@ -81,7 +87,7 @@ final class InventoryChange {
             enrolled.values().stream()
                 .flatMap(member -> member.labels().keySet().stream())
                 .collect(Collectors.toSet()));
-    this.listsTheSame = listed.equals(current.inventory());
+    this.listsTheSame = listed.equals(current.inventory()) && current.unlisted().isEmpty();
     this.leftOut = groups.warnings();
     this.removed =
         current.inventory().keySet().stream()
@@ -113,9 +119,11 @@ final class InventoryChange {
 
   /** Why it needs an operator's confirmation, or null if it does not. */
   @Nullable String doubt() {
-    if (removed.size() > mostAtOnce(current.inventory().size())) {
+    List<String> dropped = newlyDropped();
+    int lastListed = current.inventory().size() - current.unlisted().size();
+    if (dropped.size() > mostAtOnce(lastListed)) {
       return "it leaves out %d of the %d sources that are expected now, such as %s"
-          .formatted(removed.size(), current.inventory().size(), removed.get(0));
+          .formatted(dropped.size(), lastListed, dropped.get(0));
     }
     List<String> unknown =
         listed.keySet().stream()
@@ -126,6 +134,11 @@ final class InventoryChange {
           .formatted(unknown.size(), unknown.get(0));
     }
     return doubtOfLabels();
+  }
+
+  /** Each source counts against only the load that first leaves it out. */
+  private List<String> newlyDropped() {
+    return removed.stream().filter(id -> !current.unlisted().contains(id)).toList();
   }
 
   /** A source that has not enrolled is missed only by the queries that its labels select. */
@@ -160,6 +173,10 @@ final class InventoryChange {
     if (!gone.isEmpty()) {
       commands.addAll(Batches.of(gone, Batches.IDS_PER_COMMAND, FleetChange.StopExpecting::new));
     }
+    List<String> marked = newlyDropped().stream().filter(lingering::contains).toList();
+    if (!marked.isEmpty()) {
+      commands.addAll(Batches.of(marked, Batches.IDS_PER_COMMAND, FleetChange.Unlist::new));
+    }
     return commands;
   }
 
@@ -179,6 +196,7 @@ final class InventoryChange {
   private boolean isNews(Member member) {
     Member expected = unenrolled.get(member.id());
     return !member.equals(current.inventory().get(member.id()))
+ || current.unlisted().contains(member.id())
         || (expected != null
             && !expected.labels().entrySet().containsAll(member.labels().entrySet()));
   }

@@ -130,6 +130,7 @@ public final class InventoryEndpoints {
                     .compose(commands -> gateway.writeAll(request, begun, commands))
                     // A load that finds nothing left to do may repeat one that is pending.
                     .compose(done -> gateway.requireAcknowledged(List.of(Edit.INVENTORY)))
+                    .compose(acknowledged -> gateway.awaitLatestRoster())
                     .map(reply));
   }
 

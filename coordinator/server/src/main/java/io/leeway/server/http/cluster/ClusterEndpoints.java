@@ -1,5 +1,6 @@
 package io.leeway.server.http.cluster;
 
+import io.leeway.protocol.time.CatalogTimes;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
@@ -161,13 +162,25 @@ public final class ClusterEndpoints {
   private Future<Reply> forgetSenders(ApiRequest request) {
     String id = request.pathPart("id");
     Names.checkText("source id", id);
+    long tooLateUs = clock.nowUs() + CatalogTimes.ORDER_TO_FORGET_US;
     return gateway
-        .read(catalog -> Optional.ofNullable(catalog.rosters().zoneOf(id)).map(Zone::number))
+        .actOnce(request, new FleetChange.NoteForgottenSenders(id), () -> tellAgent(id, tooLateUs))
+        .map(Reply.json(Map.of("id", id)));
+  }
+
+  /** A coordinator that has been paused may have missed the record of another try. */
+  private Future<?> tellAgent(String id, long tooLateUs) {
+    return gateway
+        .ask(api -> Optional.ofNullable(api.catalog().rosters().zoneOf(id)).map(Zone::number))
         .map(zone -> zone.orElseThrow(() -> new ApiException(Code.NOT_FOUND, "no source " + id)))
         .compose(
             zone ->
                 gateway.<Boolean>visitWithin(
-                    AGENT_PATIENCE_US, (api, reply) -> api.dropSilentSenders(id, zone, reply)))
+                    AGENT_PATIENCE_US, (api, reply) -> {
+                      if (api.nowUs() < tooLateUs) {
+                        api.dropSilentSenders(id, zone, reply);
+                      }
+                    }))
         .map(
             isDone -> {
               if (isDone.isEmpty()) {
@@ -177,7 +190,7 @@ public final class ClusterEndpoints {
                 throw new ApiException(
                     Code.CONFLICT, "the agent of " + id + " is too old for this; restart it");
               }
-              return Reply.json(Map.of("id", id));
+              return true;
             });
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.server.http.gateway;
 
+import java.util.function.Supplier;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.BeginWrite;
@@ -392,6 +393,17 @@ public final class CoordinatorGateway {
   }
 
   /**
+   * Does what the catalog cannot do itself, and then writes a command that records it. A later try
+   * of the same request finds that record, and does not do it again.
+   */
+  public Future<Outcome> actOnce(ApiRequest request, Command record, Supplier<Future<?>> act) {
+    WriteKey key = WriteKeys.of(request, record, OptionalLong.empty());
+    return read(catalog -> catalog.hasOutcomeOf(key))
+        .compose(isDone -> isDone ? Future.succeededFuture() : act.get().mapEmpty())
+        .compose(done -> write(request, key, record));
+  }
+
+  /**
    * Writes a command that was completed from the catalog. A retry may be completed otherwise and
    * must still count once, so the key is that of a command which depends on the request alone.
    */
@@ -527,8 +539,19 @@ public final class CoordinatorGateway {
 
   /** Succeeds once the beat has come from which a change to the roster counts. */
   public Future<Void> awaitEffect(Outcome outcome) {
+    return awaitBeat(outcome.effectiveUs());
+  }
+
+  /** Succeeds once every change to the roster so far counts, whichever request made it. */
+  public Future<Void> awaitLatestRoster() {
+    // A wrong clock may have dated a change far ahead, and that change will be dated again.
+    return ask(api -> Math.min(api.catalog().rosters().latestStartUs(), api.catalog().latestSoundStartUs(api.nowUs())))
+        .compose(this::awaitBeat);
+  }
+
+  private Future<Void> awaitBeat(long beatUs) {
     long nowUs = clock.nowUs();
-    return rest(Math.max(nowUs, outcome.effectiveUs()) - nowUs + TimeUnit.MILLISECONDS.toMicros(1));
+    return rest(Math.max(nowUs, beatUs) - nowUs + TimeUnit.MILLISECONDS.toMicros(1));
   }
 
   /** Asks something of the coordinator that it answers later, and exactly once. */

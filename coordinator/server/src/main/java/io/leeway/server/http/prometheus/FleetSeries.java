@@ -1,5 +1,6 @@
 package io.leeway.server.http.prometheus;
 
+import io.leeway.model.query.Tolerance;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Answer;
@@ -39,7 +40,7 @@ final class FleetSeries {
       "to do without them, end the query with a clause such as \"tolerate 5% missing\", or give the parameter tolerate";
 
   private final Answer latest;
-  private final boolean isTolerant;
+  private final Tolerance tolerance;
   private final Expression expression;
   private final @Nullable String metric;
   private final ServerLabels servers;
@@ -49,7 +50,7 @@ final class FleetSeries {
   /** Takes the roster of the answer's instant. */
   FleetSeries(Answered answered, Roster roster) {
     this.latest = answered.answer();
-    this.isTolerant = !answered.query().tolerance().isNone();
+    this.tolerance = answered.query().tolerance();
     this.expression = answered.query().expression();
     this.metric = ResultForm.nameOf(expression.syntax());
     this.servers = new ServerLabels(roster);
@@ -79,7 +80,7 @@ final class FleetSeries {
         only.timestampUs() == latest.timestampUs()
             ? Shortcomings.of(latest)
             : warningsOfEarlier(answers.values());
-    if (!isTolerant && only.missing() > 0 && !only.isWhole()) {
+    if (only.lacksMoreThan(tolerance) || (tolerance.isNone() && only.missing() > 0 && !only.isWhole())) {
       return unusable(Stream.concat(warnings.stream(), Stream.of(HOW_TO_TOLERATE)).toList());
     } else if (!only.isUsable()) {
       return unusable(warnings);

@@ -1,5 +1,6 @@
 package io.leeway.server.http.prometheus;
 
+import java.util.Set;
 import io.leeway.model.query.Tolerance;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.server.alerting.AlertOnsets;
@@ -97,11 +98,12 @@ public final class PrometheusEndpoints {
       return select(request, text)
           .compose(
               selection ->
+                  toleranceOf(selection).compose(tolerance ->
                   routes.atInstant(
                       request,
                       Read.at(selection.queries(), selection.filter(), steps),
                       nowUs,
-                      recall -> vectorOf(text, selection.evaluateAt(recall, steps.startUs()))));
+                      recall -> vectorOf(text, selection.evaluateAt(recall, steps.startUs(), tolerance)))));
     }
     // Programs act on instant queries and ignore warnings, so nobody may be missing unasked.
     return recorded
@@ -116,6 +118,20 @@ public final class PrometheusEndpoints {
                             series ->
                                 routes.offLoop(
                                     request, () -> series.instant(steps, nowUs, questions))));
+  }
+
+  /** Gives the tolerance of the one query that is selected, or none if there is no such query. */
+  private Future<Tolerance> toleranceOf(PromSelector selection) {
+    Set<String> ids = selection.queries();
+    return routes
+        .gateway()
+        .ask(
+            api ->
+                ids.stream()
+                    .flatMap(id -> Stream.ofNullable(api.catalog().queries().get(id)))
+                    .map(standing -> standing.query().tolerance())
+                    .findAny()
+                    .orElse(Tolerance.NONE));
   }
 
   private Future<Reply> range(ApiRequest request, PrometheusForm form) {

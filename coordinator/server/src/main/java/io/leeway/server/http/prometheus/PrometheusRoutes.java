@@ -113,10 +113,11 @@ record PrometheusRoutes(Routes routes, CoordinatorGateway gateway, TimelineGatew
             body ->
                 offLoop(request, () -> new PrometheusForm(body + "&" + inUrl))
                     .compose(form -> endpoint.apply(request, form))
-                    .recover(PrometheusRoutes::refusal));
+                    .recover(failure -> refusal(request, failure)));
   }
 
-  private static Future<Reply> refusal(Throwable failure) {
+  private static Future<Reply> refusal(ApiRequest request, Throwable failure) {
+ Routes.passOnWait(request, failure);
     Reply reply;
     if (failure instanceof ApiException refused) {
       int status = refused.code().httpStatus();

@@ -1,5 +1,9 @@
 package io.leeway.server.http.question;
 
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.model.query.Tolerance;
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
@@ -21,11 +25,18 @@ import org.jspecify.annotations.Nullable;
 public final class Midpoints {
   private static final int BYTES_OF_ITS_OWN = 72;
   private static final int BYTES_PER_LABEL = 120;
+  private static final int BYTES_PER_SHORTAGE = 40;
+
+  private record Shortage(int missing, int members) {}
 
   private final long timestampUs;
   private final long expiresUs;
   private final boolean isWhole;
   private final int missing;
+  private final boolean isOfReported;
+
+  /** What each group lacks, or else the whole, if it is usable without its missing members. */
+  private final Set<Shortage> shortages;
   private final double[] values;
   private List<Map<String, String>> series = new ArrayList<>();
 
@@ -43,6 +54,14 @@ public final class Midpoints {
     this.expiresUs = answer.expiresUs();
     this.isWhole = hasAll;
     this.missing = answer.missing();
+    this.isOfReported = restsOnReported(answer.result());
+    this.shortages =
+        (answer.groups().isEmpty()
+                ? Stream.of(answer.result())
+                : answer.groups().stream().map(Answer.Group::result))
+            .filter(Midpoints::restsOnReported)
+            .map(result -> new Shortage(result.missing(), result.members()))
+            .collect(Collectors.toUnmodifiableSet());
     this.values = middles.build().toArray();
   }
 
@@ -68,6 +87,22 @@ public final class Midpoints {
     return missing;
   }
 
+  /**
+   * Returns whether some value does without more members than a tolerance allows. An answer stays
+   * usable beside any number of servers that are in doubt.
+   */
+  public boolean lacksMoreThan(Tolerance tolerance) {
+    return (tolerance.isNone() && isOfReported && missing > 0)
+        || shortages.stream().anyMatch(it -> !tolerance.allows(it.missing(), it.members()));
+  }
+
+  private static boolean restsOnReported(Result result) {
+    AlertDecision decision = result.alertDecision();
+    return decision != null && decision.state() == AlertState.CLEAR
+        ? decision.basis() == Basis.REPORTED
+        : result.actOn() == Basis.REPORTED;
+  }
+
   public void forEach(ObjDoubleConsumer<Map<String, String>> action) {
     for (int i = 0; i < values.length; i++) {
       action.accept(series.get(i), values[i]);
@@ -86,6 +121,7 @@ public final class Midpoints {
   /** Takes an earlier answer's labels if they are equal, and returns the heap that it then adds. */
   long keepAfter(@Nullable Midpoints earlier, ServerLabels servers) {
     long bytes = BYTES_OF_ITS_OWN + (long) Double.BYTES * values.length;
+ bytes += (long) BYTES_PER_SHORTAGE * shortages.size();
     Map<String, Map<String, String>> present = new HashMap<>();
     series.stream()
         .flatMap(labels -> Stream.ofNullable(labels.get("instance")))

@@ -231,16 +231,25 @@ public final class Routes {
         code.httpStatus(), context -> refuse(context, new ApiException(code, message)));
   }
 
+  /** Has a reply say when to try again, for an endpoint that words a refusal in its own way. */
+  public static void passOnWait(ApiRequest request, Throwable failure) {
+    passOnWait(request.context(), failure);
+  }
+
+  private static void passOnWait(RoutingContext context, Throwable failure) {
+    if (failure instanceof ApiException known
+        && known.retryAfterSeconds() > 0
+        && !context.response().headWritten()) {
+      context.response().putHeader(HttpHeaders.RETRY_AFTER, Long.toString(known.retryAfterSeconds()));
+      context.put(IS_SAME_EVERYWHERE, true);
+    }
+  }
+
   private void refuse(RoutingContext context, Throwable failure) {
     Refusal.Detail detail = explain(failure);
     long told = sequenceFor(context);
-    long retryAfterSeconds = failure instanceof ApiException known ? known.retryAfterSeconds() : 0;
-    if (retryAfterSeconds > 0 && !context.response().headWritten()) {
-      context.response().putHeader(HttpHeaders.RETRY_AFTER, Long.toString(retryAfterSeconds));
-    }
-    context.put(
-        IS_SAME_EVERYWHERE,
-        detail.code() == Code.STALE_WRITE || detail.pending() != null || retryAfterSeconds > 0);
+    context.put(IS_SAME_EVERYWHERE, detail.code() == Code.STALE_WRITE || detail.pending() != null);
+    passOnWait(context, failure);
     if (detail.code() == Code.SEQUENCE_REQUIRED || detail.code() == Code.STALE_WRITE) {
       String advice = "; if you still want it, send it again with Leeway-After-Sequence: " + told;
       detail = new Refusal.Detail(detail.code(), detail.message() + advice, null);
