@@ -7,7 +7,8 @@ Found by an independent test of the API's callers.
 **Cause.** A large watch held the only slot for such watches while it waited for its own token's turn.
 
 **Mend.** Each token has its own slot. The workers and the coordinator's thread are still shared in turns.
+Backups and explanations had the same mistake, and their slots must stay shared. They now take one only once their token's turn has come.
 
-**Test.** None in the repository. The run on real processes shows it.
+**Test.** `PacedQueueTest.workThatWaitsForItsTokensTurnKeepsNoOtherTokenFromItsSlot` is of backups and explanations. Only the run on real processes shows it of watches.
 
-**Cost.** Each token may hold one parsed list of ids.
+**Cost.** Each token may hold one parsed list of ids. While a token's backup waits for the slot, its other costly requests wait too.

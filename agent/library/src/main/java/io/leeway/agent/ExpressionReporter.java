@@ -1,6 +1,5 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.agent.series.ClockSlips;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.Streaks;
@@ -25,6 +24,7 @@ import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.keyed.ReadingsEncoder;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.ClockStep;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;

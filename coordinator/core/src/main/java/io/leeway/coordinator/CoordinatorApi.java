@@ -303,7 +303,8 @@ public final class CoordinatorApi {
     CoordinatorEntry entry = catalog().placement().coordinator(id);
     return health.isCutOff()
         && health.mayAnswerFor(Reach.SOME_ZONES)
-        && entry != null && !catalog().placement().isRelieved(id);
+        && entry != null
+        && !catalog().placement().isRelieved(id);
   }
 
   /** How many writes of clients this coordinator has applied. Any thread may call this. */

@@ -1,29 +1,29 @@
 package io.leeway.server;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Executors;
-import io.leeway.agent.series.Scrape;
-import io.leeway.agent.series.value.MetricNames;
-import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.FeedConfig;
-import io.leeway.agent.series.Feed;
-import io.leeway.agent.series.Claim;
-import java.time.Duration;
-import java.util.Set;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
-import java.net.URLEncoder;
 import static io.leeway.server.Cluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.agent.Agent;
+import io.leeway.agent.series.Claim;
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.value.MetricNames;
 import io.leeway.client.Inventory;
 import io.leeway.client.LeewayClient;
 import java.net.InetSocketAddress;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -122,24 +122,31 @@ class TruthfulRepliesTest {
   @Test
   void anInstantQueryIsRefusedIfMoreServersAreInDoubtThanItTolerates() throws Exception {
     Agent renamed = startAgents(1);
-Feed unread = addFeed(renamed, "shop-v2");
-Feed node = addFeed(renamed, "node");
-Scrape ofNode = new Scrape.Builder(metric -> true).add("node_load1", Labels.NONE, 1).build();
+    Feed unread = addFeed(renamed, "shop-v2");
+    Feed node = addFeed(renamed, "node");
+    Scrape ofNode = new Scrape.Builder(metric -> true).add("node_load1", Labels.NONE, 1).build();
     Scrape page = new Scrape.Builder(metric -> true).add("inflight", Labels.NONE, 100).build();
     Feed read = addFeed(cluster.agent("old", relay, 1), "shop");
     ScheduledExecutorService exporter = Executors.newSingleThreadScheduledExecutor();
     cluster.<AutoCloseable>own(exporter::shutdownNow);
-    var unused = exporter.scheduleAtFixedRate(() -> {
-read.publish(page, System.nanoTime() / 1_000);
-node.publish(ofNode, System.nanoTime() / 1_000);
-}, 0, 300, TimeUnit.MILLISECONDS);
+    var unused =
+        exporter.scheduleAtFixedRate(
+            () -> {
+              read.publish(page, System.nanoTime() / 1_000);
+              node.publish(ofNode, System.nanoTime() / 1_000);
+            },
+            0,
+            300,
+            TimeUnit.MILLISECONDS);
     unread.claimOnly(new Claim(metric -> false, MetricNames.ANY, Set.of()));
     unread.awaitMetrics(MetricNames.ANY);
     unread.fail();
     String sum = "sum(inflight) within 1%";
     client.putQuery("strict", sum);
     client.putQuery("tolerant", sum + " tolerate 1 missing");
-    await(() -> client.answer("strict"), it -> it.members() == 2 && it.missing() == 1 && it.actOn() != null);
+    await(
+        () -> client.answer("strict"),
+        it -> it.members() == 2 && it.missing() == 1 && it.actOn() != null);
 
     for (String query :
         List.of(sum + " tolerate 1 missing", "leeway_query_usable_hi{query='tolerant'}")) {
@@ -150,7 +157,9 @@ node.publish(ofNode, System.nanoTime() / 1_000);
   }
 
   private static Feed addFeed(Agent agent, String job) {
-    return agent.series().addFeed(FeedConfig.of(Duration.ofSeconds(30)).withLabels(Labels.of("job", job)));
+    return agent
+        .series()
+        .addFeed(FeedConfig.of(Duration.ofSeconds(30)).withLabels(Labels.of("job", job)));
   }
 
   private Http.Reply askAtAnInstant(String query) throws Exception {
@@ -169,7 +178,9 @@ node.publish(ofNode, System.nanoTime() / 1_000);
 
   private Inventory.Loaded load(int from, int until, boolean retires) {
     String targets =
-        IntStream.range(from, until).mapToObj("\"s%d\""::formatted).collect(Collectors.joining(","));
+        IntStream.range(from, until)
+            .mapToObj("\"s%d\""::formatted)
+            .collect(Collectors.joining(","));
     Inventory listed = new Inventory("[{\"targets\":[" + targets + "]}]", null, retires);
     return client.fleet().loadInventory(listed, Inventory.LargeChange.REFUSE);
   }

@@ -644,7 +644,9 @@ public final class Catalog {
             > MAX_MATCHING_COST;
   }
 
-  /** Returns why a compiled put would be refused if it were applied now, or null if it would not. */
+  /**
+   * Returns why a compiled put would be refused if it were applied now, or null if it would not.
+   */
   public @Nullable String problemWith(PutQuery put) {
     return changesHiddenQuery(put) ? HIDDEN : problemWith(put, Versions.STORED);
   }
@@ -719,8 +721,8 @@ public final class Catalog {
     pending.write(draft);
     origin.write(draft.now());
     draft.now().texts(List.copyOf(fleet.unlisted()));
- return draft;
- }
+    return draft;
+  }
 
   /** Only keeps the scanner for later, so any thread may call this. */
   static Catalog fromSnapshot(byte[] snapshot, RosterScanner scanner) {
@@ -770,9 +772,9 @@ public final class Catalog {
       catalog.origin.read(in);
     }
     if (in.hasRemaining()) {
- catalog.fleet.unlist(in.texts());
- }
- // The snapshot has the hidden queries already, unless an earlier release made it.
+      catalog.fleet.unlist(in.texts());
+    }
+    // The snapshot has the hidden queries already, unless an earlier release made it.
     catalog.queries.followReaders(catalog.revision, catalog.queries.latestSinceUs(), Map.of());
     return catalog;
   }

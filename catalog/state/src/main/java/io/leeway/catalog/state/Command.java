@@ -107,7 +107,10 @@ public interface Command extends MessageCodec.Message {
           .with(162, OriginChange.FinishRestore.class, OriginChange.FinishRestore::read)
           .with(163, OriginChange.NameCluster.class, OriginChange.NameCluster::read)
           .with(164, FleetChange.RestoreRetirements.class, FleetChange.RestoreRetirements::read)
-          .with(170, FleetChange.NoteForgottenSenders.class, in -> new FleetChange.NoteForgottenSenders(in.text()))
+          .with(
+              170,
+              FleetChange.NoteForgottenSenders.class,
+              in -> new FleetChange.NoteForgottenSenders(in.text()))
           .with(171, FleetChange.Unlist.class, in -> new FleetChange.Unlist(in.texts()))
           .with(36, Expect.class, in -> new Expect(in.list(Member::read)))
           .with(37, StopExpecting.class, in -> new StopExpecting(in.texts()));

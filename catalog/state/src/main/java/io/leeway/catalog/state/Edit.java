@@ -108,7 +108,7 @@ public record Edit(String thing, @Nullable String before, @Nullable String after
     } else if (command instanceof FleetChange.Expect
         || command instanceof FleetChange.RestoreRetired
         || command instanceof FleetChange.Unlist
-|| command instanceof FleetChange.StopExpecting) {
+        || command instanceof FleetChange.StopExpecting) {
       return touching(Stream.of(INVENTORY));
     }
     return List.of();

@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Command.Enrol;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -302,8 +302,8 @@ public final class Fleet {
     }
     for (Member member : fitting) {
       inventory.put(member.id(), member);
- unlisted.remove(member.id());
- retirements.onReturned(member.id());
+      unlisted.remove(member.id());
+      retirements.onReturned(member.id());
     }
     Outcome outcome = commit(edit, effect);
     return fitting.size() == expected.size() ? outcome : FULL;
@@ -392,7 +392,7 @@ public final class Fleet {
     RosterEdit edit = new RosterEdit(rosters);
     for (String source : sources) {
       unlisted.remove(source);
- if (inventory.remove(source) != null && !rosters.isEnrolled(source)) {
+      if (inventory.remove(source) != null && !rosters.isEnrolled(source)) {
         edit.remove(source);
       }
     }

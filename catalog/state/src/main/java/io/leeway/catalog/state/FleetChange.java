@@ -140,8 +140,8 @@ public sealed interface FleetChange extends Command {
   }
 
   /**
-   * Follows an agent's giving up of its silent senders. It changes nothing, but uses up the request's
-   * key, so that a try which was held up is not carried out again.
+   * Follows an agent's giving up of its silent senders. It changes nothing, but uses up the
+   * request's key, so that a try which was held up is not carried out again.
    */
   record NoteForgottenSenders(String source) implements FleetChange {
     @Override

@@ -114,7 +114,9 @@ final class HoldRules {
             || command instanceof Command.Enrol
             || command instanceof FleetChange.EndMaintenance;
     boolean changesNoAnswer =
-        command instanceof Command.Drain || command instanceof FleetChange.ConfirmRetirements || command instanceof FleetChange.Unlist;
+        command instanceof Command.Drain
+            || command instanceof FleetChange.ConfirmRetirements
+            || command instanceof FleetChange.Unlist;
     return isHeldByWhatItChanges || hasChangedNothing || changesNoAnswer;
   }
 

@@ -129,8 +129,8 @@ public final class RandomCommands {
         () -> new FleetChange.RestoreSources(name("z"), some(this::member)),
         () -> new FleetChange.RestoreRetired(some(this::member)),
         () -> new FleetChange.StopExpecting(sources()),
-() -> new FleetChange.Unlist(sources()),
-() -> new FleetChange.NoteForgottenSenders(name("s")),
+        () -> new FleetChange.Unlist(sources()),
+        () -> new FleetChange.NoteForgottenSenders(name("s")),
         () -> new FleetChange.RestoreRetirements(name("z"), sources()),
         FleetChange.ConfirmRetirements::new,
         Command.Refuse::new);

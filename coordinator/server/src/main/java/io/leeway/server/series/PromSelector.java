@@ -1,11 +1,11 @@
 package io.leeway.server.series;
 
 import io.leeway.coordinator.answer.Basis;
-import io.leeway.model.query.Tolerance;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
 import io.leeway.server.series.Recall.Shown;

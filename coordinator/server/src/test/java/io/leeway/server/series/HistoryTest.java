@@ -1,6 +1,5 @@
 package io.leeway.server.series;
 
-import io.leeway.model.query.Tolerance;
 import static io.leeway.server.timeline.Timelines.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -15,6 +14,7 @@ import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
 import io.leeway.server.timeline.Read;

@@ -1,10 +1,10 @@
 package io.leeway.server.timeline;
 
-import io.leeway.model.query.Tolerance;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.Clock;
 import io.leeway.server.series.Point;

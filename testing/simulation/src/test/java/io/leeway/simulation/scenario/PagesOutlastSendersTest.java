@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.simulation.world.Conditions;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.SourceHost;
 import java.time.Duration;
@@ -136,7 +136,10 @@ class PagesOutlastSendersTest {
     die("a");
     run(SILENT_BEATS);
     Runnable heal =
-        fleet.world.network().impair((from, to) -> to.equals(worker), Conditions.delayed(8_000_000, 0));
+        fleet
+            .world
+            .network()
+            .impair((from, to) -> to.equals(worker), Conditions.delayed(8_000_000, 0));
     CoordinatorApi api = fleet.world.coordinators().get(0).coordinatorApi();
     int zone = requireNonNull(api.catalog().rosters().zoneOf("worker")).number();
 

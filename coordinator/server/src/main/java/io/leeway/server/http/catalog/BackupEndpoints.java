@@ -79,8 +79,7 @@ public final class BackupEndpoints {
   }
 
   public void addTo(Routes routes) {
-    routes.addLarge(
-        GET, "/v1/backup", request -> saves.submit(request, () -> save(request, routes)));
+    routes.addLarge(GET, "/v1/backup", request -> save(request, routes));
     routes.add(
         PUT,
         "/v1/backup",
@@ -108,10 +107,11 @@ public final class BackupEndpoints {
   }
 
   private Future<PackedBody> save(ApiRequest request, Routes routes) {
-    return gateway
-        .readCostly(
-            request, catalog -> Backup.of(catalog, timeline.cluster(), Clock.SYSTEM.wallUs()))
-        .compose(copy -> routes.offLoop(request, () -> PackedBody.of(copy.get())));
+    return gateway.readWithSlot(
+        request,
+        saves,
+        catalog -> Backup.of(catalog, timeline.cluster(), Clock.SYSTEM.wallUs()),
+        copy -> routes.offLoop(request, () -> PackedBody.of(copy.get())));
   }
 
   /** A restore is judged before it begins, so that one that is refused overtakes no other write. */

@@ -49,8 +49,7 @@ public final class ExplainEndpoints {
                 .map(body -> body.text("query"))
                 .compose(text -> routes.offLoop(request, () -> Query.parse(text)))
                 .compose(asTyped -> resolve(request, asTyped, routes))
-                .compose(
-                    query -> explanations.submit(request, () -> explain(request, query, routes))));
+                .compose(query -> explain(request, query, routes)));
   }
 
   /** What could not be registered is refused in the same words. */
@@ -70,8 +69,12 @@ public final class ExplainEndpoints {
   }
 
   private Future<Reply> explain(ApiRequest request, Query query, Routes routes) {
-    return gatherStatistics(request, query)
-        .compose(gatherStatistics -> routes.offLoop(request, gatherStatistics::explain))
+    return gateway
+        .<Optional<QueryStatistics>, Explanation>visitWithSlot(
+            request,
+            explanations,
+            (coordinatorApi, reply) -> coordinatorApi.gatherStatistics(query, reply),
+            statistics -> routes.offLoop(request, require(statistics)::explain))
         .compose(
             explanation ->
                 gateway
@@ -87,13 +90,8 @@ public final class ExplainEndpoints {
         .map(found -> Reply.json(new ExplanationJson(explanation, quote, found)));
   }
 
-  private Future<QueryStatistics> gatherStatistics(ApiRequest request, Query query) {
-    return gateway
-        .<Optional<QueryStatistics>>visitCostly(
-            request, (coordinatorApi, reply) -> coordinatorApi.gatherStatistics(query, reply))
-        .map(
-            gatherStatistics ->
-                gatherStatistics.orElseThrow(
-                    () -> ApiException.unavailable("too many explanations are under way")));
+  private static QueryStatistics require(Optional<QueryStatistics> statistics) {
+    return statistics.orElseThrow(
+        () -> ApiException.unavailable("too many explanations are under way"));
   }
 }

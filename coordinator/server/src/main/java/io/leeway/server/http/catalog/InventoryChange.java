@@ -1,6 +1,5 @@
 package io.leeway.server.http.catalog;
 
-import java.util.HashSet;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
@@ -10,6 +9,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,11 +32,12 @@ final class InventoryChange {
    *
    * @param unlisted those of the inventory that an earlier load has left out
    */
-  record Current(Map<String, Member> inventory, Set<String> unlisted, Roster roster, long sequence) {
+  record Current(
+      Map<String, Member> inventory, Set<String> unlisted, Roster roster, long sequence) {
     static Current of(Catalog catalog) {
       return new Current(
           new HashMap<>(catalog.fleet().inventory()),
- new HashSet<>(catalog.fleet().unlisted()),
+          new HashSet<>(catalog.fleet().unlisted()),
           catalog.rosters().latest(),
           catalog.writeSequence());
     }
@@ -196,7 +197,7 @@ final class InventoryChange {
   private boolean isNews(Member member) {
     Member expected = unenrolled.get(member.id());
     return !member.equals(current.inventory().get(member.id()))
- || current.unlisted().contains(member.id())
+        || current.unlisted().contains(member.id())
         || (expected != null
             && !expected.labels().entrySet().containsAll(member.labels().entrySet()));
   }

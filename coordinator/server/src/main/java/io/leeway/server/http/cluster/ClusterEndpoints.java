@@ -1,6 +1,5 @@
 package io.leeway.server.http.cluster;
 
-import io.leeway.protocol.time.CatalogTimes;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
@@ -14,6 +13,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.seal.TokenNumber;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.request.ApiClock;
@@ -176,7 +176,8 @@ public final class ClusterEndpoints {
         .compose(
             zone ->
                 gateway.<Boolean>visitWithin(
-                    AGENT_PATIENCE_US, (api, reply) -> {
+                    AGENT_PATIENCE_US,
+                    (api, reply) -> {
                       if (api.nowUs() < tooLateUs) {
                         api.dropSilentSenders(id, zone, reply);
                       }

@@ -1,6 +1,5 @@
 package io.leeway.server.http.gateway;
 
-import java.util.function.Supplier;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.BeginWrite;
@@ -36,6 +35,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -155,13 +155,48 @@ public final class CoordinatorGateway {
   public <T> Future<T> visitCostly(
       ApiRequest request, BiConsumer<CoordinatorApi, Consumer<T>> errand) {
     Promise<T> result = Promise.promise();
-    return changeCostly(
-            request,
-            coordinatorApi -> {
-              errand.accept(coordinatorApi, value -> apiLoop.execute(() -> result.complete(value)));
-              return true;
-            })
+    return changeCostly(request, api -> beginErrand(api, errand, result))
         .compose(begun -> result.future());
+  }
+
+  private <T> boolean beginErrand(
+      CoordinatorApi api, BiConsumer<CoordinatorApi, Consumer<T>> errand, Promise<T> result) {
+    errand.accept(api, value -> apiLoop.execute(() -> result.complete(value)));
+    return true;
+  }
+
+  /**
+   * Like {@link #visitCostly}, for an errand that has one of some slots until its result has been
+   * used. That use must ask nothing costly.
+   */
+  public <T, R> Future<R> visitWithSlot(
+      ApiRequest request,
+      FairQueue slots,
+      BiConsumer<CoordinatorApi, Consumer<T>> errand,
+      Function<T, Future<R>> use) {
+    Promise<T> result = Promise.promise();
+    return costlyQuestions.submitWithSlot(
+        request.owner(),
+        request.bodyBytes(),
+        slots,
+        () -> change(api -> Timed.of(() -> beginErrand(api, errand, result))),
+        begun -> result.future().compose(use));
+  }
+
+  /** Like {@link #readCostly}, with a slot as in {@link #visitWithSlot}. */
+  public <T, R> Future<R> readWithSlot(
+      ApiRequest request,
+      FairQueue slots,
+      Function<Catalog, T> question,
+      Function<T, Future<R>> use) {
+    return read(Catalog::revision)
+        .compose(
+            current ->
+                this.<Future<T>, R>visitWithSlot(
+                    request,
+                    slots,
+                    (api, reply) -> reply.accept(attempt(question, api.catalog())),
+                    result -> result.compose(use)));
   }
 
   /** Like {@link #read}, for a question that is costly. */
@@ -545,7 +580,10 @@ public final class CoordinatorGateway {
   /** Succeeds once every change to the roster so far counts, whichever request made it. */
   public Future<Void> awaitLatestRoster() {
     // A wrong clock may have dated a change far ahead, and that change will be dated again.
-    return ask(api -> Math.min(api.catalog().rosters().latestStartUs(), api.catalog().latestSoundStartUs(api.nowUs())))
+    return ask(api ->
+            Math.min(
+                api.catalog().rosters().latestStartUs(),
+                api.catalog().latestSoundStartUs(api.nowUs())))
         .compose(this::awaitBeat);
   }
 

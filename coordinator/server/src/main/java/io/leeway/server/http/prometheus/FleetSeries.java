@@ -1,12 +1,12 @@
 package io.leeway.server.http.prometheus;
 
-import io.leeway.model.query.Tolerance;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.question.QuestionResult.Answered;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.ResultForm;
+import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Roster;
 import io.leeway.server.http.prometheus.Envelope.Line;
 import io.leeway.server.http.question.FleetNames;
@@ -80,7 +80,8 @@ final class FleetSeries {
         only.timestampUs() == latest.timestampUs()
             ? Shortcomings.of(latest)
             : warningsOfEarlier(answers.values());
-    if (only.lacksMoreThan(tolerance) || (tolerance.isNone() && only.missing() > 0 && !only.isWhole())) {
+    if (only.lacksMoreThan(tolerance)
+        || (tolerance.isNone() && only.missing() > 0 && !only.isWhole())) {
       return unusable(Stream.concat(warnings.stream(), Stream.of(HOW_TO_TOLERATE)).toList());
     } else if (!only.isUsable()) {
       return unusable(warnings);

@@ -1,6 +1,5 @@
 package io.leeway.server.http.prometheus;
 
-import java.util.Set;
 import io.leeway.model.query.Tolerance;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.server.alerting.AlertOnsets;
@@ -21,6 +20,7 @@ import io.leeway.server.timeline.Read;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -98,12 +98,18 @@ public final class PrometheusEndpoints {
       return select(request, text)
           .compose(
               selection ->
-                  toleranceOf(selection).compose(tolerance ->
-                  routes.atInstant(
-                      request,
-                      Read.at(selection.queries(), selection.filter(), steps),
-                      nowUs,
-                      recall -> vectorOf(text, selection.evaluateAt(recall, steps.startUs(), tolerance)))));
+                  toleranceOf(selection)
+                      .compose(
+                          tolerance ->
+                              routes.atInstant(
+                                  request,
+                                  Read.at(selection.queries(), selection.filter(), steps),
+                                  nowUs,
+                                  recall ->
+                                      vectorOf(
+                                          text,
+                                          selection.evaluateAt(
+                                              recall, steps.startUs(), tolerance)))));
     }
     // Programs act on instant queries and ignore warnings, so nobody may be missing unasked.
     return recorded

@@ -117,7 +117,7 @@ record PrometheusRoutes(Routes routes, CoordinatorGateway gateway, TimelineGatew
   }
 
   private static Future<Reply> refusal(ApiRequest request, Throwable failure) {
- Routes.passOnWait(request, failure);
+    Routes.passOnWait(request, failure);
     Reply reply;
     if (failure instanceof ApiException refused) {
       int status = refused.code().httpStatus();

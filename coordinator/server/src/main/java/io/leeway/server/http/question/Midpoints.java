@@ -1,22 +1,22 @@
 package io.leeway.server.http.question;
 
 import io.leeway.coordinator.answer.AlertDecision;
-import io.leeway.model.query.Tolerance;
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.model.query.Tolerance;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ObjDoubleConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +37,7 @@ public final class Midpoints {
 
   /** What each group lacks, or else the whole, if it is usable without its missing members. */
   private final Set<Shortage> shortages;
+
   private final double[] values;
   private List<Map<String, String>> series = new ArrayList<>();
 
@@ -121,7 +122,7 @@ public final class Midpoints {
   /** Takes an earlier answer's labels if they are equal, and returns the heap that it then adds. */
   long keepAfter(@Nullable Midpoints earlier, ServerLabels servers) {
     long bytes = BYTES_OF_ITS_OWN + (long) Double.BYTES * values.length;
- bytes += (long) BYTES_PER_SHORTAGE * shortages.size();
+    bytes += (long) BYTES_PER_SHORTAGE * shortages.size();
     Map<String, Map<String, String>> present = new HashMap<>();
     series.stream()
         .flatMap(labels -> Stream.ofNullable(labels.get("instance")))

@@ -8,6 +8,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -58,21 +59,61 @@ public final class PacedQueue {
   /** The result does not wait for the rest that follows it. */
   public <T> Future<T> submit(String owner, long bodyBytes, Supplier<Future<Timed<T>>> work) {
     Promise<T> result = Promise.promise();
-    Supplier<Future<Timed<T>>> workAndRest =
-        () ->
-            work.get()
-                .andThen(done -> result.handle(done.map(Timed::value)))
-                .compose(timed -> rest(timed, 1).map(timed));
+    tokens
+        .submit(owner, bodyBytes, () -> workAndRest(owner, work, result))
+        .onFailure(result::tryFail);
+    return result.future();
+  }
+
+  /**
+   * Like {@link #submit}, for work that has a slot of another queue until its result has been used.
+   * It takes that slot only once its token's turn has come, so that one token's backlog keeps no
+   * other from the slot.
+   *
+   * @param use must not wait for this queue, whose turns may be waiting for the slot
+   */
+  public <T, R> Future<R> submitWithSlot(
+      String owner,
+      long bodyBytes,
+      FairQueue slots,
+      Supplier<Future<Timed<T>>> work,
+      Function<T, Future<R>> use) {
+    Promise<R> result = Promise.promise();
     tokens
         .submit(
             owner,
             bodyBytes,
-            () ->
-                thread
-                    .submit(owner, 0, workAndRest)
-                    .compose(timed -> rest(timed, TOKEN_REST_PER_WORK - 1)))
+            () -> {
+              Promise<Future<Void>> begun = Promise.promise();
+              slots
+                  .submit(
+                      owner,
+                      0,
+                      () -> {
+                        Promise<T> done = Promise.promise();
+                        begun.complete(workAndRest(owner, work, done).onFailure(done::tryFail));
+                        return done.future().compose(use);
+                      })
+                  .onSuccess(result::tryComplete)
+                  .onFailure(result::tryFail)
+                  .onFailure(begun::tryFail);
+              return begun.future().compose(rested -> rested);
+            })
         .onFailure(result::tryFail);
     return result.future();
+  }
+
+  private <T> Future<Void> workAndRest(
+      String owner, Supplier<Future<Timed<T>>> work, Promise<T> result) {
+    return thread
+        .submit(
+            owner,
+            0,
+            () ->
+                work.get()
+                    .andThen(done -> result.handle(done.map(Timed::value)))
+                    .compose(timed -> rest(timed, 1).map(timed)))
+        .compose(timed -> rest(timed, TOKEN_REST_PER_WORK - 1).mapEmpty());
   }
 
   private Future<?> rest(Timed<?> work, int multiple) {

@@ -240,7 +240,9 @@ public final class Routes {
     if (failure instanceof ApiException known
         && known.retryAfterSeconds() > 0
         && !context.response().headWritten()) {
-      context.response().putHeader(HttpHeaders.RETRY_AFTER, Long.toString(known.retryAfterSeconds()));
+      context
+          .response()
+          .putHeader(HttpHeaders.RETRY_AFTER, Long.toString(known.retryAfterSeconds()));
       context.put(IS_SAME_EVERYWHERE, true);
     }
   }

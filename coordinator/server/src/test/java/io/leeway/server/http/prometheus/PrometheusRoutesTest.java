@@ -39,9 +39,15 @@ class PrometheusRoutesTest {
             new ApiClock(Clock.SYSTEM),
             () -> 0);
     new PrometheusRoutes(routes, null, null)
-        .addGet("/busy", (request, form) -> Future.failedFuture(ApiException.busy("no", 1_200_000)));
+        .addGet(
+            "/busy", (request, form) -> Future.failedFuture(ApiException.busy("no", 1_200_000)));
     int port =
-        vertx.createHttpServer().requestHandler(routes::handle).listen(0, "127.0.0.1").await().actualPort();
+        vertx
+            .createHttpServer()
+            .requestHandler(routes::handle)
+            .listen(0, "127.0.0.1")
+            .await()
+            .actualPort();
 
     HttpResponse<String> response =
         HttpClient.newBuilder()

@@ -7,6 +7,7 @@ import io.leeway.server.http.request.PacedQueue.Timed;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,27 @@ class PacedQueueTest {
 
     assertThat(submit("busy", 900).succeeded()).isTrue();
     assertThat(timersByMs).isEmpty();
+  }
+
+  @Test
+  void workThatWaitsForItsTokensTurnKeepsNoOtherTokenFromItsSlot() {
+    FairQueue slot = new FairQueue(1, Runnable::run, new ManualClock());
+    Promise<String> used = Promise.promise();
+    submit("greedy", 101_000);
+    ring(100);
+
+    Future<String> waiting = submitWithSlot("greedy", slot, Future.succeededFuture("late"));
+    Future<String> other = submitWithSlot("another", slot, used.future());
+    ring(800);
+    assertThat(waiting.isComplete()).as("the other has the slot").isFalse();
+
+    used.complete("first");
+    assertThat(List.of(other.result(), waiting.result())).containsExactly("first", "late");
+  }
+
+  private Future<String> submitWithSlot(String owner, FairQueue slots, Future<String> use) {
+    return queue.submitWithSlot(
+        owner, 0, slots, () -> Future.succeededFuture(new Timed<>(owner, 0)), done -> use);
   }
 
   private Future<String> submit(String owner, long tookUs) {
