@@ -813,3 +813,7 @@ The marked test of bug 4141 never told its sender that a region was out of reach
 - The audit's `refused_attacks_change_nothing` and `a_restore_gives_all_back` compare each page's list of the excused through its new place in the backup. They pass over the backup's own time, and the first also over `steps`, which follows the queries that it never compared.
 - `RandomBackupsTest` demanded that no query exist before any command of a restore. A last command now follows the queries, and the test demands them there and nowhere earlier.
 - `ApplyCommandTest` demanded that a paging alert be pruned with only a warning, which is [bug 5464](bugs/bug-5464-a-prune-ends-a-page.md). It now demands a refusal, and the same warning under `--force`.
+
+## Awaiting a second reader: a stored catalog has no witness
+
+`StoredDataTest` restarts everything on a stored catalog whose relays are gone. A coordinator now waits for a witness then, so the test first makes the documented file `skip-witnesses`. Its assertions are the same.

@@ -56,6 +56,8 @@ class StoredDataTest {
       }
     }
     try (Cluster cluster = new Cluster(folder.resolve("catalog"))) {
+      // Everything has restarted, and the relays that the stored catalog lists are long gone.
+      Files.createFile(cluster.stateDir("c1").resolve(WitnessWait.WAIVER_FILE));
       CoordinatorHost host = cluster.coordinator("c1");
       assertHolds(backupOf(host), saved);
       assertThat(byName(get(host, "/v1/status").path("coordinators"), "id"))
