@@ -13,6 +13,8 @@ import java.util.function.Consumer;
  * parts are encoded at once. The large ones are immutable values or copies, and are encoded later.
  */
 final class SnapshotDraft {
+  private static final int MOST_BYTES_KEPT = 64 << 20;
+
   private final List<Consumer<WireWriter>> parts = new ArrayList<>();
 
   /** Returns the writer of the next part. */
@@ -33,10 +35,26 @@ final class SnapshotDraft {
     later(out -> out.list(copy, write));
   }
 
+  /** A very large one is encoded twice, first only for its length, so that it is held only once. */
   byte[] finish() {
-    List<byte[]> pieces = WireWriter.inPieces(out -> parts.forEach(part -> part.accept(out)));
-    ByteBuffer whole = ByteBuffer.allocate(pieces.stream().mapToInt(piece -> piece.length).sum());
-    pieces.forEach(whole::put);
+    Consumer<WireWriter> all = out -> parts.forEach(part -> part.accept(out));
+    List<byte[]> kept = new ArrayList<>();
+    int[] length = {0};
+    WireWriter.inPieces(
+        all,
+        piece -> {
+          length[0] = Math.addExact(length[0], piece.length);
+          kept.add(piece);
+          if (length[0] > MOST_BYTES_KEPT) {
+            kept.clear();
+          }
+        });
+    ByteBuffer whole = ByteBuffer.allocate(length[0]);
+    if (length[0] > MOST_BYTES_KEPT) {
+      WireWriter.inPieces(all, whole::put);
+    } else {
+      kept.forEach(whole::put);
+    }
     return whole.array();
   }
 }

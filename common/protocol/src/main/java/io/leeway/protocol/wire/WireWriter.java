@@ -37,8 +37,8 @@ public final class WireWriter {
 
   private static final int PIECE_BYTES = 256 << 10;
 
-  /** What has been written before {@link #bytes}, if the message is written in pieces. */
-  private @Nullable List<byte[]> pieces;
+  /** Takes what has been written before {@link #bytes}, if the message is written in pieces. */
+  private @Nullable Consumer<byte[]> pieces;
 
   private byte[] bytes;
   private int size;
@@ -60,11 +60,16 @@ public final class WireWriter {
    */
   public static List<byte[]> inPieces(Consumer<WireWriter> message) {
     List<byte[]> all = new ArrayList<>();
-    WireWriter out = new WireWriter();
-    out.pieces = all;
-    message.accept(out);
-    all.add(out.toBytes());
+    inPieces(message, all::add);
     return all;
+  }
+
+  /** Does the same, and hands over each piece as soon as it is full. */
+  public static void inPieces(Consumer<WireWriter> message, Consumer<byte[]> sink) {
+    WireWriter out = new WireWriter();
+    out.pieces = sink;
+    message.accept(out);
+    sink.accept(out.toBytes());
   }
 
   /** Writes pieces as {@link #bytes(byte[])} would write them joined, and empties their list. */
@@ -270,7 +275,7 @@ public final class WireWriter {
 
   private void grow(int more) {
     if (pieces != null && size >= PIECE_BYTES) {
-      pieces.add(toBytes());
+      pieces.accept(toBytes());
       size = 0;
     }
     if (more > bytes.length - size) {
