@@ -816,4 +816,4 @@ The marked test of bug 4141 never told its sender that a region was out of reach
 
 ## Awaiting a second reader: a stored catalog has no witness
 
-`StoredDataTest` restarts everything on a stored catalog whose relays are gone. A coordinator now waits for a witness then, so the test first makes the documented file `skip-witnesses`. Its assertions are the same.
+`StoredDataTest` restarts everything on a stored catalog whose relays are gone. A coordinator now waits for a witness then, so the test first makes the documented file `skip-witnesses`. It also starts all the listed coordinators, since one at a new address can no longer write alone. Its assertions are the same.

@@ -59,6 +59,9 @@ class StoredDataTest {
       // Everything has restarted, and the relays that the stored catalog lists are long gone.
       Files.createFile(cluster.stateDir("c1").resolve(WitnessWait.WAIVER_FILE));
       CoordinatorHost host = cluster.coordinator("c1");
+      // A coordinator at a new address writes nothing until all that were established have moved.
+      cluster.coordinator("c2");
+      cluster.coordinator("c3");
       assertHolds(backupOf(host), saved);
       assertThat(byName(get(host, "/v1/status").path("coordinators"), "id"))
           .hasEntrySatisfying(
