@@ -411,8 +411,9 @@ public final class CoordinatorApi {
 
   /** Returns whether the others may have taken over its {@link #queriesAtHome}. */
   public boolean mayHaveLostItsShare() {
+    long nowUs = wallClock.read().monotonicUs();
     return !catalog().placement().isActive(id)
-        || health.mayBeEvicted(wallClock.read().monotonicUs());
+        || (health.mayBeEvicted(nowUs) && !health.answersThroughAnOutage(nowUs));
   }
 
   /** Returns the ids of the queries that are anchored in its zones. Each query is in one zone. */

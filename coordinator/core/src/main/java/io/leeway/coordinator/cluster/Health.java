@@ -204,6 +204,14 @@ public final class Health {
         || nowUs - notEvictableAtUs > LivenessTimes.UNMEASURED.unhealthyGraceUs();
   }
 
+  /**
+   * Returns whether it answers for the whole fleet, beside peers that cannot write either. Its
+   * witnesses then know of no later revision, so nobody has been seen to take its place.
+   */
+  public boolean answersThroughAnOutage(long nowUs) {
+    return mayAnswer() && peers.areOnlyUnhealthyInTouch(nowUs);
+  }
+
   /** Judges afresh, and returns when to be called again. */
   public long poll(TimeFix now) {
     long nowUs = now.monotonicUs();

@@ -286,10 +286,15 @@ public final class Peers {
     return true;
   }
 
-  /** Whether a peer in touch is healthy. If none is in touch, any may be. */
+  /** Whether a peer is healthy, or may be since it is out of touch. */
   boolean mayAnyBeHealthy(long nowUs) {
-    return areAllLost(nowUs)
-        || peers.keySet().stream().anyMatch(id -> isInTouch(id, nowUs) && isHealthy(id));
+    return peers.keySet().stream().anyMatch(id -> !isInTouch(id, nowUs) || isHealthy(id));
+  }
+
+  /** Whether some peers are in touch, and none of them is healthy. */
+  boolean areOnlyUnhealthyInTouch(long nowUs) {
+    return !areAllLost(nowUs)
+        && peers.keySet().stream().noneMatch(id -> isInTouch(id, nowUs) && isHealthy(id));
   }
 
   /** Whether there are other coordinators, and none is in touch. */
