@@ -606,7 +606,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
           lot -> evaluators.start(lot, replica, greetingsOfAll(), pages.firings().sent()));
     }
     briefing.update(beatUs, standIns, splits.mayRowsBeLacking());
-    BitSet takenBack = delegation.update(query -> pages.forget(query.id()));
+    BitSet takenBack = delegation.update(query -> alerts.forget(query.id()));
     if (!takenBack.isEmpty()) {
       rounds.onSubscribed(takenBack);
     }
@@ -757,7 +757,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public void forget(String query) {
-      pages.forget(query);
+      alerts.forget(query);
     }
 
     @Override

@@ -249,7 +249,7 @@ final class Evaluator implements StateMachine {
     for (StandingQuery dropped : share.giveUp(pages::hasUnwritten)) {
       registry.time().forget(dropped);
       toldMeasurements.remove(dropped.id());
-      pages.forget(dropped.id());
+      alerts.forget(dropped.id());
     }
   }
 

@@ -90,6 +90,13 @@ public final class Alerts {
     return rows.size() == 1 && LastHolders.areRestingFor(rows.iterator().next(), catalog);
   }
 
+  /** Forgets an alert that this thread gives up. If it returns, its wait goes on from its row. */
+  public void forget(String id) {
+    byQuery.remove(id);
+    byLastKnownRule.remove(id);
+    pages.forget(id);
+  }
+
   /** Forgets the past of an alert that has been deleted, or now asks something else. */
   public void onQueryChanged(String id) {
     StandingQuery query = replica.catalog().queryOrQuestion(id);

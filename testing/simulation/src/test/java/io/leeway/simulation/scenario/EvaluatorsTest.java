@@ -74,6 +74,29 @@ class EvaluatorsTest {
         .doesNotContain("c1");
   }
 
+  /** Bug 5315. No agent can replay a window's beats, so only the row has the wait. */
+  @Test
+  void aWaitThatIsTakenBackGoesOnFromItsRow() {
+    List<Runnable> resumes = pauseAllEvaluators();
+    cluster.run(4 * BEAT_US);
+    cluster.put("slow", "max_over_time(sum(sessions)[6s:2s]) > -1 for 60s allow partial windows");
+    cluster.run(8 * BEAT_US);
+    resumes.forEach(Runnable::run);
+    cluster.run(20 * BEAT_US);
+
+    pauseAllEvaluators();
+    cluster.run(20 * BEAT_US);
+
+    assertThat(cluster.catalog().pages().of("slow").values()).anyMatch(Page::isActive);
+  }
+
+  private List<Runnable> pauseAllEvaluators() {
+    return cluster.world.coordinators().stream()
+        .flatMap(host -> host.evaluators().stream())
+        .map(SimulatedThread::pause)
+        .toList();
+  }
+
   @Test
   void anEvaluatorThatStaysStuckIsDismissedForGood() {
     Set<String> all = boundedAtNextBeat();
