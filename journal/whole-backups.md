@@ -24,7 +24,8 @@ Its first command names the backup by cluster and revision, and its last says th
 `testing/upgrade/largest.py` restores 60,000 servers with 24 labels, 32 gauges and a profile of their own each, 20,000 queries with the longest annotations, and 35,000 pages. It then backs them up, and does both again.
 Earlier forms of it found three more faults, which are [bug 6151](bugs/bug-6151-a-large-restore-never-ended.md).
 
-With 13,600 pages, on three busy cores, the restore of 337 MB took 180 s and the backup 26 s. The coordinator had at most 1,648 MB in use after a collection, and the member 425 MB.
+On three busy cores the last run's restores of about 320 MiB took 87 and 75 s, and its backups 20 and 17 s, with a heap of 128 MB for the command line. The run before it lost its coordinator in the second round, which is the last cause in that entry.
+An earlier one took 180 and 26 s. Its coordinator had at most 1,648 MB in use after a collection, and its member 425 MB of 512, so there is little to spare.
 
 **Left.** The first try had 4 kB of labels and gauges for each server and 40,000 such queries, which is twice what admission allows. It ended the coordinator for lack of heap, and was not repeated after the mends.
 Nothing limits the roster by the size of its snapshot, which has each server's labels in full and is made in memory.

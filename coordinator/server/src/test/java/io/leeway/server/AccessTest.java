@@ -284,7 +284,10 @@ class AccessTest {
     } else if (DEPLOYS.contains(endpoint)) {
       return Set.of(Access.DEPLOY, Access.ADMIN);
     }
-    boolean changes = endpoint.startsWith("PUT") || endpoint.startsWith("DELETE");
+    boolean changes =
+        endpoint.startsWith("PUT")
+            || endpoint.startsWith("DELETE")
+            || endpoint.equals("POST /v1/backup/steps");
     return changes ? Set.of(Access.ADMIN) : Set.of(Access.values());
   }
 }
