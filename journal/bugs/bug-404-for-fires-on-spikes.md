@@ -10,7 +10,7 @@ so a failure that was learnt late could make the alert fire a beat early.
 **The fix.** A failure over the members that reported starts the wait again. A beat is left out only if every server that can be at fault is silent, and a wait may leave out one window in all.
 `AlertHistory` keeps the verdicts of the latest beats, and works the state out from them.
 
-**The tests.** `alerts-for-spikes.test` and `AlertHistoryTest`. Two parts of `alerts-end.test` asserted the old rule, and were replaced.
+**The tests.** `alerts-for-lost-reports.test` and `AlertHistoryTest`. Two parts of `alerts-end.test` asserted the old rule, and were replaced.
 
 **The cost.** If the server at fault of an aggregate is silent for a beat, the wait starts again. So an exporter that fails once a minute keeps `max(...) > x for 5m` from firing.
 An alert on each series does not have that cost.
@@ -20,4 +20,4 @@ An alert on each series does not have that cost.
 
 **A second attack** read `AlertHistory` and `AlertDecider` for a wait that outlasts a failure, and found none. A failure that an overflow keeps from clearing an alert still starts the wait again.
 
-**Test today.** `AlertHistoryTest`. [Pages](../pages.md) have replaced episodes and their tests.
+**Test today.** `alerts-for-lost-reports.test` and `AlertHistoryTest`. [Pages](../pages.md) have replaced episodes and their tests.
