@@ -17,6 +17,9 @@ public record Outcome(
   /** If a value is handed over later than this, the system was not given the workload's load. */
   private static final double TOLERABLE_LAG_S = 0.5;
 
+  /** The bench repeats a refused put, so only this limit shows a cluster that keeps refusing. */
+  private static final double TOLERABLE_WAIT_FOR_ACK_S = 30;
+
   public static Outcome of(Verdict verdict, List<Usage> usage, @Nullable ColdStart coldStart) {
     Figures figures = verdict.figures();
     List<String> failures = new ArrayList<>();
@@ -31,6 +34,11 @@ public record Outcome(
     if (figures.operationsUnacked() > 0) {
       failures.add(
           figures.operationsUnacked() + " writes were not acknowledged: see the clients' log");
+    }
+    double longestFaultS =
+        figures.faults().stream().mapToDouble(Figures.OfFault::durationS).max().orElse(0);
+    if (figures.ack() != null && figures.ack().max() > longestFaultS + TOLERABLE_WAIT_FOR_ACK_S) {
+      failures.add("a write took %.1f s to be acknowledged".formatted(figures.ack().max()));
     }
     if (figures.age() == null) {
       failures.add("no answer was bounded after the warm-up");

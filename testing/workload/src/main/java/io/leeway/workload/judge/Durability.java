@@ -14,7 +14,9 @@ final class Durability {
   static void checkRevisions(History history, Offences offences) {
     for (QueryHistory query : history.queries.values()) {
       for (Request<Put> put : query.puts) {
-        if (put.acked() && put.revision() <= revisionBefore(put, query.puts)) {
+        if (put.acked()
+            && put.revision() <= revisionBefore(put, query.puts)
+            && !repeatsTheTextInForce(put, query.puts)) {
           offences.add(Offence.DURABILITY, put.row(), "the revision did not increase");
         }
       }
@@ -37,6 +39,14 @@ final class Durability {
         .mapToLong(Request::revision)
         .max()
         .orElse(ReceivedAnswer.NONE);
+  }
+
+  /** The same text again keeps its revision, as it does when the put between them was lost. */
+  private static boolean repeatsTheTextInForce(Request<Put> put, List<Request<Put>> puts) {
+    return put.revision() == revisionBefore(put, puts)
+        && puts.stream()
+            .filter(other -> other.revision() == put.revision())
+            .allMatch(other -> other.operation().text().equals(put.operation().text()));
   }
 
   private static void checkListing(QueryHistory query, @Nullable Long listed, Offences offences) {

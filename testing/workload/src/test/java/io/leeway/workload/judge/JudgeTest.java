@@ -206,6 +206,15 @@ class JudgeTest {
   }
 
   @Test
+  void onlyTheTextInForceKeepsItsRevision() throws IOException {
+    passes(sum().put(1, new Bound(2, 0), null).put(2, new Bound(1, 0), 1L));
+    commits(Offence.DURABILITY, sum().put(1, new Bound(2, 0), null).put(2, new Bound(2, 0), 1L));
+    HandMadeRun undone = sum().put(1, new Bound(2, 0), 2L).put(2, new Bound(1, 0), 1L);
+    undone.catalog.set(0, new CatalogRow("q", 2));
+    commits(Offence.DURABILITY, undone);
+  }
+
+  @Test
   void aNoticeNeedsAWitnessInItsSpan() throws IOException {
     passes(new HandMadeRun(Aggregate.MAX).notice(1.5, 2.5, 32.0, null));
     commits(Offence.FALSE_NOTICE, new HandMadeRun(Aggregate.MAX).notice(1.5, 1.9, 32.0, null));
