@@ -13,6 +13,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.time.TimeInterval;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
 import java.math.BigDecimal;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TrueAlerts implements Invariant {
   private static final long UNBROKEN_US = 10_000_000;
+
+  /** A pause goes by the reports of the beat before it, and this allows for a long beat. */
+  private static final long LAST_REPORT_US = 10_000_000;
 
   private final Truth truth;
 
@@ -97,7 +101,7 @@ final class TrueAlerts implements Invariant {
                     timestampUs,
                     bearsOut,
                     atUs -> beats.getOrDefault(atUs, false) || canBeRecalled(claim, atUs),
-                    atUs -> wasUnsampled(claim, atUs))),
+                    atUs -> wasUnsampled(claim, alert, atUs))),
         "it is wrongly " + state,
         claim);
   }
@@ -168,9 +172,29 @@ final class TrueAlerts implements Invariant {
     return !answer.result().coverage().missing().living().isEmpty();
   }
 
-  private boolean wasUnsampled(Claim claim, long beatUs) {
+  /**
+   * Returns whether some members had no sample at a beat, and the condition holds with them as they
+   * last were.
+   */
+  private boolean wasUnsampled(Claim claim, Alert alert, long beatUs) {
+    Threshold threshold = requireNonNull(alert.threshold());
+    TimeInterval lately = ofLastReports(alert, beatUs);
     return lackedTheLiving.contains(keyOf(claim, beatUs))
-        && claim.momentsAt(truth, beatUs).stream().anyMatch(moment -> moment.unknown() > 0);
+        && claim.momentsAt(truth, beatUs).stream()
+            .filter(moment -> moment.unknown() > 0)
+            .flatMap(
+                moment ->
+                    truth
+                        .asLastHeld(moment, lately)
+                        .flatMap(
+                            last ->
+                                last.leavingOutUpTo(claim.mostTolerated(moment.members().size()))))
+            .anyMatch(last -> last.isCertainly(value -> TrueValue.passes(value, threshold)));
+  }
+
+  /** No pause is longer than the window, so a report that excuses a beat is from this time. */
+  static TimeInterval ofLastReports(Alert alert, long beatUs) {
+    return new TimeInterval(beatUs - alert.forUs() - LAST_REPORT_US, beatUs);
   }
 
   private static List<Object> keyOf(Claim claim, long instantUs) {

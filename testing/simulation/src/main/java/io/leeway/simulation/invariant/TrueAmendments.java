@@ -13,17 +13,17 @@ import java.util.Set;
 /**
  * A roster that the catalog has not recorded differs from a recorded one only by what agents have
  * done. It gains only a server that has started and that it lacks, changes a record only for
- * another run of its server, and loses only one that has said goodbye. The other invariants then
- * hold answers to it.
+ * a run that has succeeded its holder, and loses only one whose holder or such a successor has said
+ * goodbye. The other invariants then hold answers to it.
  */
-final class TrueAmendments {
+public final class TrueAmendments {
   private final Truth truth;
 
-  TrueAmendments(Truth truth) {
+  public TrueAmendments(Truth truth) {
     this.truth = truth;
   }
 
-  void check(Roster derived, long instantUs) {
+  public void check(Roster derived, long instantUs) {
     CatalogHistory history = truth.catalogHistory();
     if (history.hasAmendment(instantUs, derived.version())) {
       return;
@@ -46,7 +46,8 @@ final class TrueAmendments {
         }
       }
       for (Member member : before.members()) {
-        require(zone.positionOf(member.id()) >= 0 || hasLeft(member), "leaves out", member);
+        require(
+            zone.positionOf(member.id()) >= 0 || hasLeft(member, instantUs), "leaves out", member);
       }
     }
     history.amend(instantUs, derived);
@@ -62,14 +63,24 @@ final class TrueAmendments {
     List<Biography> runs = truth.fleet().runsOf(member.id());
     return runs.stream()
         .filter(run -> run.startedUs() < instantUs && run.labels().equals(member.labels()))
+        .filter(run -> mayHold(run, record, instantUs))
         .anyMatch(
             run ->
                 runs.stream()
                     .anyMatch(other -> other != run && other.labels().equals(record.labels())));
   }
 
-  private boolean hasLeft(Member member) {
-    return truth.fleet().runsOf(member.id()).stream().anyMatch(Biography::hasSaidGoodbye);
+  private boolean hasLeft(Member record, long instantUs) {
+    return truth.fleet().runsOf(record.id()).stream()
+        .anyMatch(run -> run.hasSaidGoodbye() && mayHold(run, record, instantUs));
+  }
+
+  private boolean mayHold(Biography run, Member record, long instantUs) {
+    return truth
+        .fleet()
+        .holderOf(record, instantUs)
+        .map(holder -> run == holder || truth.fleet().maySucceed(run, holder))
+        .orElse(true);
   }
 
   private void require(boolean holds, String complaint, Member member) {

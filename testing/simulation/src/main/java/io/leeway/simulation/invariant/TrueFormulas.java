@@ -65,10 +65,7 @@ final class TrueFormulas implements Invariant {
     AlertState state = claim.answer().result().alert();
     require((alert == null) == (state == null), "only an alert has a state, and each has", claim);
     String key = claim.answer().query() + claim.labels();
-    alerts.note(
-        key,
-        claim.answer(),
-        () -> formula.lackedAValue(truth, claim.rosters(), claim.answer().timestampUs()));
+    alerts.note(key, claim.answer(), () -> alert != null && onlyPauses(claim, formula, alert));
     if (alert == null || state == AlertState.UNKNOWN) {
       return;
     }
@@ -91,6 +88,17 @@ final class TrueFormulas implements Invariant {
                     && TrueAlerts.canAllRecall(truth, claim, beatUs)),
         "it is wrongly " + state,
         claim);
+  }
+
+  /** Returns whether some members have no sample, and it holds with them as they last were. */
+  private boolean onlyPauses(Claim claim, GaugeFormula formula, Alert alert) {
+    long instantUs = claim.answer().timestampUs();
+    return formula.lackedAValue(truth, claim.rosters(), instantUs)
+        && formula
+            .spansAsLastHeld(truth, claim.rosters(), TrueAlerts.ofLastReports(alert, instantUs))
+            .flatMap(span -> Stream.of(span.lo(), span.hi()))
+            .anyMatch(
+                end -> TrueValue.passes(new BigDecimal(end), requireNonNull(alert.threshold())));
   }
 
   private Stream<Range> spans(

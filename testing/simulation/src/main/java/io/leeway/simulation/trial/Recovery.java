@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -64,12 +65,16 @@ final class Recovery {
   /** The share of a value by which a busy server's report may round it, as documented. */
   private static final double ROUNDING_OF_SERIES = 1.0 / 16_384;
 
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final TrialContext context;
   private final Fleet fleet;
   private final ClockDoubts doubts;
   private final Watchers watchers;
   private final BooleanSupplier writesFinished;
-  private boolean isCatalogCut;
+
+  /** When some coordinator became unable to write its pages, for as long as one is. */
+  private long catalogCutUs = NEVER;
 
   Recovery(TrialContext context, Fleet fleet, Watchers watchers, BooleanSupplier writesFinished) {
     this.watchers = watchers;
@@ -112,7 +117,7 @@ final class Recovery {
     context.timeline().runUntil(context.nowUs() + random.between(0, context.timetable().beatUs()));
     context.trace().note("the catalog loses its majority");
     Runnable restore = context.world().log().impair((host, way) -> true, Conditions.CUT);
-    isCatalogCut = true;
+    setCatalogCut(true);
     for (int beat = 0; beat < BEATS_TO_PROVE_IT + BEATS_AFTER_AN_OUTAGE; beat++) {
       long beatUs = context.timetable().beatAfter(context.nowUs());
       context.timeline().runUntil(beatUs + lookAfterUs());
@@ -123,12 +128,12 @@ final class Recovery {
         restore.run();
       }
     }
-    isCatalogCut = false;
+    setCatalogCut(false);
   }
 
   /** Says whether some coordinator is unable to write its pages. */
   void setCatalogCut(boolean isCut) {
-    isCatalogCut = isCut;
+    catalogCutUs = isCut ? context.nowUs() : NEVER;
   }
 
   /**
@@ -328,12 +333,21 @@ final class Recovery {
                         && all.stream().allMatch(one -> one.label(test.label()).isEmpty()));
   }
 
-  /** An alert with a tolerance is unknown at its first beat, until its page has been written. */
+  /**
+   * An alert with a tolerance is unknown at its first beat, until its page has been written. So a
+   * cut excuses only one that has not held since the last beat whose page was due before the cut.
+   */
   private boolean mayAwaitItsPage(Query query, Alert alert, long instantUs) {
-    long previousUs = context.timetable().beatAtOrBefore(instantUs - context.timetable().beatUs());
+    Timetable timetable = context.timetable();
+    long writtenByUs = Math.min(instantUs, catalogCutUs - lookAfterUs());
+    long previousUs = timetable.beatAtOrBefore(instantUs - timetable.beatUs());
     return !query.tolerance().equals(Tolerance.NONE)
         && holds(query, alert, instantUs)
-        && (isCatalogCut || !holds(query, alert, previousUs));
+        && LongStream.iterate(
+                timetable.beatAtOrBefore(writtenByUs - timetable.beatUs()),
+                beatUs -> beatUs <= previousUs,
+                timetable::beatAfter)
+            .anyMatch(beatUs -> !holds(query, alert, beatUs));
   }
 
   private boolean holds(Query query, Alert alert, long instantUs) {

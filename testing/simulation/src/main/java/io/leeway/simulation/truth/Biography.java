@@ -1,5 +1,7 @@
 package io.leeway.simulation.truth;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
 import io.leeway.protocol.datagram.Move;
@@ -33,6 +35,9 @@ public final class Biography {
 
   /** Each time at which a relay had any datagram of this run. */
   final TreeSet<Long> heardUs = new TreeSet<>();
+
+  /** The same times, for each relay. */
+  final Map<RelayLife, TreeSet<Long>> heardByUs = new HashMap<>();
 
   /** When a relay last read a datagram that names this run, even after its agent had restarted. */
   long lastNamedUs = Long.MIN_VALUE;
@@ -94,6 +99,18 @@ public final class Biography {
   public boolean wasHeardAboveLimitOf(Biography other, Metric metric) {
     return highest.getOrDefault(metric.name(), Double.NEGATIVE_INFINITY)
         > metric.assumedRange(other.run.config().limits()).hi();
+  }
+
+  void noteHeard(RelayLife relay, long nowUs) {
+    heardUs.add(nowUs);
+    heardByUs.computeIfAbsent(relay, first -> new TreeSet<>()).add(nowUs);
+  }
+
+  /** Returns the length so far of the silence in which a relay had this run at some time. */
+  long silenceAroundUs(RelayLife relay, long atUs, long nowUs) {
+    TreeSet<Long> heard = heardByUs.getOrDefault(relay, new TreeSet<>());
+    return requireNonNullElse(heard.higher(atUs), nowUs)
+        - requireNonNullElse(heard.floor(atUs), startedUs());
   }
 
   void noteMove(Move move, long nowUs) {

@@ -25,12 +25,14 @@ import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -137,7 +139,7 @@ public final class FleetModel implements Wiretap {
     if (to instanceof RelayHost relay && from instanceof SourceHost source) {
       runsOf(source.config().id()).stream()
           .filter(one -> one.run == source.run())
-          .forEach(one -> one.heardUs.add(nowUs));
+          .forEach(one -> one.noteHeard(RelayLife.of(relay), nowUs));
       Biography greeter =
           message instanceof Hello hello ? byIncarnation.get(hello.incarnation()) : null;
       if (greeter != null) {
@@ -257,6 +259,36 @@ public final class FleetModel implements Wiretap {
         .flatMap(List::stream)
         .filter(one -> isAsked.test(one) && one.run.endedUs() >= beatUs)
         .allMatch(one -> one.startedUs() < beatUs && one.heardUs.ceiling(laterUs) != null);
+  }
+
+  /**
+   * Returns the run that holds a record at an instant, which is the last with its labels to have
+   * turned ready. A later run can have taken the record only by succeeding that one.
+   */
+  public Optional<Biography> holderOf(Member record, long instantUs) {
+    return runsOf(record.id()).stream()
+        .filter(one -> one.labels().equals(record.labels()) && one.readyUs.lower(instantUs) != null)
+        .max(Comparator.comparing(one -> Objects.requireNonNull(one.readyUs.lower(instantUs))));
+  }
+
+  /**
+   * Returns whether a run may have taken the place of a record's holder. It must have been heard in
+   * the holder's time, and the holder must have ended, left, or gone unheard for a lease at an
+   * active relay that heard the other meanwhile.
+   */
+  public boolean maySucceed(Biography next, Biography holder) {
+    long nowUs = timeline.nowUs();
+    return next != holder
+        && next.lastNamedUs >= holder.startedUs()
+        && (holder.run.endedUs() <= nowUs
+            || holder.saidGoodbye
+            || next.heardByUs.entrySet().stream()
+                .anyMatch(
+                    heard ->
+                        heard.getValue().stream()
+                            .filter(atUs -> wasServing(heard.getKey(), atUs))
+                            .map(atUs -> holder.silenceAroundUs(heard.getKey(), atUs, nowUs))
+                            .anyMatch(silenceUs -> silenceUs >= shortestLeaseUs)));
   }
 
   public boolean isEmpty() {

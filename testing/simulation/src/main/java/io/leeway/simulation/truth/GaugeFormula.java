@@ -3,10 +3,12 @@ package io.leeway.simulation.truth;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.number.Range;
+import io.leeway.protocol.time.TimeInterval;
 import java.math.BigDecimal;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -82,6 +84,19 @@ public record GaugeFormula(String left, Operation operation, String right) {
     return extremesOf(left, truth, roster, instantUs, counted, mayBeMissing).stream()
         .flatMap(one -> rights.stream().map(other -> operation.apply(one, other)))
         .toList();
+  }
+
+  /** Returns what its value may be at the end of some time, as {@link Truth#asLastHeld} has it. */
+  public Stream<Range> spansAsLastHeld(Truth truth, List<Roster> rosters, TimeInterval when) {
+    Function<String, Stream<List<BigDecimal>>> extremes =
+        side ->
+            truth.moments(queryOf(side), when.latestUs(), rosters).stream()
+                .flatMap(moment -> truth.asLastHeld(moment, when))
+                .map(MemberValues::extremes)
+                .filter(ends -> !ends.isEmpty());
+    return extremes
+        .apply(left)
+        .flatMap(one -> extremes.apply(right).map(other -> operation.apply(one, other)));
   }
 
   /** Returns whether a member of either side had no value at an instant. */

@@ -9,6 +9,7 @@ import io.leeway.protocol.time.TimeInterval;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +128,32 @@ public record Truth(
   public boolean reached(String source, Metric metric, TimeInterval when, Predicate<Double> test) {
     return values.held(source, metric.name(), when.earliestUs(), when.latestUs()).stream()
         .anyMatch(value -> !value.isNaN() && test.test(value));
+  }
+
+  /**
+   * Returns the accounts that go furthest either way if each member that has no value is given one
+   * that it held within some time. Those that held none are left out.
+   */
+  public Stream<MemberValues> asLastHeld(MemberValues moment, TimeInterval when) {
+    Stream<MemberValues> own =
+        Stream.of(Comparator.<Double>naturalOrder(), Comparator.<Double>reverseOrder())
+            .map(
+                order ->
+                    moment.filling(
+                        source ->
+                            values
+                                .held(
+                                    source,
+                                    moment.metric().name(),
+                                    when.earliestUs(),
+                                    when.latestUs())
+                                .stream()
+                                .filter(value -> !value.isNaN())
+                                .max(order)
+                                .orElse(Double.NaN)));
+    MemberValues divisor = moment.denominator();
+    return (divisor == null ? own : own.flatMap(sum -> asLastHeld(divisor, when).map(sum::over)))
+        .map(MemberValues::known);
   }
 
   private List<MemberValues> moments(

@@ -110,6 +110,19 @@ class FiringsOfARegionTest {
     assertThat(scene.read(hosts.get(1), "Unpaged").result().alert()).isEqualTo(AlertState.UNKNOWN);
   }
 
+  /** {@code MirrorTest} takes this knowledge as given (bug 4141). */
+  @Test
+  void andSendersOutsideKnowThatItMayBePagingOnlyUntilTheCutHasHealed() {
+    Runnable heal = pageAndDieInACut();
+    assertThat(hosts.subList(1, hosts.size()))
+        .allMatch(host -> host.coordinatorApi().mayRegionPageAlone());
+
+    heal.run();
+    scene.run(15 * BEAT_US);
+
+    assertThat(hosts).noneMatch(host -> host.coordinatorApi().mayRegionPageAlone());
+  }
+
   private Runnable pageAndDieInACut() {
     scene.put("Hot", FLEET.formatted(""));
     scene.run(12 * BEAT_US);

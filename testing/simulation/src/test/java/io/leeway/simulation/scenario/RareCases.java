@@ -2,9 +2,17 @@ package io.leeway.simulation.scenario;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
+import io.leeway.model.profile.SoughtSeries;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.ProfilePart;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
@@ -26,6 +34,34 @@ import java.util.stream.Stream;
 /** Scripts of what few random trials have. Each catches a planted bug whatever the seeds do. */
 public final class RareCases {
   private RareCases() {}
+
+  /** All that a new agent says of its metrics is lost for a while, and they never change. */
+  public static final class LostProfile implements Runnable {
+    @Override
+    public void run() {
+      ExporterFleet fleet = new ExporterFleet(2);
+      SourceHost server = fleet.addServer("db", "ams");
+      AtomicBoolean isLossy = new AtomicBoolean(true);
+      fleet
+          .world
+          .network()
+          .corrupt(
+              server,
+              message ->
+                  message instanceof ProfilePart && isLossy.get() ? List.of() : List.of(message));
+      fleet.show(server, "lag", "job", Map.of("db", 1.0));
+      fleet.runBeats(8);
+      isLossy.set(false);
+      fleet.runBeats(20);
+
+      Catalog catalog = fleet.world.coordinators().get(0).coordinatorApi().catalog();
+      Zone zone = requireNonNull(catalog.rosters().zoneNamed("ams"));
+      Term lag = Query.parseQuestion("sum(lag)").expression().terms().get(0);
+      if (catalog.profiles().of(zone).holdersOf(SoughtSeries.of(lag), zone).holders().isEmpty()) {
+        throw new Violation(this, "the catalog has not learnt the server's metrics");
+      }
+    }
+  }
 
   /** The keys that a ranking watches all fall at once, below one that has stayed in its filters. */
   public static final class FallenLeaders implements Runnable {

@@ -18,7 +18,9 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.model.roster.Roster;
 import io.leeway.simulation.invariant.InvariantChecker;
+import io.leeway.simulation.invariant.TrueAmendments;
 import io.leeway.simulation.trial.DeafListener;
 import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.GaugeFormula;
@@ -193,6 +195,16 @@ final class ScenarioCluster {
   /** Checks an answer as if it were the first of a coordinator that has just started. */
   void check(Answer answer) {
     new InvariantChecker(truth, world.coordinators().get(0)).onAnswers(List.of(answer));
+  }
+
+  /** Checks an answer as if it were the next of a coordinator that has been running. */
+  void checkAsNext(Answer answer) {
+    requireNonNull(listeners.get(world.coordinators().get(0))).onAnswers(List.of(answer));
+  }
+
+  /** Checks a roster as if a coordinator had just derived it from a recorded one. */
+  void check(Roster derived) {
+    new TrueAmendments(truth).check(derived, nowUs());
   }
 
   /** Holds answers to the model of the fleet too, which takes every host to be healthy. */

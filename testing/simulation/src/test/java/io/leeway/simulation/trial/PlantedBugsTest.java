@@ -109,6 +109,13 @@ class PlantedBugsTest {
         new Patch(
             "relay.evidence.Folder", "return ZoneReadings.reasonOf(reading);", "return null;")),
 
+    /** An agent sends its profile once, and does not try again if it is lost. */
+    A_LOST_PROFILE_IS_NOT_SENT_AGAIN(
+        "LostProfile",
+        new Patch(
+            "agent.ProfileAnnouncer",
+"profile.key(), nextPart,", "profile.key(), nextPart++,")),
+
     /** A server's record follows the names that it loses, and not those that it gains. */
     A_PROFILE_GAINS_NO_NAME(
         "KnownMetrics",
@@ -879,6 +886,7 @@ reports[source] = said = new SourceReport(
               entry(
                   Bug.A_RANKED_KEY_IS_TAKEN_TO_BE_UNDER_ITS_ZONES_CEILINGS,
                   new RareCases.FallenLeaders()),
+              entry(Bug.A_LOST_PROFILE_IS_NOT_SENT_AGAIN, new RareCases.LostProfile()),
               entry(Bug.A_SUM_WITH_A_HUGE_VALUE_IS_CLOSED, new RareCases.OverflowingSum()),
               entry(
                   Bug.RETIREMENTS_ARE_LIMITED_ONLY_AT_A_TIME,
