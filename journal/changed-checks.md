@@ -507,6 +507,7 @@ These tests required the wrong answer itself, in a scene whose evidence is that 
 | `UnreadInputsTest.anUnreadInputOfAnotherJobOnAnotherServerCostsNothing` (3100), and the same scene in `testing/prometheus/inputs.py` | It required a bounded sum because a job was called `node`. It now requires that once some server has read that job, and that the server is missing until then. The script now has a server read its job `varnish` too, without which a later sum has a missing member and does not page. |
 | two rows of `NeighbouringInputsTest` | They required a sum beside unread jobs called `varnish` and `prod-shop-exporter`. |
 | `LostReportsTest.aRankingThatIsPutAfterADeathStaysUsableThroughATakeover` | It required a usable ranking without the dead server that had its leader. It now requires that only once the server is retired, and a new test requires it beside a dead server without the metric. |
+
 ## From pending writes
 
 [The entry](pending-writes.md) tells of the change, and [a second reading](#a-second-reading-of-pending-writes-and-regions) follows.
@@ -531,6 +532,7 @@ These tests required the wrong answer itself, in a scene whose evidence is that 
 | check | change |
 | --- | --- |
 | `TrueAmendments` | **Looser.** It let no amended roster change a record, which was the bug. It now allows the labels of another run of the same server that has started. The other invariants still hold answers to the runs that are really alive. |
+
 ## The marked test of bug 2760
 
 `QueryScriptsTest.anAbsentOfAGaugeFiresAfterARestartThoughItsLastHolderWasRetired` gave its bystander the gauge and no value for it. That server was rightly missing, so no product could have fired.
@@ -549,6 +551,7 @@ A second reader accepts it. Both kinds of process are still held to an exact lis
 | check | change | second reader |
 | --- | --- | --- |
 | `ThreadIsolationTest` (3540f6fac) | Writers and packers of partials became owners of objects, as sessions are. The walk from an owner stopped at `Evaluators`, since a callback leads from every session through it to every packer. | The new owners are stricter. The stop was **looser:** a task could write to `Evaluators` or a handle unseen. The walk now stops only at another `Packer`, and the test passes. As before, a write to an object that no owner reaches is not judged. |
+
 ## From windows over answers, as read by a second reader
 
 | check | verdict |
@@ -569,6 +572,7 @@ Two later changes have had no second reader. The rewritten texts in `RecordedRul
 | --- | --- |
 | The clients of `leeway replay` (b3653007a) | They had no place, so they read a cut-off coordinator's answers, and the judge called 11 true ones offences against the lease. Each is now in its region of `network.json`, and hears nothing across a cut, as in the bench. The judge is unchanged. |
 | `UsableRegion` (a5d9cceba) | **Looser** than its first form, which never landed alone. Two seeds with seven and eight coordinators missed the 5 s, since their relays had to search for the one inside. It allows 1.65 s more for each coordinator beyond two on the larger side, and the guide states that limit. `CutRegionTest` keeps the plain 5 s. |
+
 ## An exact tie of rates (bug 1625)
 
 `QueryScriptsTest.anExactTieOfRatesFiresAnAlert` was marked as expected to fail. It asked for a verdict that is false in another run with the same evidence, as [the entry](bugs/bug-1625-rules-that-stay-unknown.md) shows.
@@ -595,6 +599,7 @@ These arguments that no design can do better were read too.
 | a value outside its range (1617) | It stays. It did not say that a disk is of no use until its coordinator has started, and now does. |
 | a profile that is three minutes behind (2030) | The argument covers only a moment. The rest is a known issue again. |
 | what the mends of 3221 and 3662 leave | Each gives a wrong page in the simulation, and no argument was made. Both are known issues again. |
+
 ## A second reading of pending writes and regions
 
 | check | verdict |
@@ -610,6 +615,7 @@ These arguments that no design can do better were read too.
 | --- | --- |
 | `RandomRecordsTest` | Windows over recorded names were placeholders, which it skipped. They are now subqueries, which it spells in PromQL and compares with Prometheus too. |
 | `StubCatalog` | It says that no write is pending, where it had no such path. |
+
 ## From undoing the mend of bug 3300
 
 That mend [lost pages](bugs/bug-4000-unread-exporter-costs-other-pages.md), so the checks that were changed for it are as they were at cdcffc1eb: those in `UnreadInputsTest`, `NeighbouringInputsTest` and `testing/prometheus/inputs.py`.
@@ -638,6 +644,7 @@ An agent no longer withholds its other inputs' values, so [the doubt is now in t
 | `UnreadInputsTest.anUnreadInputOfAnotherJobOnAnotherServerCostsNothing`, `aCopyIsMissedOnceAnotherServerShowsWhatItsJobGives`, and `inputs.py` | They required a bounded sum because of a job's name, in a scene with the evidence of bug 3300. They now require an open sum that is usable and has the right `reported`. The first requires a bounded one once the job is read elsewhere. |
 | `UnreadInputsTest`'s unread input | It is listed in the profile, as a daemon's is. |
 | `ClientCommandsTest` | The row `without them` is called `reported`. |
+
 ## From bug 4042
 
 | check | change |
@@ -655,6 +662,7 @@ No check changed, but the bench's conditions did: [its active relays are now spr
 ## All the servers at fault
 
 The marked test of bug 3280 waited for a ranking, and then required 1,099 groups, so nothing could pass it. It now requires each of those servers by name. The row of `ServerRankingTest` that required a ranking of 100 for too many servers requires the list.
+
 ## From the audit's runs after threads, regions and windows
 
 [The entry](audit-of-the-last-design.md) has the runs. The audit's changes have had [a second reader](#a-second-reading-of-the-recorder-the-late-agent-and-the-audit), and the simulation's have not.
@@ -716,6 +724,7 @@ still requires its group, and so does one that went within the window. Other kin
 | --- | --- |
 | `A_NEW_COORDINATOR_ACKNOWLEDGES_AT_ONCE` (a3092f19f) | Sound. A coordinator now tests twice that the others know of it, and the patch takes away both tests. Its script and what it demands are unchanged. Run again, the script catches the loss of both, and passes with either one left, so the old patch would no longer plant a bug. `ForgottenCoordinatorTest` fails without the second test. This script no longer guards the first by itself, which now only makes a new coordinator wait before it writes. |
 | `FleetModel.wasHeardInANewZone` (dffe75c51) | Stricter. It adds one more way for a run to be required in an answer, and excuses nothing. It reads the wire: a relay that was told that its zone has no owner, and the run's greeting. It does not apply to a zone that the answer names as unheard, and `TrueUnheardZones` cannot check that name for a zone that no roster has. |
+
 ## A late agent's first window
 
 A starved run of the last release had one offence of `members`: a server was counted in a rate over 30 s only 28.5 s after its agent had started. The answer was right. The fleet had started 3 s late, and the bench hands a server of the first fleet
@@ -769,46 +778,64 @@ This reading compared each change with the manual, and ran nothing. **Four chang
 
 The recorder is kept outside the project, and its looser rule for a cut-off site was still in force for the last check.
 
-## Awaiting a second reader: a copy of the catalog at another address
+## A copy of the catalog at another address
 
 `RollbackTest.whatWasReadFromACopyElsewhereDoesNotStopTheCatalog` demanded that a witness be ignored at other addresses, which is [bug 5457](bugs/bug-5454-witnesses-were-not-believed.md). The two cases give a coordinator the same inputs.
 It is replaced by two tests: such a copy is refused until the loss is accepted, and another cluster's catalog stops nothing. Two planted bugs were reworded to fit the code that they patch.
+
+**Second reading: sound.** The old test let a disk serve that lacked an acknowledged write. The new one demands that it delivers nothing until the loss is accepted, and then exactly what it has. The patches plant the same bugs.
 
 ## A test of the heap runs alone
 
 `CheckedFileTest` failed once with 226 MB of growth, though it writes only 64 MB. It measures the whole heap, and a test that had begun beside it was starting a cluster in the same process. It now runs alone, with the same limit. Nobody else has read that change.
 
-## Awaiting a second reader: a used-up join token makes missing members
+## A used-up join token makes missing members
 
 `JoinServerTest` demanded that an expired token make no more missing members than its `--max-servers`. That demand was [bug 5409](bugs/bug-5409-beyond-max-servers.md), since a real server beyond the limit sends the same request as a thief.
 The test keeps its workload and its assertion about the ids that get a place. It now also demands that the other 597 are told of as refused, and that none is once the token is revoked.
 
-## Awaiting a second reader: a rule of leases with a job is not clear
+**Second reading: sound.** Its assertion stands, and the new one is exact. The price is that whoever holds an expired token can make more missing members than its limit until it is revoked, which widens answers and falsifies none.
+
+## A rule of leases with a job is not clear
 
 `leases-by-label.test` expected `leeway_source_up{job="node"} == 0` to be clear beside a dead server of that job, which is [bug 5558](bugs/bug-5558-a-dead-host-rule-with-a-job.md). It now expects `unknown`, and nothing else in the script changed.
 
 `LoopSharesTest` modelled a pause as work that took 5 s. Tokens are now charged processor time, so its pause passes 5 s on the clock and uses none. Its assertions are the same.
 
-## Awaiting a second reader: rates allow for 500 ppm
+**Second reading: sound.** `clear` beside a dead server was a wrong answer. A pause uses no processor time, and the new `longWorkIsChargedInFull` holds the case that the old model could not tell from one.
+
+## Rates allow for 500 ppm
 
 `ReportedSeriesTest` demands the exact width of a healthy rate and slope, and `series.test` that a ratio of rates be within 0.003 of 5. Those widths were of 200 ppm, which was [bug 5361](bugs/bug-5353-slips-that-hid-in-a-doubt.md).
 The first two now demand the exact widths of 500 ppm, and the third 0.006, where the answer is within 0.0051.
 
-## Awaiting a second reader: open ranges while a coordinator's disk is awaited
+**Second reading: sound, as a stated cost.** The widths are still exact, and follow from the drift. The ratio's limit grew by less than the drift did, and it must still hold 5.
+
+## Open ranges while a coordinator's disk is awaited
 
 `OwnRanges` forbade the open end that [bug 5356](bugs/bug-5356-a-range-before-all-disks.md) needs. It now allows one for a server that a restarted coordinator has never counted, at instants before that has been told of every listed coordinator's start (`AwaitedDisks`).
-## Awaiting a second reader: the time before a new beginning is a hole
+
+**Second reading: needed, but looser than the promise.** `AwaitedDisks` ends the excuse by the product's own frames, so peers that never sent them would excuse the open end for good. Nor does it end when a peer vouches for the zone.
+It can hide only width, of a server that this run of a coordinator has never counted. `UncheckedRangeTest` demands that the wait ends.
+
+## The time before a new beginning is a hole
 
 `KeeperTest` demanded that the time between earlier steps and a new beginning be a gap, which is [bug 5113](bugs/bug-5113-a-rolled-back-rule.md). It keeps its workload, and now demands exactly as many holes, and no gap.
 `StepTest` also demands that the hull of two contradicting copies be marked, and stay as wide. The planted bug of a keeper that asks for nothing follows the line that it patches.
 
-## Awaiting a second reader: a page that nobody knows is not ended for that
+**Second reading: sound.** The count is still exact, and the values must still be the truth. A restore's outage is held to be a gap by a new test beside it. The patch still makes a keeper ask for nothing.
+
+## A page that nobody knows is not ended for that
 
 Three tests demanded [ends that were bugs](bugs/bug-5001-senders-ended-pages-that-they-did-not-know.md). Two in `MirrorTest` had a stray end under a tolerance. It must now stay there, and end when its group is clear over all members.
 One in `AlertmanagerTest` had the stray of an alert that never existed end. Its alert is now put and deleted, and the stray of one that never existed must stay.
 
 The marked test of bug 4141 never told its sender that a region was out of reach, which no sender could know from its other inputs. It now does, and its assertion is the same.
-## Awaiting a second reader: backups of format 4, and a prune of a paging alert
+
+**Second reading: sound.** The old ends could close a page whose server was missing, and each replacement checks both the end and its absence.
+The test of bug 4141 sets by hand what the sender knows, and no test showed that a real cut tells it so. `FiringsOfARegionTest` now does. One blind end after 45 s remains, as the manual says.
+
+## Backups of format 4, and a prune of a paging alert
 
 - The audit's `refused_attacks_change_nothing` and `a_restore_gives_all_back` compare each page's list of the excused through its new place in the backup. They pass over the backup's own time, and the first also over `steps`, which follows the queries that it never compared.
 - `RandomBackupsTest` demanded that no query exist before any command of a restore. A last command now follows the queries, and the test demands them there and nowhere earlier.
@@ -817,3 +844,33 @@ The marked test of bug 4141 never told its sender that a region was out of reach
 ## Awaiting a second reader: a stored catalog has no witness
 
 `StoredDataTest` restarts everything on a stored catalog whose relays are gone. A coordinator now waits for a witness then, so the test first makes the documented file `skip-witnesses`. It also starts all the listed coordinators, since one at a new address can no longer write alone. Its assertions are the same.
+**Second reading: sound.** The lists of the excused are still compared in full. `steps` is new, so no attack was ever held to it. The other two are stricter.
+
+## A second reading of the other tests that changed with version 14
+
+| test | verdict |
+| --- | --- |
+| `CutRegionTest.alertsOnWindowsPageInsideThoughTheQueriesAreShared` | Stricter. It has each coordinator inside in turn. |
+| `BackupTest` | Sound. It passes over only the time at which each backup was taken. |
+| the planted bug of a value that was heard above its limit | Sound. The same patch follows its line to another class. |
+| the rest | They follow new signatures, and demand the same. |
+
+## Awaiting a second reader: amendments, pauses, outages and the bench's writes
+
+| check | change |
+| --- | --- |
+| the script of bug 404 | **Restored,** word for word, as `alerts-for-lost-reports.test`. The scene of bug 3240 had overwritten it. |
+| the judge's `durability` | **Looser,** to end a false alarm. A put may keep the revision in force if it has that revision's text, as it does when the put between them was lost. Any other text must still raise it. |
+| the bench's writes | **Restored.** A refused put is repeated, so a cluster could refuse it until the run's last second. After the warm-up, a write now fails the run if it takes 30 s longer than the longest fault. No large run has been held to that yet. |
+| `TrueAmendments` | **Restored.** A goodbye or a new record must be that of the run that last turned ready, or of one that may have succeeded it. That needs the holder to have ended, left, or gone unheard for a lease at an active relay. |
+| `TrueAlerts`, `TrueFormulas` | **Restored.** A beat at which some member has no sample pauses a wait only if the condition holds with such members as they lately were. The old form passed the firing of bug 3240, which `ForgedAnswersTest` now forges. |
+| `Recovery` | **Restored.** While the catalog is cut, a tolerant alert may be unknown only if its condition has not held since before the cut. |
+| `DistantRegionTest` | New. It demands the plain 5 s of a region that is 12 ms from seven other coordinators. |
+| the planted bug of a lost profile | **Restored,** with a script. It had been swapped for another because the seeds missed it. |
+
+These are still looser than the promise:
+
+- The waits of series and of dead hosts may leave out any beat within 10 s of a server's start or failed read.
+- No seeded trial has a `for` of over 6 s, so only scripts reach a wait that leaves out unseen beats.
+- `UsableRegion` allows 1.65 s for each coordinator beyond two, since a trial's regions have no distances.
+- Only scripts catch two planted bugs that the seeds once did: of a ranked key's ceiling, and of a copy that agrees too soon.
