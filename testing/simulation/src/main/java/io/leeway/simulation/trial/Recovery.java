@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -350,10 +351,14 @@ final class Recovery {
             .anyMatch(beatUs -> !holds(query, alert, beatUs));
   }
 
+  /** A count of none passes no comparison, as documented. */
   private boolean holds(Query query, Alert alert, long instantUs) {
     Threshold threshold = requireNonNull(alert.threshold());
+    boolean isCount = query.expression().toString().startsWith("count(");
+    Predicate<BigDecimal> passes =
+        value -> TrueValue.passes(value, threshold) && !(isCount && value.signum() == 0);
     return context.truth().moments(query, instantUs).stream()
-        .allMatch(moment -> moment.isCertainly(value -> TrueValue.passes(value, threshold)));
+        .allMatch(moment -> moment.isCertainly(passes));
   }
 
   /** Intervals are rounded outwards, so none can tell which side such a value is on. */
