@@ -841,10 +841,12 @@ The test of bug 4141 sets by hand what the sender knows, and no test showed that
 - `RandomBackupsTest` demanded that no query exist before any command of a restore. A last command now follows the queries, and the test demands them there and nowhere earlier.
 - `ApplyCommandTest` demanded that a paging alert be pruned with only a warning, which is [bug 5464](bugs/bug-5464-a-prune-ends-a-page.md). It now demands a refusal, and the same warning under `--force`.
 
-## Awaiting a second reader: a stored catalog has no witness
+## A stored catalog has no witness
 
 `StoredDataTest` restarts everything on a stored catalog whose relays are gone. A coordinator now waits for a witness then, so the test first makes the documented file `skip-witnesses`. It also starts all the listed coordinators, since one at a new address can no longer write alone. Its assertions are the same.
 **Second reading: sound.** The lists of the excused are still compared in full. `steps` is new, so no attack was ever held to it. The other two are stricter.
+
+**Second reading: sound.** Both are steps that the manual gives an operator, and all the stored data must still open.
 
 ## A second reading of the other tests that changed with version 14
 
