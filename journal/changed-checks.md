@@ -866,13 +866,14 @@ The test of bug 4141 sets by hand what the sender knows, and no test showed that
 | the bench's writes | **Restored.** A refused put is repeated, so a cluster could refuse it until the run's last second. After the warm-up, a write now fails the run if it takes 30 s longer than the longest fault. No large run has been held to that yet. |
 | `TrueAmendments` | **Restored.** A goodbye or a new record must be that of the run that last turned ready, or of one that may have succeeded it. That needs the holder to have ended, left, or gone unheard for a lease at an active relay. |
 | `TrueAlerts`, `TrueFormulas` | **Restored.** A beat at which some member has no sample pauses a wait only if the condition holds with such members as they lately were. The old form passed the firing of bug 3240, which `ForgedAnswersTest` now forges. |
-| `Recovery` | **Restored.** While the catalog is cut, a tolerant alert may be unknown only if its condition has not held since before the cut. |
+| `Recovery` | **Restored.** While the catalog is cut, a tolerant alert may be unknown only if its condition has not held since before the cut. Its first form failed seed 25 with churn, because it took a count of none to hold, against the manual. |
 | `DistantRegionTest` | New. It demands the plain 5 s of a region that is 12 ms from seven other coordinators. |
 | the planted bug of a lost profile | **Restored,** with a script. It had been swapped for another because the seeds missed it. |
 
 These are still looser than the promise:
 
 - The waits of series and of dead hosts may leave out any beat within 10 s of a server's start or failed read.
+- No invariant judges the state of an alert on too few gauges, such as `count(load > 50) < 2`. `TrueValue` does not model a count whose zero is hidden, and a forged firing of one passes. Only a script's own expectations hold it.
 - No seeded trial has a `for` of over 6 s, so only scripts reach a wait that leaves out unseen beats.
 - `UsableRegion` allows 1.65 s for each coordinator beyond two, since a trial's regions have no distances.
 - Only scripts catch two planted bugs that the seeds once did: of a ranked key's ceiling, and of a copy that agrees too soon.

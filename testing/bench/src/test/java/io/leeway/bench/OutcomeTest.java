@@ -19,12 +19,24 @@ class OutcomeTest {
   private static List<String> failuresWithAckAfter(double seconds) {
     Figures figures =
         new Figures(
-            1, 0, 0, 0, null, null,
-            new Figures.WhileMissing(null, null, null, null, new TreeMap<>(), null, null, null, null, null),
+            1,
+            0,
+            0,
+            0,
+            null,
+            null,
+            new Figures.WhileMissing(
+                null, null, null, null, new TreeMap<>(), null, null, null, null, null),
             null,
             new Figures.Seconds(0.1, 0.1, 0.1),
             new Figures.Seconds(0.1, 0.1, seconds),
-            null, 0, new Figures.Traffic(0, 0, 0, 0, 0, 0, new Figures.Peak(0, 0)), 0, 0, 0, List.of());
+            null,
+            0,
+            new Figures.Traffic(0, 0, 0, 0, 0, 0, new Figures.Peak(0, 0)),
+            0,
+            0,
+            0,
+            List.of());
     Verdict verdict = new Verdict("calm", Map.of(), List.of(), figures, null);
     return Outcome.of(verdict, List.of(), null).failures();
   }

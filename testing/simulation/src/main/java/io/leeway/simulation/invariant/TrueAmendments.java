@@ -12,8 +12,8 @@ import java.util.Set;
 
 /**
  * A roster that the catalog has not recorded differs from a recorded one only by what agents have
- * done. It gains only a server that has started and that it lacks, changes a record only for
- * a run that has succeeded its holder, and loses only one whose holder or such a successor has said
+ * done. It gains only a server that has started and that it lacks, changes a record only for a run
+ * that has succeeded its holder, and loses only one whose holder or such a successor has said
  * goodbye. The other invariants then hold answers to it.
  */
 public final class TrueAmendments {

@@ -91,8 +91,7 @@ class ForgedAnswersTest {
     }
     Answer forged = nextAnswerTo("hot").withAlerts(group -> FIRING, rest -> FIRING);
 
-    assertThatThrownBy(() -> scene.checkAsNext(forged))
-        .hasMessageContaining("wrongly FIRING");
+    assertThatThrownBy(() -> scene.checkAsNext(forged)).hasMessageContaining("wrongly FIRING");
   }
 
   @Test

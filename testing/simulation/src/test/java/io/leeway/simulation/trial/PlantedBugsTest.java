@@ -113,8 +113,7 @@ class PlantedBugsTest {
     A_LOST_PROFILE_IS_NOT_SENT_AGAIN(
         "LostProfile",
         new Patch(
-            "agent.ProfileAnnouncer",
-"profile.key(), nextPart,", "profile.key(), nextPart++,")),
+            "agent.ProfileAnnouncer", "profile.key(), nextPart,", "profile.key(), nextPart++,")),
 
     /** A server's record follows the names that it loses, and not those that it gains. */
     A_PROFILE_GAINS_NO_NAME(
