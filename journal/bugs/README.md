@@ -938,3 +938,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5553](bug-5553-guides-that-did-not-work.md) | The guides did not work as written. The entry has 5556 and 5557 too. |
 | [6001, 6004 and 6005](bug-6001-a-cut-off-pair-keeps-its-zones.md) | Two coordinators that were cut off together kept their relays, their scrapes and any new zone. |
 | [5315](bug-5315-a-wait-is-lost-with-its-thread.md) | An alert on a window lost its wait when its evaluator hung. |
+| [5407](bug-5407-lists-of-names-hold-the-workers.md) | Two lists of names held up every other token's instant queries. |

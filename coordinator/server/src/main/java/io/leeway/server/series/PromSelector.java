@@ -11,11 +11,13 @@ import io.leeway.protocol.number.Range;
 import io.leeway.server.series.Recall.Shown;
 import io.leeway.server.series.Row.Track;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +139,35 @@ public final class PromSelector {
     List<MetricFamily> families = families();
     TrackFilter filter = filter();
     List<Match> matches = new ArrayList<>();
+    forEachTrack(recall, filter, (query, name) -> matches.addAll(matchesOf(query, name, families)));
+    return matches;
+  }
+
+  /**
+   * Returns enough of the matches to have every name and label among them. There is one for each
+   * track and each name, and not one for each pair of the two.
+   */
+  public List<Match> examples(Recall recall) {
+    List<MetricFamily> families = families();
+    TrackFilter filter = filter();
+    Set<MetricFamily> named = new HashSet<>();
+    List<Match> examples = new ArrayList<>();
+    forEachTrack(
+        recall,
+        filter,
+        (query, name) -> {
+          List<Match> ofTrack = matchesOf(query, name, families);
+          for (int index = 0; index < ofTrack.size(); index++) {
+            if (named.add(ofTrack.get(index).series()) || index == 0) {
+              examples.add(ofTrack.get(index));
+            }
+          }
+        });
+    return examples;
+  }
+
+  private void forEachTrack(
+      Recall recall, TrackFilter filter, BiConsumer<String, TrackName> action) {
     recall
         .rows()
         .forEach(
@@ -146,8 +177,7 @@ public final class PromSelector {
                     .map(Track::name)
                     .distinct()
                     .filter(name -> filter.passes(query, name, meter))
-                    .forEach(name -> matches.addAll(matchesOf(query, name, families))));
-    return matches;
+                    .forEach(name -> action.accept(query, name)));
   }
 
   /**

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -345,6 +346,24 @@ class HistoryTest {
     assertThat(at("leeway_query_usable_hi{query='q',disk='a'}", 2)).hasSize(1);
     assertThatThrownBy(() -> at("leeway_query_usable_hi{query='q',disk=~'a|b'}", 2))
         .isInstanceOf(PromSelector.NoUsableInterval.class);
+  }
+
+  @Test
+  void theNamesOfManySeriesAreListedFromFewOfThem() {
+    history.give(FIRST, answers("q", 50));
+    Recall recall = history.read(FIRST, Read.at(Set.of(), TrackFilter.ALL, Steps.only(2 * SECOND)));
+    PromSelector all = PromSelector.parse("{}", WorkMeter.unlimited());
+
+    assertThat(all.examples(recall)).hasSizeLessThan(50 + MetricFamily.all().size());
+    assertThat(labelsOf(all.examples(recall)))
+        .hasSizeGreaterThan(50)
+        .isEqualTo(labelsOf(all.matches(recall)));
+  }
+
+  private static Set<Map.Entry<String, String>> labelsOf(List<PromSelector.Match> matches) {
+    return matches.stream()
+        .flatMap(match -> match.labels().entrySet().stream())
+        .collect(Collectors.toSet());
   }
 
   private List<PromSelector.Result> at(String selector, long second) {

@@ -249,12 +249,22 @@ public final class CatalogEndpoints {
         .compose(body -> routes.offLoop(request, () -> putOf(id, body, request.owner())))
         .compose(put -> requireUnreserved(id).map(put))
         .compose(put -> gateway.read(Catalog::revision).map(put))
-        .compose(put -> gateway.askCostly(request, api -> Optional.ofNullable(api.refusalOf(put))))
+        .compose(put -> gateway.askCostly(request, api -> refusalOf(put, request.mayPut(), api)))
         .compose(
             refusal ->
                 refusal.isEmpty()
                     ? Future.succeededFuture(Reply.json(Map.of("id", id)))
                     : Future.failedFuture(ApiException.badRequest(refusal.get())));
+  }
+
+  /** No put could use the unspent shares of a token that only reads, so they decide nothing. */
+  private static Optional<String> refusalOf(
+      Command.PutQuery put, boolean mayPut, CoordinatorApi api) {
+    String refusal = api.refusalOf(put);
+    return Optional.ofNullable(
+        refusal != null || mayPut
+            ? refusal
+            : api.refusalOf(new Command.PutQuery(put.id(), put.query(), "", put.metadata())));
   }
 
   /** A user's query from before the prefix was reserved can still be changed. */

@@ -8,6 +8,7 @@ import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.series.ExportedLabels;
 import io.leeway.server.series.PromSelector;
 import io.leeway.server.series.PromSelector.Match;
+import io.leeway.server.series.Recall;
 import io.leeway.server.series.RecordedSelection;
 import io.leeway.server.series.Steps;
 import io.leeway.server.series.TrackFilter;
@@ -45,7 +46,13 @@ record NameEndpoints(
 
   private Future<Reply> series(ApiRequest request, PrometheusForm form) {
     return askEach(form, selector -> list(request, selector))
-        .compose(found -> finish(request, form, matches -> seriesReply(form, matches, found)));
+        .compose(
+            found ->
+                finish(
+                    request,
+                    form,
+                    PromSelector::matches,
+                    matches -> seriesReply(form, matches.distinct(), found)));
   }
 
   /** The labels are made one series at a time, as they are written. */
@@ -136,6 +143,7 @@ record NameEndpoints(
             finish(
                 request,
                 form,
+                PromSelector::examples,
                 matches -> {
                   Words all = found.stream().reduce(Words.of(matches.flatMap(ofMatch)), Words::and);
                   return Envelope.of(
@@ -146,7 +154,10 @@ record NameEndpoints(
 
   /** Gives the work the series of the present answers that the selectors match. */
   private Future<Reply> finish(
-      ApiRequest request, PrometheusForm form, Function<Stream<Match>, Reply> work) {
+      ApiRequest request,
+      PrometheusForm form,
+      BiFunction<PromSelector, Recall, List<Match>> select,
+      Function<Stream<Match>, Reply> work) {
     List<String> selectors = selectorsOf(form).stream().filter(Topic::isAnswers).toList();
     if (selectors.isEmpty()) {
       return routes.offLoop(request, () -> work.apply(Stream.empty()));
@@ -161,8 +172,8 @@ record NameEndpoints(
             work.apply(
                 selectors.stream()
                     .flatMap(
-                        selector -> PromSelector.parse(selector, meter).matches(recall).stream())
-                    .distinct()));
+                        selector ->
+                            select.apply(PromSelector.parse(selector, meter), recall).stream())));
   }
 
   private static <T> Future<List<T>> askEach(

@@ -126,6 +126,11 @@ public final class ApiRequest {
     return idempotencyKey;
   }
 
+  /** Returns whether its token may register queries. */
+  public boolean mayPut() {
+    return caller.mayPut();
+  }
+
   /** The sequence of the catalog's writes that the client last saw, if it says. */
   public OptionalLong sequenceSeen() {
     long given = wholeHeader("Leeway-After-Sequence", -1);

@@ -49,7 +49,7 @@ public final class Authorizer {
    */
   Caller admit(HttpMethod method, String path, HttpServerRequest request) {
     if (PUBLIC.contains(path) || path.startsWith("/console/")) {
-      return new Caller("", ANONYMOUS);
+      return new Caller("", ANONYMOUS, false);
     }
     String header = request.getHeader(HttpHeaders.AUTHORIZATION);
     if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
@@ -69,7 +69,10 @@ public final class Authorizer {
               .formatted(needed, holder.name(), holder.access()));
     }
     shown.put(request.connection(), secret);
-    return new Caller(holder.name(), holder.access().includes(Access.ADMIN) ? "" : holder.name());
+    return new Caller(
+        holder.name(),
+        holder.access().includes(Access.ADMIN) ? "" : holder.name(),
+        holder.access().includes(Access.WRITE));
   }
 
   /** Closes the connections whose token has been revoked. */
