@@ -125,11 +125,15 @@ class Transition:
 
 @dataclass(frozen=True)
 class Transitions:
-    """The latest transitions of a span, oldest first. If it is `cut`, there may be earlier ones."""
+    """The latest transitions of a span, oldest first. If it is `cut`, there may be earlier ones.
+
+    `gaps` are the starts and ends of the spans in which none of the queries has a record.
+    """
 
     transitions: tuple[Transition, ...]
     cut: bool
     unanswered: tuple[str, ...]
+    gaps: tuple[tuple[int, int], ...] = ()
 
     @staticmethod
     def from_json(body: Json) -> Transitions:
@@ -137,4 +141,5 @@ class Transitions:
             tuple(Transition.from_json(one) for one in body["transitions"]),
             body["cut"],
             tuple(body["unanswered"]),
+            tuple((gap["from_us"], gap["until_us"]) for gap in body.get("gaps", ())),
         )

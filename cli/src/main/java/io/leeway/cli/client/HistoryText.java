@@ -34,7 +34,7 @@ final class HistoryText {
 
   private HistoryText() {}
 
-  /** The history, if there is one, gives the state at the start and the spans with no record. */
+  /** The history, if there is one, gives one query's state at the start, and its own gaps. */
   static String ofTransitions(Transitions found, @Nullable History history) {
     List<Line> lines = new ArrayList<>();
     Map<String, Long> revisions = new HashMap<>();
@@ -58,6 +58,8 @@ final class HistoryText {
           .filter(gap -> !found.cut() || gap.untilUs() > firstUs)
           .forEach(
               gap -> lines.add(new Line(gap.fromUs(), history.query(), "no record", until(gap))));
+    } else {
+      found.gaps().forEach(gap -> lines.add(new Line(gap.fromUs(), "*", "no record", until(gap))));
     }
     return table(lines, "No change was recorded in that time.", "TIME", "QUERY", "STATE", "");
   }

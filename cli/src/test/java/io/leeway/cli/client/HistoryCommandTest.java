@@ -49,6 +49,19 @@ class HistoryCommandTest {
   }
 
   @Test
+  void anOutageIsShownWithoutAnId() {
+    coordinator.reply(
+        "GET /v1/transitions?" + SPAN + "1000",
+        200,
+        """
+        {"transitions":[],"cut":false,"gaps":[{"from_us":1,"until_us":40000000}],"unanswered":[]}""");
+
+    Run run = coordinator.leeway("history", "--until", "1970-01-01T01:00Z");
+
+    assertThat(run.out()).containsPattern("\\* +no record +until ");
+  }
+
+  @Test
   void aMixedSummaryShowsItsUsablePart() {
     coordinator.reply(
         "GET /v1/queries/eu/history?stale=true&label=site%3Dams&resolution=minute&" + SPAN + "1000",

@@ -11,9 +11,15 @@ import org.jspecify.annotations.Nullable;
  * The times at which answers changed their status, reason or verdict, oldest first.
  *
  * @param cut whether the span may have earlier ones
+ * @param gaps the spans in which none of the queries has a record, as in an outage
  * @param unanswered the coordinators that did not give all of their history
  */
-public record Transitions(List<Transition> transitions, boolean cut, List<String> unanswered) {
+public record Transitions(
+    List<Transition> transitions, boolean cut, List<History.Gap> gaps, List<String> unanswered) {
+  public Transitions {
+    gaps = Objects.requireNonNullElse(gaps, List.of());
+  }
+
   /**
    * The state that a query's answers took on at an instant. Each list has its first ten.
    *

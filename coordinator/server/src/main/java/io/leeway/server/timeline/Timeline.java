@@ -14,6 +14,7 @@ import io.leeway.protocol.wire.WireWriter;
 import io.leeway.server.series.Recall;
 import io.leeway.server.series.Row;
 import io.leeway.server.store.Entry;
+import io.leeway.server.store.Spans.Span;
 import io.leeway.server.timeline.RowSearch.Found;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,13 +25,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +54,10 @@ public final class Timeline implements AutoCloseable {
 
   private static final long CLOSE_MS = 500;
   private static final long IDLE_US = 10_000_000;
+
+  /** An answer may take this long to be given and recorded. */
+  private static final long RECORDED_WITHIN_US = 4_000_000;
+
   private static final int MAX_SERVED_AT_ONCE = 64;
 
   /** A link is broken if it has twice this much unsent. */
@@ -61,16 +69,24 @@ public final class Timeline implements AutoCloseable {
     TRANSITIONS,
     KEEP_HOURS,
     KEEP_TRANSITIONS,
-    CARD
+    CARD,
+    RECORDED
   }
 
   /**
    * The latest transitions of a span, oldest first.
    *
    * @param isCut whether there may be earlier ones
+   * @param gaps the spans in which none of the queries has a record
    * @param unanswered as in {@link Recall}
    */
-  public record Transitions(List<Transition> all, boolean isCut, List<String> unanswered) {}
+  public record Transitions(
+      List<Transition> all, boolean isCut, List<Span> gaps, List<String> unanswered) {}
+
+  private interface Search {
+    Parcel findIn(Archive archive, Predicate<Entry> isOfCluster, Troubles troubles)
+        throws IOException;
+  }
 
   private final String self;
   private final Peers peers;
@@ -240,16 +256,8 @@ public final class Timeline implements AutoCloseable {
    */
   public CompletableFuture<Transitions> transitions(
       Set<String> queries, long fromUs, long untilUs, int limit) {
-    // Most are stored twice, and several coordinators may have seen the same.
-    int each = 4 * limit + 4;
-    TransitionSearch search = new TransitionSearch(List.copyOf(queries), fromUs, untilUs, each);
-    return findOwn(search)
-        .thenCombine(
-            askAll(Request.TRANSITIONS, search::write),
-            (own, replies) -> {
-              replies.put(self, own);
-              return merge(replies, each, limit);
-            });
+    return new TransitionReader(new AllDisks(), queries, fromUs, untilUs, limit)
+        .read(clock.wallUs() - RECORDED_WITHIN_US);
   }
 
   /** Replies to another timeline's request. The reply is a parcel, or why it asks too much. */
@@ -387,7 +395,7 @@ public final class Timeline implements AutoCloseable {
             });
   }
 
-  private CompletableFuture<Parcel> findOwn(TransitionSearch search) {
+  private CompletableFuture<Parcel> findOwn(Search search) {
     return orElse(
         disk.read(
             archive -> {
@@ -399,7 +407,7 @@ public final class Timeline implements AutoCloseable {
 
   /** Until the catalog has been read, the folder is taken to be of its latest transition's. */
   private HistoryId lastOneIn(Archive archive) throws IOException {
-    return new TransitionSearch(List.of(), Long.MIN_VALUE, Long.MAX_VALUE, 1)
+    return new TransitionSearch(List.of(), Long.MIN_VALUE, Long.MAX_VALUE, 1, /* isOfEach= */ false)
         .findIn(archive, any -> true, troubles).entries().stream()
             .map(entry -> HistoryId.read(WireReader.ofTrusted(entry.body())))
             .findFirst()
@@ -434,9 +442,14 @@ public final class Timeline implements AutoCloseable {
   }
 
   private CompletableFuture<Map<String, Parcel>> askAll(Request kind, Consumer<WireWriter> body) {
+    return askEach(peers.ids(), kind, body);
+  }
+
+  private CompletableFuture<Map<String, Parcel>> askEach(
+      Set<String> some, Request kind, Consumer<WireWriter> body) {
     byte[] request = requestOf(kind, body);
     Map<String, CompletableFuture<Parcel>> asked = new TreeMap<>();
-    peers.ids().forEach(peer -> asked.put(peer, orElse(ask(peer, request), Parcel.FAILED)));
+    some.forEach(peer -> asked.put(peer, orElse(ask(peer, request), Parcel.FAILED)));
     return CompletableFuture.allOf(asked.values().toArray(CompletableFuture<?>[]::new))
         .thenApply(
             all -> {
@@ -490,7 +503,8 @@ public final class Timeline implements AutoCloseable {
         in ->
             switch (in.choice(Request.values())) {
               case ROWS -> readOwn(Read.read(in)).thenApply(Timeline::parcelOf);
-              case TRANSITIONS -> findOwn(TransitionSearch.read(in));
+              case TRANSITIONS -> findOwn(TransitionSearch.read(in)::findIn);
+              case RECORDED -> findOwn(RecordSearch.read(in)::findIn);
               case KEEP_HOURS -> keep(Kind.HOURS, Parcel.read(in));
               case KEEP_TRANSITIONS -> keep(Kind.TRANSITIONS, Parcel.read(in));
               case CARD -> replyToCard(in.text(), in.flag(), ledger.readCard(in.bytes()));
@@ -537,34 +551,47 @@ public final class Timeline implements AutoCloseable {
     return new Recall(new TreeMap<>(found.rows()), unanswered, recorder::exists);
   }
 
-  /** A coordinator that gave all that it was allowed may have more from before its first. */
-  private Transitions merge(Map<String, Parcel> replies, int each, int limit) {
-    long wholeFromUs =
-        replies.values().stream()
-            .filter(reply -> reply.entries().size() >= each)
-            .mapToLong(reply -> reply.entries().stream().mapToLong(Entry::fromUs).min().orElse(0))
-            .max()
-            .orElse(Long.MIN_VALUE);
-    List<Transition> all =
-        Transition.merge(
-                replies.values().stream()
-                    .flatMap(reply -> reply.entries().stream())
-                    .filter(this::isOfCluster)
-                    .map(entry -> Transition.decode(entry, history.get()))
-                    .toList())
-            .stream()
-            .filter(one -> one.timestampUs() >= wholeFromUs)
-            .toList();
-    return new Transitions(
-        all.subList(Math.max(0, all.size() - limit), all.size()),
-        all.size() > limit || wholeFromUs != Long.MIN_VALUE,
-        unansweredIn(replies));
-  }
-
-  private static List<String> unansweredIn(Map<String, Parcel> replies) {
+  static List<String> unansweredIn(Map<String, Parcel> replies) {
     return replies.entrySet().stream()
         .filter(reply -> !reply.getValue().isWhole())
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Serves one read, which does not wait twice for a peer that has failed it. */
+  private final class AllDisks implements TransitionReader.Disks {
+    private final Set<String> all = Set.copyOf(peers.ids());
+    private final Set<String> willing = new TreeSet<>(all);
+
+    @Override
+    public CompletableFuture<Map<String, Parcel>> find(TransitionSearch search) {
+      return findAt(search::findIn, Request.TRANSITIONS, search::write);
+    }
+
+    @Override
+    public CompletableFuture<Map<String, Parcel>> find(RecordSearch search) {
+      return findAt(search::findIn, Request.RECORDED, search::write);
+    }
+
+    @Override
+    public List<Transition> decode(Stream<Entry> entries) {
+      return entries
+          .filter(Timeline.this::isOfCluster)
+          .map(entry -> Transition.decode(entry, history.get()))
+          .toList();
+    }
+
+    private CompletableFuture<Map<String, Parcel>> findAt(
+        Search search, Request kind, Consumer<WireWriter> body) {
+      return findOwn(search)
+          .thenCombine(
+              askEach(willing, kind, body),
+              (own, replies) -> {
+                willing.removeIf(peer -> Parcel.FAILED.equals(replies.get(peer)));
+                all.forEach(peer -> replies.putIfAbsent(peer, Parcel.FAILED));
+                replies.put(self, own);
+                return replies;
+              });
+    }
   }
 }

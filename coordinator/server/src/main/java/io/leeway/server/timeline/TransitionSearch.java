@@ -6,9 +6,11 @@ import io.leeway.protocol.wire.WireWriter;
 import io.leeway.server.store.Entry;
 import io.leeway.server.store.Shelf;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
@@ -16,26 +18,42 @@ import java.util.function.Predicate;
  * Asks for the latest transitions from one instant until before another.
  *
  * @param queries their ids, or none for all
+ * @param isOfEach whether the limit is for each query, and not for all together
  */
-record TransitionSearch(List<String> queries, long fromUs, long untilUs, int limit) {
+record TransitionSearch(
+    List<String> queries, long fromUs, long untilUs, int limit, boolean isOfEach) {
   private static final int STEPS_PER_ENTRY = 4;
+
+  /** An answer may have been bettered, and have had a copy from a peer, all for one instant. */
+  private static final int LAST_OF_EACH = 3;
+
+  static TransitionSearch lastOfEach(Set<String> queries, long fromUs, long untilUs) {
+    return new TransitionSearch(
+        List.copyOf(queries), fromUs, untilUs, LAST_OF_EACH, /* isOfEach= */ true);
+  }
 
   Parcel findIn(Archive archive, Predicate<Entry> isOfCluster, Troubles troubles)
       throws IOException {
     Shelf shelf = archive.shelf(Kind.TRANSITIONS);
     Latest latest = new Latest(this, isOfCluster, troubles);
+    List<Entry> found = new ArrayList<>();
     for (String query : new TreeSet<>(queries.isEmpty() ? shelf.keys(latest) : queries)) {
       shelf.read(query, latest);
+      if (isOfEach) {
+        found.addAll(latest.entries);
+        latest.entries.clear();
+      }
     }
-    return new Parcel(List.copyOf(latest.entries), latest.isWhole);
+    found.addAll(latest.entries);
+    return new Parcel(found, latest.isWhole);
   }
 
   void write(WireWriter out) {
-    out.texts(queries).signed(fromUs).signed(untilUs).unsigned(limit);
+    out.texts(queries).signed(fromUs).signed(untilUs).unsigned(limit).flag(isOfEach);
   }
 
   static TransitionSearch read(WireReader in) {
-    return new TransitionSearch(in.texts(), in.signed(), in.signed(), in.index());
+    return new TransitionSearch(in.texts(), in.signed(), in.signed(), in.index(), in.flag());
   }
 
   private static final class Latest implements Entry.Visitor {

@@ -266,10 +266,19 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [transitions, cut, unanswered]
+                required: [transitions, cut, gaps, unanswered]
                 properties:
                   transitions: {type: array, items: {$ref: "#/components/schemas/Transition"}}
                   cut: {type: boolean, description: Whether the span may have earlier ones.}
+                  gaps:
+                    type: array
+                    description: The spans in which none of the queries has a record. If the list is cut, they begin with it.
+                    items:
+                      type: object
+                      required: [from_us, until_us]
+                      properties:
+                        from_us: {type: integer, format: int64}
+                        until_us: {type: integer, format: int64}
                   unanswered: {$ref: "#/components/schemas/Unanswered"}
         default: {$ref: "#/components/responses/Refusal"}
 
@@ -301,8 +310,12 @@ paths:
           schema: {type: string}
         - name: limit
           in: query
-          description: For each state. The counts are not limited.
+          description: For each state. If there are more, the newest are given. The counts are not limited.
           schema: {type: integer, default: 100, maximum: 1000}
+        - name: skip
+          in: query
+          description: How many of the newest of each state to leave out, to reach older ones.
+          schema: {type: integer, default: 0}
       responses:
         "200":
           description: Those that fire and then the unknown, each the oldest first.
@@ -1397,6 +1410,9 @@ components:
         query: {type: string}
         group: {type: object, additionalProperties: {type: string}, description: Its labels.}
         state: {$ref: "#/components/schemas/Alert"}
+        reason:
+          type: string
+          description: Why it is unknown, as in an answer. It is too_many_groups for a group that a full list has no room for.
         timestamp_us: {type: integer, format: int64, description: Of the answer that this is from.}
         firing_since_us:
           type: integer

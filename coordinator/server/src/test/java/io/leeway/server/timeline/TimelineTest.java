@@ -40,6 +40,7 @@ import io.leeway.server.series.TrackFilter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -86,6 +87,52 @@ class TimelineTest {
     assertThat(points("c3", Resolution.BEAT))
         .hasSize(200)
         .allMatch(point -> requireNonNull(point.lo()) == point.timestampUs() - 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3", "0, 1000", "1, 1000"})
+  void aCoordinatorThatBeginsToAnswerMakesNoTransition(int fromMinute, int limit) {
+    all.start("c2");
+    long changeUs = START + MINUTE;
+    for (long at = START; at < START + 2 * MINUTE; at += BEAT) {
+      List<Answer> answers = new ArrayList<>();
+      for (int query = 0; query < 50; query++) {
+        answers.add(
+            answer("q" + query, at, query == 7 && at >= changeUs ? widened(5) : bounded(5)));
+      }
+      all.give("c1", answers);
+      all.give("c2", at > changeUs + 10 * SECOND ? answers : List.of());
+    }
+    all.settle();
+
+    List<Transition> found =
+        all.get("c2")
+            .transitions(Set.of(), START + fromMinute * MINUTE, Long.MAX_VALUE, limit)
+            .join()
+            .all();
+
+    assertThat(found)
+        .filteredOn(one -> one.timestampUs() > START)
+        .extracting(Transition::query)
+        .containsExactly("q7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void transitionsComeWithTheTimeInWhichNoCoordinatorRecordedAnyQuery(int minutesSince) {
+    all.start("c2");
+    beats("c1", 0, 2 * MINUTE, at -> answer("a", at, bounded(5)));
+    beats("c2", 2 * MINUTE, 3 * MINUTE, at -> answer("b", at, bounded(5)));
+    long backUs = 3 * MINUTE + 40 * SECOND;
+    beats("c1", backUs, (6 + minutesSince) * MINUTE, at -> answer("a", at, bounded(5)));
+
+    assertThat(all.get("c2").transitions(Set.of(), START, Long.MAX_VALUE, 99).join().gaps())
+        .singleElement()
+        .satisfies(
+            gap -> {
+              assertThat(gap.from() - START).isBetween(3 * MINUTE - BEAT, 3 * MINUTE + 2 * BEAT);
+              assertThat(gap.until() - START).isEqualTo(backUs);
+            });
   }
 
   @Test

@@ -45,9 +45,21 @@ public record HistoryEndpoints(
   record HistoryJson(
       String query, List<Point> answers, List<GapJson> gaps, List<String> unanswered) {}
 
-  record GapJson(long fromUs, long untilUs) {}
+  record GapJson(long fromUs, long untilUs) {
+    static GapJson of(Span gap) {
+      return new GapJson(gap.from(), gap.until());
+    }
+  }
 
-  record TransitionsJson(List<Transition> transitions, boolean cut, List<String> unanswered) {}
+  record TransitionsJson(
+      List<Transition> transitions, boolean cut, List<GapJson> gaps, List<String> unanswered) {
+    /** A span that was given no start begins at the first record. */
+    static TransitionsJson of(Timeline.Transitions found) {
+      List<GapJson> gaps =
+          found.gaps().stream().filter(gap -> gap.from() > 0).map(GapJson::of).toList();
+      return new TransitionsJson(found.all(), found.isCut(), gaps, found.unanswered());
+    }
+  }
 
   public void addRoutes() {
     routes.add(GET, "/v1/queries/:id/history", this::history);
@@ -105,13 +117,7 @@ public record HistoryEndpoints(
     int limit = (int) Math.min(request.whole("limit", DEFAULT_TRANSITIONS), MAX_LIMIT);
     return timeline
         .read(request, all -> all.transitions(ids, fromUs, untilUs, limit))
-        .compose(
-            found ->
-                routes.offLoop(
-                    request,
-                    () ->
-                        Reply.json(
-                            new TransitionsJson(found.all(), found.isCut(), found.unanswered()))))
+        .compose(found -> routes.offLoop(request, () -> Reply.json(TransitionsJson.of(found))))
         .recover(HistoryEndpoints::refusal);
   }
 
@@ -179,7 +185,7 @@ public record HistoryEndpoints(
               .without(recorded)
               .all()
               .stream()
-              .map(gap -> new GapJson(gap.from(), gap.until()))
+              .map(GapJson::of)
               .toList();
       return new HistoryJson(id, last, gaps, recall.unanswered());
     }
