@@ -79,6 +79,15 @@ public final class ServerRanking {
    * servers may have no part in the firing.
    */
   public static Optional<Query> of(Query alert) {
+    return textOf(alert).flatMap(ServerRanking::parse);
+  }
+
+  /** Returns whether an alert is of a kind that has a ranking, at less cost than making it. */
+  public static boolean existsFor(Query alert) {
+    return textOf(alert).isPresent();
+  }
+
+  private static Optional<String> textOf(Query alert) {
     Expression expression = alert.expression();
     if (!expression.formula().labels().isEmpty()
         || expression.syntax().parts().anyMatch(ServerRanking::isHistogramQuantile)) {
@@ -99,8 +108,7 @@ public final class ServerRanking {
                                     ofEachServer(cause.withinAServer(), culprits, alert),
                                     groupingOf(alert),
                                     BOUND,
-                                    allowanceOf(alert))))
-        .flatMap(ServerRanking::parse);
+                                    allowanceOf(alert))));
   }
 
   /** A new server that can fire the alert must be ranked too. */
@@ -278,19 +286,31 @@ public final class ServerRanking {
    * bound, unless it is certainly beyond the threshold of a max or a min.
    */
   public static boolean isAtFault(Query alert, Range value) {
-    Threshold threshold = requireNonNull(alert.alert()).threshold();
-    boolean isOfAnyOne =
-        threshold != null
-            && alert.expression().syntax() instanceof Syntax.Reduce reduce
-            && reduce.aggregate() == (threshold.isUpward() ? Aggregate.MAX : Aggregate.MIN)
-            && isOfSingleServers(reduce.operand(), alert.expression().schema());
-    boolean isKnown = Double.isFinite(value.width()) && value.width() <= BOUND.allowedWidth(value);
-    if (!isOfAnyOne) {
-      return isKnown && !addsNothing(alert, value);
+    if (!isOfAnyOne(alert)) {
+      return isKnown(value) && !addsNothing(alert, value);
     }
-    boolean lowPasses = requireNonNull(threshold).passes(value.lo());
+    Threshold threshold = requireNonNull(requireNonNull(alert.alert()).threshold());
+    boolean lowPasses = threshold.passes(value.lo());
     boolean highPasses = threshold.passes(value.hi());
-    return isKnown ? lowPasses || highPasses : lowPasses && highPasses;
+    return isKnown(value) ? lowPasses || highPasses : lowPasses && highPasses;
+  }
+
+  /** Returns whether a ranked server's value is too wide to tell that it is not at fault. */
+  public static boolean isInDoubt(Query alert, Range value) {
+    return !isKnown(value) && (!isOfAnyOne(alert) || mayPassAlone(alert, value));
+  }
+
+  private static boolean isKnown(Range value) {
+    return Double.isFinite(value.width()) && value.width() <= BOUND.allowedWidth(value);
+  }
+
+  /** Whether any one server beyond the threshold makes the alert fire. */
+  private static boolean isOfAnyOne(Query alert) {
+    Threshold threshold = requireNonNull(alert.alert()).threshold();
+    return threshold != null
+        && alert.expression().syntax() instanceof Syntax.Reduce reduce
+        && reduce.aggregate() == (threshold.isUpward() ? Aggregate.MAX : Aggregate.MIN)
+        && isOfSingleServers(reduce.operand(), alert.expression().schema());
   }
 
   private static boolean addsNothing(Query alert, Range value) {

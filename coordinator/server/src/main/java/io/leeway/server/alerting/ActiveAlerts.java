@@ -9,10 +9,12 @@ import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.ServerRanking;
+import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
@@ -37,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * The alerts that are firing or unknown at one coordinator, for people to read. Each group is one.
  *
  * @param rules how many queries are alerts
- * @param alerts those that fire and then the unknown, each the oldest first. They may not be all
+ * @param alerts those that fire and then the unknown, each the oldest first. If they are not all,
+ *     they are the newest
  */
 public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts) {
   private static final AlertMessages MESSAGES = new AlertMessages(Map.of(), () -> "");
@@ -50,6 +53,7 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
    * One group of one alert.
    *
    * @param timestampUs of the answer from which the annotations and the state come
+   * @param reason why it is unknown, unless its value is only too near the threshold
    * @param firingSinceUs kept while it is unknown, if it was firing before
    * @param serversTotal how many servers are at fault, unless they are still being counted
    * @param groupsTotal for how many series the condition holds, if the query lists only some
@@ -61,6 +65,7 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
       String query,
       Map<String, String> group,
       AlertState state,
+      @Nullable Reason reason,
       long timestampUs,
       @Nullable Long firingSinceUs,
       @Nullable Long unknownSinceUs,
@@ -96,6 +101,17 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
 
     AlertState state() {
       return requireNonNull(group.result().alert());
+    }
+
+    /** A group that a full list has no room for is not read at every beat. */
+    @Nullable Reason whyUnknown() {
+      List<Answer.Group> listed = entry.answer().groups();
+      boolean isBeyond =
+          listed.size() >= TopK.MAX_K
+              && listed.stream().noneMatch(one -> one.labels().equals(group.labels()));
+      return isBeyond && !group.labels().isEmpty()
+          ? Reason.TOO_MANY_GROUPS
+          : group.result().reason();
     }
 
     long sinceUs() {
@@ -139,13 +155,14 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
    */
   public static ActiveAlerts of(
       AlertSnapshot snapshot, AlertOnsets onsets, String search, long limit) {
-    return of(snapshot, onsets, id -> true, search, question -> Truth.UNKNOWN, limit);
+    return of(snapshot, onsets, id -> true, search, question -> Truth.UNKNOWN, 0, limit);
   }
 
   /**
    * Does the same among the alerts whose ids pass a test.
    *
    * @param isAtFault answers a {@linkplain ServerRanking#questionOfOne question about one server}
+   * @param skipped how many of the newest of each state are left out
    */
   public static ActiveAlerts of(
       AlertSnapshot snapshot,
@@ -153,6 +170,7 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
       Predicate<String> isWanted,
       String search,
       Function<String, Truth> isAtFault,
+      long skipped,
       long limit) {
     List<Found> all = new ArrayList<>();
     for (AlertSnapshot.Entry entry : snapshot.alerts().values()) {
@@ -176,7 +194,7 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
     List<Found> firing = withState(all, AlertState.FIRING);
     List<Found> unknown = withState(all, AlertState.UNKNOWN);
     List<Item> listed =
-        Stream.concat(firing.stream().limit(limit), unknown.stream().limit(limit))
+        Stream.concat(newest(firing, skipped, limit), newest(unknown, skipped, limit))
             .map(found -> itemOf(found, known.apply(found), snapshot))
             .toList();
     return new ActiveAlerts(snapshot.alerts().size(), firing.size(), unknown.size(), listed);
@@ -241,6 +259,11 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
     return matches;
   }
 
+  private static Stream<Found> newest(List<Found> all, long skipped, long limit) {
+    long end = Math.max(0, all.size() - skipped);
+    return all.stream().limit(end).skip(Math.max(0, end - limit));
+  }
+
   private static List<Found> withState(List<Found> all, AlertState state) {
     return all.stream().filter(found -> found.state() == state).toList();
   }
@@ -268,6 +291,7 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
         query.id(),
         found.group().labels(),
         found.state(),
+        fires ? null : found.whyUnknown(),
         found.entry().answer().timestampUs(),
         page.isActive() ? Long.valueOf(page.sinceUs()) : found.onset().firingUs(),
         found.onset().unknownUs(),

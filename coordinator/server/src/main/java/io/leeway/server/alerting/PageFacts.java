@@ -42,17 +42,21 @@ final class PageFacts {
   private static final int MAX_MISSING_NAMED = MissingMembers.Unexcused.MAX_NAMES;
 
   private final AlertSnapshot.Entry alert;
+  private final AlertSnapshot snapshot;
   private final String expression;
   private final boolean isReadInTurns;
   private final Map<Labels, Result> results;
   private final Map<Labels, Result> counts;
+  private final Map<Labels, Result> rankings;
 
   PageFacts(AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
     this.alert = alert;
+    this.snapshot = snapshot;
     this.expression = alert.query().query().toString();
     this.isReadInTurns = Alerts.readsTheRestInTurns(alert.query().query(), alert.answer());
     this.results = alert.results();
     this.counts = ServerRankings.countsOf(alert.query(), snapshot);
+    this.rankings = ServerRankings.rankingsOf(alert.query(), snapshot);
   }
 
   /** Takes the facts that the page last had, whose value stays while it is not firing. */
@@ -64,7 +68,7 @@ final class PageFacts {
     Facts firing = isFiring ? ofFiring(result) : lastKnown(page, before);
     Map<String, String> facts = new HashMap<>(firing.annotations());
     facts.put(EXPRESSION, expression);
-    facts.put(SERVERS, list(serversOf(page), serversInAll(page)));
+    facts.put(SERVERS, spellServers(page));
     facts.put(WAITING_FOR, holdersOf(page, result));
     String own = page.labels().get(Schema.INSTANCE);
     facts.put(
@@ -146,15 +150,40 @@ final class PageFacts {
   @Nullable Integer serversInAll(Page page) {
     int named = serversOf(page).size();
     Result result = resultOf(page);
-    if (named < ServerRanking.SERVERS) {
+    if (!page.labels().get(Schema.INSTANCE).isEmpty()) {
       return named;
     } else if (blamesTheMissing(page)) {
       return Math.max(named, result.missing());
     }
     Integer counted = valueOf(counts.get(page.labels()));
+    if (counted == null) {
+      return mayLackServers(page, named) ? null : Integer.valueOf(named);
+    }
     long silent =
         page.servers().stream().filter(result.coverage().missing().sources()::contains).count();
-    return counted == null ? null : Integer.valueOf(Math.max(named, counted + (int) silent));
+    return Math.max(named, counted + (int) silent);
+  }
+
+  /** A short list need not be whole: a ranking may not have been made, or have doubtful entries. */
+  private boolean mayLackServers(Page page, int named) {
+    Result ranked = rankings.get(page.labels());
+    if (named >= ServerRanking.SERVERS) {
+      return true;
+    } else if (ranked != null && ranked.range() != null) {
+      return ServerRankings.mayLackSome(alert.query().query(), ranked);
+    }
+    return named == 0 && ServerRankings.isRankable(alert.query().query(), snapshot);
+  }
+
+  /**
+   * Servers that no ranking has room to name are still spoken of, so that a template reads true.
+   */
+  private String spellServers(Page page) {
+    if (!serversOf(page).isEmpty()) {
+      return list(serversOf(page), serversInAll(page));
+    }
+    boolean isLeftOut = rankings.isEmpty() && ServerRankings.isFull(snapshot);
+    return isLeftOut && serversInAll(page) == null ? "unnamed servers" : "";
   }
 
   /** Returns whether a page's servers at fault are its missing members. */

@@ -78,6 +78,30 @@ final class ServerRankings {
     return resultsOf(countIdOf(alert.id()), ServerRanking::countOf, alert, snapshot);
   }
 
+  /** Returns the results of an alert's ranking of its servers, by group, if it has one. */
+  static Map<Labels, Result> rankingsOf(StandingQuery alert, AlertSnapshot snapshot) {
+    return resultsOf(idOf(alert.id()), ServerRanking::of, alert, snapshot);
+  }
+
+  /** Returns whether servers at fault may lie beyond a ranking, since it lists no innocent one. */
+  static boolean mayLackSome(Query alert, Result ranked) {
+    if (ranked.ranking().size() < ServerRanking.SERVERS) {
+      return false;
+    }
+    List<Ranked> culprits = culpritsIn(alert, ranked);
+    return ranked.ranking().stream()
+        .allMatch(one -> culprits.contains(one) || ServerRanking.isInDoubt(alert, one.range()));
+  }
+
+  /** Returns whether an alert is of a kind whose servers at fault are ranked. */
+  static boolean isRankable(Query alert, AlertSnapshot snapshot) {
+    return !isOfSeries(alert, snapshot) && ServerRanking.existsFor(alert);
+  }
+
+  static boolean isFull(AlertSnapshot snapshot) {
+    return snapshot.rankings().size() >= MAX_RANKINGS;
+  }
+
   /** Returns whether an alert on each series has so many groups that its answer may lack some. */
   static boolean listsTooFew(AlertSnapshot.Entry alert) {
     return alert.answer().groups().size() >= TopK.MAX_K
@@ -149,7 +173,7 @@ final class ServerRankings {
       return Optional.empty();
     }
     Map<Labels, Result> results = alert.results();
-    Map<Labels, Result> ranked = resultsOf(idOf(query.id()), ServerRanking::of, query, snapshot);
+    Map<Labels, Result> ranked = rankingsOf(query, snapshot);
     List<PageChange.Row> rows = new ArrayList<>();
     boolean mayReorder =
         alert.answer().timestampUs()
@@ -189,6 +213,18 @@ final class ServerRankings {
     } else if (ranked == null || ranked.range() == null) {
       return namedBefore;
     }
+    Stream<String> heard = culpritsIn(alert, ranked).stream().map(ServerRankings::serverOf);
+    // The two answers may be of different beats.
+    Stream<String> unheard =
+        namedBefore.stream()
+            .filter(
+                named ->
+                    Stream.of(result, ranked)
+                        .anyMatch(either -> either.coverage().missing().mayInclude(named)));
+    return Stream.concat(heard, unheard).distinct().limit(MAX_SERVERS_NAMED).toList();
+  }
+
+  private static List<Ranked> culpritsIn(Query alert, Result ranked) {
     boolean namesOnlyTheFirst = ServerRanking.namesOnlyTheFirst(alert);
     List<Ranked> leaders =
         ranked.ranking().stream()
@@ -199,17 +235,11 @@ final class ServerRankings {
         leaders.stream()
             .filter(leader -> ServerRanking.mayPassAlone(alert, leader.range()))
             .toList();
-    Stream<String> heard =
-        (beyond.isEmpty() ? leaders : beyond)
-            .stream().map(leader -> leader.labels().getOrDefault(Schema.INSTANCE, leader.source()));
-    // The two answers may be of different beats.
-    Stream<String> unheard =
-        namedBefore.stream()
-            .filter(
-                named ->
-                    Stream.of(result, ranked)
-                        .anyMatch(either -> either.coverage().missing().mayInclude(named)));
-    return Stream.concat(heard, unheard).distinct().limit(MAX_SERVERS_NAMED).toList();
+    return beyond.isEmpty() ? leaders : beyond;
+  }
+
+  private static String serverOf(Ranked leader) {
+    return leader.labels().getOrDefault(Schema.INSTANCE, leader.source());
   }
 
   /** A query that was put for a former question is of other servers, and so gives no results. */
@@ -244,12 +274,15 @@ final class ServerRankings {
       return Optional.empty();
     }
     // A ranking cannot be made for groups of series, and a refused one would take another's place.
-    boolean isOfSeries =
-        alert.query().expression().by().stream().anyMatch(snapshot.roster()::lacksLabel);
-    Optional<Query> wanted = isOfSeries ? Optional.empty() : derive.apply(alert.query());
+    Optional<Query> wanted =
+        isOfSeries(alert.query(), snapshot) ? Optional.empty() : derive.apply(alert.query());
     wanted.ifPresent(unused -> putAt.put(new Put(id, alert.revision()), snapshot.now()));
     return wanted.map(
         query -> new Command.PutQuery(id, query, StandingQuery.RANKING_OWNER, Metadata.NONE));
+  }
+
+  private static boolean isOfSeries(Query alert, AlertSnapshot snapshot) {
+    return alert.expression().by().stream().anyMatch(snapshot.roster()::lacksLabel);
   }
 
   private static Stream<String> idsOf(String alert) {

@@ -87,6 +87,16 @@ class ActiveAlertsTest {
   }
 
   @Test
+  void aCutListHasTheNewest() {
+    see(answer(1, FIRING, CLEAR));
+    see(answer(2, FIRING, FIRING));
+
+    assertThat(ActiveAlerts.of(snapshot(answer(2, FIRING, FIRING)), onsets, "", 1).alerts())
+        .extracting(Item::group)
+        .containsExactly(Map.of("site", "fra"));
+  }
+
+  @Test
   void aSearchIsOfTheIdTheGroupAndTheLabels() {
     AlertSnapshot snapshot = snapshot(answer(1, FIRING, FIRING));
 

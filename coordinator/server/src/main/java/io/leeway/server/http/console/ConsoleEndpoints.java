@@ -67,8 +67,9 @@ public final class ConsoleEndpoints {
   private Future<Reply> alerts(ApiRequest request, Routes routes) {
     long limit =
         Math.min(
-            request.allowing("limit", "query", "search").whole("limit", DEFAULT_ALERTS),
+            request.allowing("limit", "query", "search", "skip").whole("limit", DEFAULT_ALERTS),
             MAX_ALERTS);
+    long skipped = request.whole("skip", 0);
     String search = searchOf(request);
     String only = request.parameter("query");
     Predicate<String> isWanted = id -> only == null || only.equals(id);
@@ -91,6 +92,7 @@ public final class ConsoleEndpoints {
                                       isWanted,
                                       search,
                                       faults::verdictOf,
+                                      skipped,
                                       limit)));
               return listing
                   .get()
