@@ -939,3 +939,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6001, 6004 and 6005](bug-6001-a-cut-off-pair-keeps-its-zones.md) | Two coordinators that were cut off together kept their relays, their scrapes and any new zone. |
 | [5315](bug-5315-a-wait-is-lost-with-its-thread.md) | An alert on a window lost its wait when its evaluator hung. |
 | [5407](bug-5407-lists-of-names-hold-the-workers.md) | Two lists of names held up every other token's instant queries. |
+| [5560](bug-5560-an-outage-had-no-row.md) | The list of transitions hid an outage of all coordinators. The entry has 5604 too. |
+| [5601](bug-5601-a-cut-list-passed-for-whole.md) | Cut lists of alerts and of their servers passed for whole. The entry has 5603, 5608 and 5609 too. |
+| [5602](bug-5602-transitions-that-never-happened.md) | The history listed transitions that never happened. |
+| [5605](bug-5605-a-window-looked-whole.md) | The console showed a window as whole, and as having no servers. The entry has 5606 too. |
+| [5607](bug-5607-small-untruths-of-the-console.md) | Small untruths of the console. The entry has 5610 to 5615 too. |

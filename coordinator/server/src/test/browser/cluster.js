@@ -11,7 +11,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { startNeighbours } from "./neighbours.js";
+import { posted, startNeighbours } from "./neighbours.js";
 
 const LEEWAY = fileURLToPath(new URL("../../../../../leeway", import.meta.url));
 const PATIENCE_MS = 120_000;
@@ -121,6 +121,11 @@ export class Cluster {
       return reply.status !== 503 && { ok: reply.ok, text: await reply.text() };
     });
     assert.ok(response.ok, response.text);
+  }
+
+  /** Resolves to what Alertmanager is sent for an alert. */
+  pageOf(name) {
+    return until(async () => posted.get(name) ?? false);
   }
 
   setLoad(agent, value) {

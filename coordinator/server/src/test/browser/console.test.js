@@ -494,15 +494,20 @@ test("the cluster's page shows headroom, what is shed, and the budgets", async (
   await see(".card", /Shed: 7 unwatched queries/);
 });
 
-test("without its catalog no coordinator is said to serve, and the dead member is to be started", async () => {
+test("without its catalog a coordinator serves only if it is ready, and the dead member is to be started", async () => {
   const status = await (await fetch(`${cluster.url}/v1/status`)).json();
   const states = { catalog: "down", coordinator: "unhealthy" };
   const processes = status.processes.map((one) => ({ ...one, state: states[one.role] ?? "up" }));
-  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, processes } }));
+  let ready = false;
+  await page.route("**/v1/status", (route) =>
+    route.fulfill({ json: { ...status, processes, ready } }),
+  );
   await visit("cluster");
 
   await see("#summary", /0 of 1.*not serving: c1/);
   await see(".processes tr", /^127\.0\.0\.1:\d+downstart it, unless it is running/);
+  ready = true;
+  await see("#summary", "1 of 1the catalog is out of reach");
 });
 
 test("a server that is missing for another reason than its answer's is marked", async (t) => {
@@ -744,7 +749,151 @@ test("the history page draws what was answered before it was opened, and lists t
   await press("35d");
   await see("#history-foot", "each hour");
   await visit("history/1h/86400/total");
-  await see("#history-transitions", "None in this span");
+  await see("#history-transitions tr", "totalno recordFor 60 min");
+});
+
+/** The page reads the history again only every few seconds, unless it is told to. */
+async function seeInHistory(hasText) {
+  const deadlineMs = Date.now() + PATIENCE_MS;
+  while ((await page.locator("#history-transitions tr", { hasText }).count()) === 0) {
+    assert.ok(Date.now() < deadlineMs, `the history has no row like ${hasText}`);
+    await press("Show");
+    await page.waitForTimeout(700);
+  }
+}
+
+test("the history shows an outage, whose view each row is, an edit and a deletion", async () => {
+  await cluster.put("queries/brief", { query: "sum(load) within 7" });
+  await visit("history/10m/now/brief");
+  await seeInHistory(/briefbounded.*c1$/);
+  await cluster.put("queries/brief", { query: "sum(load) within 8" });
+  await seeInHistory("Changed to revision");
+  await cluster.delete("queries/brief");
+  cluster.signal("c1", "SIGSTOP");
+  await page.waitForTimeout(5500);
+  cluster.signal("c1", "SIGCONT");
+
+  await see("#history-doubts", "No query is named brief");
+  await visit("history/10m/now");
+  await seeInHistory(/all queriesno recordFor [\d.]+ s/);
+  await see("#history-transitions tr", "briefsince deleted");
+  await visit("queries/total");
+  await see(".headline", "bounded");
+});
+
+test("a span of history that could not be read is read again", async () => {
+  await page.route("**/v1/transitions?*", (route) => route.abort(), { times: 1 });
+  await visit("history/1h/86400/total/id%3Ds1");
+  await see("#history-doubts", "did not reply");
+
+  await see("#history-transitions h2", "of the whole query");
+});
+
+test("a chart asks for all its answers, and for summaries if they are too many", async () => {
+  const live = page.waitForRequest(/total\/history/);
+  await visit("queries/total");
+  assert.match((await live).url(), /limit=10000/);
+  const [point] = (await read("queries/total/history?limit=1")).answers;
+  const json = { answers: Array(10_000).fill(point), gaps: [], unanswered: [] };
+  await page.route(/resolution=beat/, (route) => route.fulfill({ json }));
+  await visit("history/1h/now/total");
+
+  await see("#history-foot", "each minute");
+});
+
+test("a window's unseen time is given with a group, on a board and in the list", async (t) => {
+  const text = "max_over_time(sum by (site) (load)[1d:2s]) within 1% allow partial windows";
+  await putForNow(t, "days", text);
+  await visit("queries/days/site%3Dams");
+
+  await see(".headline", /Groupsite=ams.*Windowof 24 h: .*23 h 59 min before its first step/);
+  await see(".query", /^days.*99\+% unseen/);
+  await page.screenshot({ path: `${SCREENSHOTS}unseen.png` });
+  assert.doesNotMatch(await page.textContent("#detail"), /\b0 of 0|over 0 servers|owns none/);
+  await press("Change bound");
+  await see("#editor-help", "3 servers");
+  await visit("board/days");
+  await see(".tile", /site=ams.*before its first step/);
+});
+
+test("a full board says which query it has not added", async () => {
+  await visit(`board/${Array.from({ length: 24 }, (_, n) => `q${n}`).join("/")}`);
+  await page.getByLabel("Query to add").fill("total");
+  await press("Add");
+
+  await see("#board-tools", "Not added: total");
+});
+
+test("a question is asked again when its link is followed again", async () => {
+  await ask("sum(load)");
+  await see("#asked .headline");
+  await visit("board");
+  await see("#board", "An empty board");
+  const again = page.waitForRequest("**/v1/ask");
+  await ask("sum(load)");
+
+  assert.equal((await again).postDataJSON().query, "sum(load)");
+});
+
+test("a tab that wakes does not show the status from before it slept", async () => {
+  await visit("board");
+  const status = await page.evaluate(async () => {
+    const { Cluster } = await import("/console/data/cluster.js");
+    const polled = new Cluster();
+    polled.start();
+    while (!polled.status) {
+      await new Promise((resolve) => setTimeout(resolve, 20));
+    }
+    const { now } = Date;
+    Date.now = () => now() + 60_000;
+    const onWaking = polled.status;
+    Date.now = now;
+    return onWaking;
+  });
+
+  assert.equal(status, null);
+});
+
+test("a series beyond an alert's list is said to be so", async (t) => {
+  await putForNow(t, "deep", 'queued{job="web"} > 0');
+  await visit("alerts");
+
+  await see(".alert", /^deep.*The list is cut: an answer has only the worst 100/);
+});
+
+test("the link in a page for Alertmanager opens its alert", async (t) => {
+  await putForNow(t, "job:hot.1", "max(load) > 25");
+  const { generatorURL } = await cluster.pageOf("job:hot.1");
+  useOrigin(cluster.url);
+  await page.goto(generatorURL);
+
+  await see("#detail-head h1", "job:hot.1");
+  await see("#alert", "Servers at faults3");
+});
+
+test("each of 130 firing alerts can be reached, and leads to its servers", async (t) => {
+  const annotations = { summary: "{{ $servers }} are hot" };
+  const put = (id) => cluster.put(`queries/${id}`, { query: "max(load) > 25", annotations });
+  const ids = Array.from({ length: 129 }, (_, n) => `hot${n}`);
+  t.after(() => Promise.all([...ids, "hottest"].map((id) => cluster.delete(`queries/${id}`))));
+  await Promise.all(ids.map(put));
+  await visit("alerts");
+  await see("#alerts h2", "Firing: 129");
+  await put("hottest");
+
+  await see(".alert", /^hottest.*unnamed servers are hot.*Not named\. List them/);
+  await press("Older");
+  await see("#alerts .note", "After the newest 100, 30 are listed");
+  await page.getByLabel("Search alerts").fill("hottest s3");
+  await see(".alert", /^hottest.*(Also|Perhaps) at faults3/);
+
+  const own = (await read("queries")).queries.filter(({ id }) => !id.startsWith("servers-of:"));
+  await visit("queries");
+  await see("#status-filter", `${own.length} queries`);
+  await see(
+    "#summary",
+    new RegExp(`^Usable answers\\d+ of ${own.length}\\d+ bounded.*Leeway's own`),
+  );
 });
 
 test("a changed query's history starts again", async () => {

@@ -2,6 +2,7 @@
 
 import { once } from "node:events";
 import { createServer } from "node:http";
+import { json } from "node:stream/consumers";
 
 export const HOSTILE = "<img src=x onerror=alert(1)>";
 
@@ -14,11 +15,18 @@ wait_bucket{le="+Inf"} 100
 ${Array.from({ length: 80 }, (_, queue) => `queued{queue="${queue}"} ${queue + 1}`).join("\n")}
 `;
 
-/** Resolves to a server with the page at /metrics. Elsewhere it takes alerts, and holds none. */
+/** The last alert of each name that was sent to the Alertmanager. */
+export const posted = new Map();
+
+/** Resolves to a server with the page at /metrics. Elsewhere it takes alerts, and lists none. */
 export async function startNeighbours() {
-  const server = createServer(({ url }, response) =>
-    response.end(url === "/metrics" ? PAGE : "[]"),
-  );
+  const server = createServer(async (request, response) => {
+    if (request.method === "POST") {
+      const alerts = await json(request).catch(() => []);
+      alerts.forEach((alert) => posted.set(alert.labels.alertname, alert));
+    }
+    response.end(request.url === "/metrics" ? PAGE : "[]");
+  });
   await once(server.listen(0, "127.0.0.1"), "listening");
   return server;
 }

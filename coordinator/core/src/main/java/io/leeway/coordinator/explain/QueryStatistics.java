@@ -238,7 +238,7 @@ public final class QueryStatistics {
   /** One that is in both sums of a ratio counts once. */
   private Map<Integer, BitSet> findMembers() {
     Map<Integer, BitSet> byZone = new HashMap<>();
-    for (Term term : terms()) {
+    for (Term term : evaluatedTerms().toList()) {
       for (Slice slice : scanner.findMembers(term, roster).slices()) {
         slice
             .positions()

@@ -10,8 +10,13 @@ import { measuredMetric } from "./language.js";
 const REFRESH_MS = 30_000;
 const CATCH_UP_MS = 2000;
 
+/** Whether the coordinators registered a query themselves, to name an alert's servers at fault. */
+export function isRanking({ id }) {
+  return id.startsWith("servers-of:");
+}
+
 export class Catalog {
-  /** In order of id, and replaced rather than changed. Null until it has been read. */
+  /** The users' own, in order of id, and replaced rather than changed. Null until it has been read. */
   queries = null;
   metrics = [];
 
@@ -28,6 +33,10 @@ export class Catalog {
 
   query(id) {
     return this.#byId.get(id);
+  }
+
+  get rankingCount() {
+    return this.#byId.size - (this.queries?.length ?? 0);
   }
 
   unitOf({ query }) {
@@ -120,11 +129,13 @@ export class Catalog {
   }
 
   #without(id) {
-    return (this.queries ?? []).filter((query) => query.id !== id);
+    return [...this.#byId.values()].filter((query) => query.id !== id);
   }
 
   #replace(queries) {
-    this.queries = queries.sort((a, b) => compareNames(a.id, b.id));
+    this.queries = queries
+      .filter((query) => !isRanking(query))
+      .sort((a, b) => compareNames(a.id, b.id));
     this.#byId = new Map(queries.map((query) => [query.id, query]));
   }
 }

@@ -34,20 +34,31 @@ export class Cluster {
   /** The last status that was read, however long ago. */
   lastStatus = null;
 
-  /** The same, or null if a later try has failed. */
-  status = null;
-
   /** Each has `timeUs`, `sources`, `beatUs`, and `messages`, `reports` and `bytes` a second. */
   rates = [];
-
-  /** The last of them, or null if the last sample gave none. */
-  rate = null;
 
   /** How often streaming would send for each source. Leeway cannot see that, so the user says. */
   changesPerSecond = 5;
 
   #totals = [];
   #statusAskedAt = null;
+  #status = null;
+  #statusReadAt = null;
+  #rate = null;
+
+  /** The last status, or null if a later try has failed, or was not made since the tab slept. */
+  get status() {
+    const idleMs =
+      this.#status &&
+      elapsedMs(this.#statusReadAt) - (this.#statusAskedAt ? elapsedMs(this.#statusAskedAt) : 0);
+    return idleMs > STATUS_EVERY_MS + OVERDUE_MS ? null : this.#status;
+  }
+
+  /** The last of the `rates`, or null if the last sample gave none or is old. */
+  get rate() {
+    const rate = this.#rate;
+    return rate && nowUs() - rate.timeUs < BEATS_IN_RATE * rate.beatUs ? rate : null;
+  }
 
   /** Whether the next status is so late that the last no longer shows that anything is well. */
   get isOverdue() {
@@ -66,7 +77,8 @@ export class Cluster {
 
   async #readStatus() {
     this.#statusAskedAt = moment();
-    this.status = await get("v1/status").catch(() => null);
+    this.#status = await get("v1/status").catch(() => null);
+    this.#statusReadAt = moment();
     this.#statusAskedAt = null;
     this.lastStatus = this.status ?? this.lastStatus;
     return this.status ? STATUS_EVERY_MS : RETRY_MS;
@@ -78,7 +90,7 @@ export class Cluster {
       this.#addTotals(totals);
       return (totals.beat_us - ((nowUs() - QUIET_US) % totals.beat_us)) / 1000;
     } catch {
-      this.rate = null;
+      this.#rate = null;
       this.#totals = [];
       return RETRY_MS;
     }
@@ -94,11 +106,11 @@ export class Cluster {
       beatOf(earlier) < beatOf(last);
     this.#totals = [...this.#totals.filter(comparable).slice(-BEATS_IN_RATE), last];
     const first = this.#totals[0];
-    this.rate = null;
+    this.#rate = null;
     if (first !== last) {
       const seconds = ((beatOf(last) - beatOf(first)) * last.beat_us) / 1e6;
       const perSecond = (counter) => (last[counter] - first[counter]) / seconds;
-      this.rate = {
+      this.#rate = {
         timeUs: last.now_us,
         sources: last.sources,
         beatUs: last.beat_us,
@@ -106,7 +118,7 @@ export class Cluster {
         reports: perSecond("reports"),
         bytes: perSecond("bytes"),
       };
-      this.rates = [...this.rates, this.rate].slice(-SAMPLES_KEPT);
+      this.rates = [...this.rates, this.#rate].slice(-SAMPLES_KEPT);
     }
   }
 }

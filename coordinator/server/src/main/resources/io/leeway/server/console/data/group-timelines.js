@@ -17,7 +17,7 @@ export function groupsOf(answer) {
     .filter((leader) => leader.labels)
     .map((leader) => ({ ...leader, status, act_on }));
   const parts = groups?.toSorted((a, b) => size(b) - size(a)) ?? leaders;
-  const times = { revision, timestamp_us, expires_us };
+  const times = { revision, timestamp_us, expires_us, window: answer?.window };
   return parts.map((part) => ({ ...part, ...times, name: labelsText(part) }));
 }
 

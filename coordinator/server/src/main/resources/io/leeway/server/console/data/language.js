@@ -19,6 +19,11 @@ export function picksByOrder(text) {
   return /\b(?:max|min|quantile|topk|bottomk)\(/.test(withoutSelectors(text));
 }
 
+/** Whether a query has a subquery, or selects ALERTS or what looks like a recorded name. */
+export function readsAnswers(text) {
+  return /:|\bALERTS\b/.test(withoutSelectors(text));
+}
+
 /** The level at which an alert fires. Undefined unless it compares one value with a number. */
 export function thresholdOf(text) {
   const [condition] = outsideBrackets(withoutSelectors(text)).split(/ (?:for|within|width) /);

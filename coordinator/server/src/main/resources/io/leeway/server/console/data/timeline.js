@@ -2,16 +2,18 @@
 
 import { nowUs } from "./clock.js";
 
-const MAX_ANSWERS = 5000;
+/** The most that the coordinator gives in one reply. */
+export const MOST_POINTS = 10_000;
+
 const MAX_SPIKES = 200;
 const MAX_ESTIMATES = 1000;
 
 /** A little more than the longest window of a live chart. */
 const RECENT_US = 16 * 60e6;
 
-/** The parameter that asks for as much history as a live chart can show. */
+/** The parameters that ask for as much history as a live chart can show. */
 export function recentSpan() {
-  return `from_us=${Math.max(0, Math.floor(nowUs() - RECENT_US))}`;
+  return `limit=${MOST_POINTS}&from_us=${Math.max(0, Math.floor(nowUs() - RECENT_US))}`;
 }
 
 export class Timeline {
@@ -81,7 +83,7 @@ export class Timeline {
     const byInstant = new Map([...answers, ...preferred].map((one) => [one.timestamp_us, one]));
     const all = [...byInstant.values()].sort((a, b) => a.timestamp_us - b.timestamp_us);
     const first = all.findLastIndex(({ revision }) => revision !== all.at(-1).revision) + 1;
-    this.answers = all.slice(first).slice(-MAX_ANSWERS);
+    this.answers = all.slice(first).slice(-MOST_POINTS);
     if (first > 0) {
       this.spikes = this.spikes.filter(({ revision }) => revision === all[first].revision);
       this.estimates = this.estimates.filter((one) => one.answer_us >= all[first].timestamp_us);

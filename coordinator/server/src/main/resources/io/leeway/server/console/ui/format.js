@@ -108,6 +108,18 @@ export function dayOf(timeUs) {
   return `${Number(day)} ${month}`;
 }
 
+/** Such as "23 h 59 min". It is rounded down, so that parts never add up to more than their whole. */
+export function partOfTime(lengthUs) {
+  const seconds = Math.floor(lengthUs / 1e6);
+  const first = UNITS.findIndex(([, size]) => seconds >= 2 * size);
+  if (first < 0) {
+    return `${fixed(Math.floor(lengthUs / 1e5) / 10, 1)} s`;
+  }
+  const [[name, unitS], [smaller, smallerS] = []] = UNITS.slice(first);
+  const rest = Math.floor((seconds % unitS) / smallerS);
+  return `${fixed(Math.floor(seconds / unitS))} ${name}${rest > 0 ? ` ${rest} ${smaller}` : ""}`;
+}
+
 export function duration(lengthUs) {
   const seconds = lengthUs / 1e6;
   if (seconds < 10) {

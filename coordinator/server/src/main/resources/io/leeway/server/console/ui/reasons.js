@@ -33,7 +33,7 @@ const REASONS = {
   window_incomplete: {
     title: "Window incomplete",
     meaning: "A window over answers lacks some of its steps, or some servers at them.",
-    advice: "Give the query a tolerance, or wait until those steps have left the window.",
+    advice: "Wait until those steps have left the window, or have the query tolerate more.",
   },
   agent_outdated: {
     title: "Agent outdated",

@@ -2,7 +2,7 @@
 
 import { nowUs } from "../data/clock.js";
 import { html } from "../ui/dom.js";
-import { duration, labelsText, timeOfDay } from "../ui/format.js";
+import { duration, fixed, labelsText, timeOfDay } from "../ui/format.js";
 import { badge, expression } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 import { linkTo } from "../ui/route.js";
@@ -40,6 +40,7 @@ function row(alert, answers, catalog) {
   const name = labelsText({ labels: alert.group });
   const answer = answers.get(name);
   const holds = answer?.alert === alert.state;
+  const whole = answers.get("");
   return html(
     `article.alert.${holds ? alert.state : "quiet"}`,
     html(
@@ -48,10 +49,15 @@ function row(alert, answers, catalog) {
       name && html("strong", name),
       chips(alert.labels),
     ),
-    html("div.state", valueOf(answer, query ? catalog.unitOf(query) : ""), statusOf(answer)),
+    html(
+      "div.state",
+      valueOf(answer, query ? catalog.unitOf(query) : ""),
+      !answer && whole ? badge("quiet", "not in the answer") : statusOf(answer),
+    ),
     html("div", query && expression(query.query)),
     html("div.since", holds && since(alert)),
     holds && [details(alert, answer), asOf(alert)],
+    !answer && whole && html("dl.facts", line("Why", whyUnlisted(alert, whole))),
   );
 }
 
@@ -68,7 +74,12 @@ function details(alert, answer) {
   return html(
     "dl.facts",
     annotationLines(annotations),
-    line("Servers at fault", servers.length > 0 && [servers.join(", "), otherServers(alert)]),
+    line(
+      "Servers at fault",
+      servers.length > 0
+        ? [servers.join(", "), otherServers(alert)]
+        : !series && alert.servers_question && ["Not named. ", toServers(alert, "List them")],
+    ),
     line("Also at fault", alert.also_at_fault?.join(", ")),
     line("Perhaps at fault", alert.perhaps_at_fault?.join(", ")),
     line(
@@ -117,6 +128,14 @@ function asOf({ annotations, servers, timestamp_us: timeUs }) {
 /** Only a web address becomes a link, since a link of another kind could run a script. */
 function linked(text) {
   return /^https?:\/\/\S+$/.test(text) ? html("a", { href: text, target: "_blank" }, text) : text;
+}
+
+function whyUnlisted(alert, whole) {
+  if (whole.groups_cut) {
+    const inAll = alert.groups_total ? ` of ${fixed(alert.groups_total)}` : "";
+    return `The list is cut: an answer has only the worst ${fixed(whole.groups.length)}${inAll} series that meet the condition. This one may well be firing.`;
+  }
+  return alert.reason ? explain(alert.reason).title : "The latest answer does not have this group.";
 }
 
 function whyUnknown(answer) {

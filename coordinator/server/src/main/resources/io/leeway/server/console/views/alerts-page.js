@@ -15,15 +15,23 @@ export class AlertsPage {
   #data;
   #poll = new Poll(EVERY_MS);
 
+  /** How many of the newest of each state the user has paged past. */
+  #skip = 0;
+
   constructor(data) {
     this.#data = data;
+    byId("alert-search").addEventListener("input", () => (this.#skip = 0));
   }
 
   draw() {
     const search = wordsOf(byId("alert-search").value).join(" ");
     const reply = this.#poll.read(
-      `v1/alerts?${new URLSearchParams({ search, limit: MOST_SHOWN })}`,
+      `v1/alerts?${new URLSearchParams({ search, limit: MOST_SHOWN, skip: this.#skip })}`,
     );
+    if (reply?.alerts.length === 0 && this.#skip > 0) {
+      this.#skip = 0;
+      return this.draw();
+    }
     const isLive = this.#data.watch.state === "live";
     show(byId("alerts"), reply && isLive ? this.#sections(reply, search) : this.#notKnown());
     return reply?.alerts.map(({ query }) => query) ?? [];
@@ -51,7 +59,7 @@ export class AlertsPage {
     }
     const section = (state, title, count, meaning) => {
       const listed = alerts.filter((alert) => alert.state === state);
-      const cut = listed.length < count && ` The oldest ${fixed(listed.length)} are listed.`;
+      const cut = listed.length < count && this.#pager(listed.length, count);
       return (
         count > 0 &&
         html(
@@ -68,6 +76,19 @@ export class AlertsPage {
     return [
       section("firing", "Firing", firing, "The condition certainly holds."),
       section("unknown", "Unknown", unknown, "The condition may or may not hold."),
+    ];
+  }
+
+  #pager(listed, count) {
+    const skip = this.#skip;
+    const button = (label, to) =>
+      html("button.link", { type: "button", onclick: () => (this.#skip = to) }, label);
+    const which =
+      skip === 0 ? `The newest ${listed}` : `After the newest ${fixed(skip)}, ${listed}`;
+    return [
+      listed > 0 ? ` ${which} are listed. ` : " All are on the pages of newer ones. ",
+      skip > 0 && [button("Newer", skip - MOST_SHOWN), " "],
+      skip + listed < count && button("Older", skip + MOST_SHOWN),
     ];
   }
 }

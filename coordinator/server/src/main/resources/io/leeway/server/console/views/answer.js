@@ -2,7 +2,15 @@
 
 import { groupsOf } from "../data/group-timelines.js";
 import { html } from "../ui/dom.js";
-import { counted, duration, fixed, labelsText, middleAndMargin, span } from "../ui/format.js";
+import {
+  counted,
+  fixed,
+  labelsText,
+  middleAndMargin,
+  partOfTime,
+  percent,
+  span,
+} from "../ui/format.js";
 import { badge } from "../ui/parts.js";
 
 export const DRAW_EVERY_MS = 200;
@@ -36,11 +44,35 @@ export function statusOf(answer) {
     alert && badge(answer.alert, alert),
     badge(answer.status),
     answer.status === "widened" && answer.act_on && badge("usable"),
+    unseenBadge(answer),
   );
+}
+
+/** It goes with the status, since "bounded" is only of the part of a window that was seen. */
+function unseenBadge(answer) {
+  const { length_us: lengthUs, missing_us: missingUs, early_us: earlyUs } = answer.window ?? {};
+  const unseenUs = missingUs + earlyUs;
+  const most = answer.labels || answer.groups ? "up to " : "";
+  return (
+    unseenUs > 0 &&
+    html(
+      "span.badge.widened",
+      { title: `Window ${unseenOf(answer)}` },
+      `${most}${shareOf(unseenUs, lengthUs)} unseen`,
+    )
+  );
+}
+
+function shareOf(part, whole) {
+  const share = part / whole;
+  return share > 0.99 && share < 1 ? "99+%" : percent(share);
 }
 
 /** Such as "599 of 600 (99.8%)". The share is rounded down, so only all of them make 100%. */
 export function coverageOf({ members, missing, excluded, partial }) {
+  if (members === 0 && !excluded) {
+    return "–";
+  }
   const count = `${fixed(members - missing)} of ${fixed(members)}`;
   const share = Math.floor((1000 * (members - missing)) / members) / 10;
   const coverage = missing === 0 ? count : `${count} (${fixed(share, 1)}%)`;
@@ -54,7 +86,7 @@ export function coverageOf({ members, missing, excluded, partial }) {
 }
 
 /** What a window over answers lacks, such as "of 1 h: 3 min missing". Empty if that is nothing. */
-export function unseenOf({ window }) {
+export function unseenOf({ window, labels, groups }) {
   const lacks = [
     [window?.missing_us, "missing"],
     [window?.incomplete_us, "without some servers"],
@@ -62,8 +94,9 @@ export function unseenOf({ window }) {
     [window?.early_us, "before its first step"],
   ]
     .filter(([timeUs]) => timeUs > 0)
-    .map(([timeUs, what]) => `${duration(timeUs)} ${what}`);
-  return lacks.length ? `of ${duration(window.length_us)}: ${lacks.join(", ")}` : "";
+    .map(([timeUs, what]) => `${partOfTime(timeUs)} ${what}`);
+  const whose = labels || groups ? ", in the group that lacks most" : "";
+  return lacks.length ? `of ${partOfTime(window.length_us)}: ${lacks.join(", ")}${whose}` : "";
 }
 
 /** The middle of a widened interval is not an estimate of anything, so only its ends are given. */

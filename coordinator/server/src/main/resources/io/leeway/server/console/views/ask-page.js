@@ -7,7 +7,7 @@ import { withoutVoidValue } from "../data/language.js";
 import { Parts } from "../data/parts.js";
 import { byId, html, show } from "../ui/dom.js";
 import { empty, expression, labelWarnings } from "../ui/parts.js";
-import { linkTo } from "../ui/route.js";
+import { currentRoute, linkTo } from "../ui/route.js";
 import { DRAW_EVERY_MS } from "./answer.js";
 import { GroupsTable, rankingTable } from "./breakdown.js";
 import { Completions } from "./completions.js";
@@ -32,10 +32,14 @@ export class AskPage {
       location.assign(linkTo("ask", this.#field.value));
       this.#ask(this.#field.value);
     });
+    window.addEventListener("hashchange", () => {
+      this.#asked.isLeft ||= currentRoute().page !== "ask";
+    });
   }
 
+  /** A link that is followed again asks again. */
   draw(text) {
-    if (text && text !== this.#asked.text) {
+    if (text && (text !== this.#asked.text || this.#asked.isLeft)) {
       this.#field.value = text;
       this.#ask(text);
     }

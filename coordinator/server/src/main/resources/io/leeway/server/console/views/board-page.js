@@ -33,11 +33,13 @@ export class BoardPage {
     const ids = [...new Set(wanted)].slice(0, MOST_ON_BOARD);
     board.remember(ids);
     this.#charts = new Map(ids.map((id) => [id, this.#charts.get(id) ?? new QueryChart(id)]));
+    const others = [...new Set(wanted)].slice(MOST_ON_BOARD);
+    const refusal = others.length > 0 && html("span.unsafe", `Not added: ${others.join(", ")}.`);
     const note =
       ids.length < MOST_ON_BOARD
         ? "Bookmark this address to keep the board, or pass it on."
         : `A board holds ${MOST_ON_BOARD} queries.`;
-    show(byId("board-tools"), html("span.note", note), windowChoice());
+    show(byId("board-tools"), refusal, html("span.note", note), windowChoice());
     show(
       byId("board"),
       ids.length > 0
@@ -89,6 +91,10 @@ export class BoardPage {
       groups.length > 0
         ? groupsLegend(groups, currentGroups(watch, timeline), unit)
         : html("p.note", answer && caption(answer)),
+      groups.length > 0 &&
+        answer &&
+        unseenOf(answer) &&
+        html("p.note", `Window ${unseenOf(answer)}`),
     ];
   }
 }

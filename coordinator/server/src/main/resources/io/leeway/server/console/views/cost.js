@@ -1,6 +1,6 @@
 // What a query would cost, at its own bound and at looser ones.
 
-import { picksByOrder } from "../data/language.js";
+import { picksByOrder, readsAnswers } from "../data/language.js";
 import { html } from "../ui/dom.js";
 import { brief, counted, percent } from "../ui/format.js";
 import { labelWarnings, table } from "../ui/parts.js";
@@ -19,7 +19,16 @@ export function cost(explanation, onChoose) {
     ),
     labelWarnings(explanation),
   ];
-  if (members === 0) {
+  if (
+    members === 0 &&
+    readsAnswers(explanation.query) &&
+    explanation.server_expressions.length === 0
+  ) {
+    return [
+      labelWarnings(explanation),
+      html("p.note", "It reads only the answers of other queries."),
+    ];
+  } else if (members === 0) {
     return [heading, html("p.warning.widened", "The selector matches no server.")];
   } else if (measured === 0) {
     return [heading, html("p.note", "It is not known until the servers have been seen to move.")];

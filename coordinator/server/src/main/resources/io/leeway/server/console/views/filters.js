@@ -43,6 +43,9 @@ export class Filters {
     if (!reply) {
       return this.#poll.problem && empty("Not known", this.#poll.problem);
     }
+    if (reply.members === 0) {
+      return empty("None", "No server reports to this query itself.");
+    }
     return reply.owned_members > 0
       ? empty("Steady", "Nothing has been seen to move, or this kind of query has no chart.")
       : empty("None here", `${reply.coordinator} owns none of its servers.`);

@@ -8,7 +8,7 @@ import { COLOURS, groupsOf, trackOf } from "../data/group-timelines.js";
 import { thresholdOf, withoutVoidValue } from "../data/language.js";
 import { MOST_TRANSITIONS, Past } from "../data/past.js";
 import { byId, html, show } from "../ui/dom.js";
-import { counted, dateAndTime, fixed, labelsText, span, withUnit } from "../ui/format.js";
+import { counted, dateAndTime, duration, fixed, labelsText, span, withUnit } from "../ui/format.js";
 import { badge, choice, empty, expression, legend, swatch, table } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 import { linkTo } from "../ui/route.js";
@@ -49,6 +49,7 @@ export class HistoryPage {
     this.#data = data;
     this.#field.form.addEventListener("submit", (event) => {
       event.preventDefault();
+      this.#past = null;
       location.assign(address({ ...this.#route, id: this.#field.value.trim(), group: undefined }));
     });
   }
@@ -75,10 +76,12 @@ export class HistoryPage {
     if (query) {
       this.#drawAnswers(query, route, past, found);
     }
-    show(byId("history-doubts"), doubts(past));
+    show(byId("history-doubts"), doubts(past), id && this.#isGone(id) && noSuchQuery(id));
     show(
       byId("history-transitions"),
-      found ? transitions(found, route) : html("p.note", past.problem ? "" : "Loading"),
+      found
+        ? transitions(found, route, (id) => this.#isGone(id))
+        : html("p.note", past.problem ? "" : "Loading"),
     );
     return query ? [id] : [];
   }
@@ -86,13 +89,19 @@ export class HistoryPage {
   #pastOf(route) {
     const lengthUs = MINUTES[route.length] * 60e6;
     const untilUs = route.end === "now" ? nowUs() : Math.min(route.end * 1e6, nowUs());
-    const isSame = ["length", "end", "id"].every((part) => route[part] === this.#route[part]);
-    const refreshUs = this.#past?.problem ? 0 : lengthUs / PARTS_PER_REFRESH;
-    if (!isSame || Math.abs(untilUs - this.#past.untilUs) > Math.max(refreshUs, LEAST_REFRESH_US)) {
+    const isSame =
+      this.#past && ["length", "end", "id"].every((part) => route[part] === this.#route[part]);
+    const refreshUs = Math.max(lengthUs / PARTS_PER_REFRESH, LEAST_REFRESH_US);
+    if (!isSame || this.#past.awaitsRetry || Math.abs(untilUs - this.#past.untilUs) > refreshUs) {
       this.#past = new Past(Math.max(0, untilUs - lengthUs), untilUs, isSame ? this.#past : null);
     }
     this.#route = route;
     return this.#past;
+  }
+
+  #isGone(id) {
+    const { catalog } = this.#data;
+    return catalog.queries !== null && !catalog.query(id);
   }
 
   #suggestions() {
@@ -143,6 +152,11 @@ export class HistoryPage {
         html(
           "p.note",
           "Some of these answers are to an earlier revision, which may have asked something else.",
+        ),
+      this.#data.watch.timeline(query.id).latest?.window &&
+        html(
+          "p.note",
+          "These answers may have seen only part of their window. The history does not keep how much.",
         ),
       chosen &&
         html(
@@ -221,6 +235,10 @@ function doubts({ problem, unanswered }) {
   ];
 }
 
+function noSuchQuery(id) {
+  return html("p.warning.widened", `No query is named ${id}. It is misspelt, or has been deleted.`);
+}
+
 function groupLegend(groups, route) {
   const item = ({ labels, colour }) =>
     html(
@@ -248,26 +266,50 @@ function readout(point, unit) {
   );
 }
 
-function transitions({ transitions: all, cut }, route) {
-  const row = (one) => {
-    const end = Math.round(one.timestamp_us / 1e6 + (MINUTES[CLOSE_SPAN] * 60) / 2);
-    const around = { length: CLOSE_SPAN, end, id: one.query };
-    return [
-      link(around, dateAndTime(one.timestamp_us)),
-      link({ ...route, id: one.query, group: undefined }, one.query),
+function transitions({ transitions: all, gaps, cut }, route, isGone) {
+  const around = (timeUs, id) => {
+    const end = Math.round(timeUs / 1e6 + (MINUTES[CLOSE_SPAN] * 60) / 2);
+    return link({ length: CLOSE_SPAN, end, id }, dateAndTime(timeUs));
+  };
+  const revisions = new Map();
+  const ofTransition = (one) => {
+    const isEdited = (revisions.get(one.query) ?? one.revision) !== one.revision;
+    revisions.set(one.query, one.revision);
+    const cells = [
+      around(one.timestamp_us, one.query),
+      [
+        link({ ...route, id: one.query, group: undefined }, one.query),
+        isGone(one.query) && html("p.note", "since deleted"),
+      ],
       statusOf(one),
-      why(one),
+      [isEdited && html("p", `Changed to revision ${one.revision}`), why(one)],
       [
         whoIsMissing(one),
         one.missing_zones && html("p.note", `in ${one.missing_zones.join(", ")}`),
       ],
+      one.coordinator,
     ];
+    return { timeUs: one.timestamp_us, cells };
   };
+  const ofGap = ({ from_us: fromUs, until_us: untilUs }) => {
+    const length = `For ${duration(untilUs - fromUs)}, until ${dateAndTime(untilUs)}`;
+    const subject = route.id ?? "all queries";
+    const cells = [around(fromUs, route.id), subject, badge("quiet", "no record"), length, "", ""];
+    return { timeUs: fromUs, cells };
+  };
+  const rows = [...all.map(ofTransition), ...gaps.map(ofGap)]
+    .sort((a, b) => a.timeUs - b.timeUs)
+    .map(({ cells }) => cells);
   return [
-    html("h2", "Transitions"),
-    all.length > 0
-      ? table(["Time", "Query", "State", "Why", "Missing"], all.toReversed().map(row))
+    html("h2", route.group ? "Transitions of the whole query, in all its groups" : "Transitions"),
+    rows.length > 0
+      ? table(["Time", "Query", "State", "Why", "Missing", "Seen by"], rows.reverse())
       : empty("None in this span", "A transition is a change of status, reason or verdict."),
+    all.length > 0 &&
+      html(
+        "p.note",
+        "Each is what one coordinator saw. One that was cut off or had just started may have had trouble that the others did not.",
+      ),
     cut &&
       html(
         "p.note",

@@ -51,7 +51,10 @@ export function whoIsMissing(answer, details = []) {
 }
 
 /** What to do about an answer's reason, and for which servers if it is not that of all the missing. */
-export function adviceOn({ reason, missing_reasons: parts }) {
+export function adviceOn({ reason, act_on: actOn, missing_reasons: parts }) {
+  if (reason === "window_incomplete" && actOn) {
+    return "Nothing. The query tolerates what those steps lack.";
+  }
   const concerned = parts?.find((part) => part.reason === reason);
   return (concerned ? `For ${whoIsMissing(concerned)}: ` : "") + explain(reason).advice;
 }
@@ -70,7 +73,7 @@ function item({ kind, time, title, note, advice }) {
 function ofStretch({ status, reason, usable, followsGap, fromUs, untilUs, answers }) {
   if (fromUs === -Infinity) {
     const note =
-      "Anything may have happened. The answers to an earlier revision of the query are in its history.";
+      "Anything may have happened. If the query was changed then, its earlier answers are in its history.";
     return { kind: status, title: `No record before ${timeOfDay(untilUs)}`, note };
   }
   const length = (followsGap ? "at least " : "") + duration(untilUs - fromUs);

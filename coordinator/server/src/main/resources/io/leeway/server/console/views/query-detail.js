@@ -2,6 +2,7 @@
 
 import { queryPath } from "../data/api.js";
 import { board } from "../data/board.js";
+import { isRanking } from "../data/catalog.js";
 import { Poll } from "../data/poll.js";
 import { byId, html, show } from "../ui/dom.js";
 import {
@@ -141,8 +142,10 @@ export class QueryDetail {
         "div.actions",
         html("button", { type: "button", onclick: lookBack }, "History"),
         html("button", { type: "button", onclick: pin }, "Add to board"),
-        html("button", { type: "button", onclick: edit }, "Change bound"),
-        html("button", { type: "button", onclick: remove }, "Delete"),
+        !isRanking(query) && [
+          html("button", { type: "button", onclick: edit }, "Change bound"),
+          html("button", { type: "button", onclick: remove }, "Delete"),
+        ],
       ),
     );
   }
@@ -181,7 +184,10 @@ export function headline(answer, estimate, unit) {
 export function explanation(answer, unit, missingDetails) {
   const { title, meaning } = explain(answer.reason);
   const line = (name, text) => text && [html("dt", name), html("dd", text)];
-  const reporting = counted(answer.members - answer.missing, "server");
+  const reporting =
+    answer.members > 0
+      ? counted(answer.members - answer.missing, "server")
+      : "the servers that reported at each step";
   return html(
     `div.explanation.${answer.status}`,
     html(

@@ -5,13 +5,16 @@ import { byId, show } from "../ui/dom.js";
 import { counted, fixed, percent } from "../ui/format.js";
 import { stat } from "../ui/parts.js";
 
-export function drawSummary({ cluster, watch }) {
+export function drawSummary({ catalog, cluster, watch }) {
   const status = watch.state === "live" && cluster.status;
   const rate = status && cluster.rate;
   const orUnknown = (figure) => figure || ["–", ""];
   show(
     byId("summary"),
-    stat("Usable answers", ...orUnknown(status && answers(status))),
+    stat(
+      "Usable answers",
+      ...orUnknown(status && catalog.queries && answers(status, catalog.rankingCount)),
+    ),
     stat("Sources reporting", ...orUnknown(status && sources(status))),
     stat("Coordinators", ...orUnknown(status && coordinators(status))),
     stat(
@@ -23,10 +26,14 @@ export function drawSummary({ cluster, watch }) {
   );
 }
 
-function answers({ queries, usable_answers: usable, answers: { bounded, widened, unavailable } }) {
+/** The coordinator counts every ranking of an alert's servers as usable. */
+function answers({ queries, usable_answers: usable, answers: kinds }, rankings) {
+  const ofUsers = (count) => fixed(Math.max(0, count - rankings));
+  const { bounded, widened, unavailable } = kinds;
+  const own = rankings > 0 ? `, with ${fixed(rankings)} of Leeway's own` : "";
   return [
-    `${fixed(usable)} of ${fixed(queries)}`,
-    `${fixed(bounded)} bounded, ${fixed(widened)} widened, ${fixed(unavailable)} unavailable`,
+    `${ofUsers(usable)} of ${ofUsers(queries)}`,
+    `${fixed(bounded)} bounded, ${fixed(widened)} widened, ${fixed(unavailable)} unavailable${own}`,
   ];
 }
 
@@ -39,13 +46,22 @@ function sources({ sources: all, silent_sources: silent, sources_in_maintenance:
   ];
 }
 
-function coordinators({ coordinators: all, processes }) {
-  const up = processes.filter(({ role, state }) => role === "coordinator" && state === "up");
-  const working = all.filter(({ id, draining }) => !draining && up.some(({ name }) => name === id));
-  const others = all.filter((one) => !working.includes(one)).map(({ id }) => id);
+/** Without the catalog every coordinator is unhealthy, and yet they can vouch for each other. */
+function coordinators({ coordinator: self, ready, coordinators: all, processes }) {
+  const stateOf = (id) =>
+    processes.find(({ role, name }) => role === "coordinator" && name === id)?.state;
+  const lacksCatalog = ready && stateOf(self) === "unhealthy";
+  const counts = (state) => state === "up" || (lacksCatalog && state === "unhealthy");
+  const others = all
+    .filter(({ id, draining }) => draining || !counts(stateOf(id)))
+    .map(({ id }) => id);
+  const notes = [
+    lacksCatalog && "the catalog is out of reach",
+    others.length > 0 && `not serving: ${others.join(", ")}`,
+  ];
   return [
-    `${working.length} of ${all.length}`,
-    others.length > 0 ? `not serving: ${others.join(", ")}` : "all serving",
+    `${all.length - others.length} of ${all.length}`,
+    notes.filter(Boolean).join("; ") || "all serving",
   ];
 }
 
