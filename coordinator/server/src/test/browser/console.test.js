@@ -871,31 +871,6 @@ test("the link in a page for Alertmanager opens its alert", async (t) => {
   await see("#alert", "Servers at faults3");
 });
 
-test("each of 130 firing alerts can be reached, and leads to its servers", async (t) => {
-  const annotations = { summary: "{{ $servers }} are hot" };
-  const put = (id) => cluster.put(`queries/${id}`, { query: "max(load) > 25", annotations });
-  const ids = Array.from({ length: 129 }, (_, n) => `hot${n}`);
-  t.after(() => Promise.all([...ids, "hottest"].map((id) => cluster.delete(`queries/${id}`))));
-  await Promise.all(ids.map(put));
-  await visit("alerts");
-  await see("#alerts h2", "Firing: 129");
-  await put("hottest");
-
-  await see(".alert", /^hottest.*unnamed servers are hot.*Not named\. List them/);
-  await press("Older");
-  await see("#alerts .note", "After the newest 100, 30 are listed");
-  await page.getByLabel("Search alerts").fill("hottest s3");
-  await see(".alert", /^hottest.*(Also|Perhaps) at faults3/);
-
-  const own = (await read("queries")).queries.filter(({ id }) => !id.startsWith("servers-of:"));
-  await visit("queries");
-  await see("#status-filter", `${own.length} queries`);
-  await see(
-    "#summary",
-    new RegExp(`^Usable answers\\d+ of ${own.length}\\d+ bounded.*Leeway's own`),
-  );
-});
-
 test("a changed query's history starts again", async () => {
   await visit("ask");
   const kept = await page.evaluate(async () => {
@@ -1145,6 +1120,33 @@ test("what is written of an interval holds all of it", async () => {
     "at least 5.015",
     "at most 5.016",
   ]);
+});
+
+// This test comes late, since its alerts take every ranking for a minute.
+test("each of 130 firing alerts can be reached, and leads to its servers", async (t) => {
+  const annotations = { summary: "{{ $servers }} are hot" };
+  const put = (id) => cluster.put(`queries/${id}`, { query: "max(load) > 25", annotations });
+  const ids = Array.from({ length: 129 }, (_, n) => `throng${n}`);
+  t.after(() => Promise.all([...ids, "throng-last"].map((id) => cluster.delete(`queries/${id}`))));
+  await Promise.all(ids.map(put));
+  await visit("alerts");
+  await page.getByLabel("Search alerts").fill("throng");
+  await see("#alerts h2", "Firing: 129");
+  await put("throng-last");
+
+  await see(".alert", /^throng-last.*unnamed servers are hot.*Not named\. List them/);
+  await press("Older");
+  await see("#alerts .note", "After the newest 100, 30 are listed");
+  await page.getByLabel("Search alerts").fill("throng-last s3");
+  await see(".alert", /^throng-last.*(Also|Perhaps) at faults3/);
+
+  const own = (await read("queries")).queries.filter(({ id }) => !id.startsWith("servers-of:"));
+  await visit("queries");
+  await see("#status-filter", `${own.length} queries`);
+  await see(
+    "#summary",
+    new RegExp(`^Usable answers\\d+ of ${own.length}\\d+ bounded.*Leeway's own`),
+  );
 });
 
 test("of 5,000 queries only those in view are drawn and watched", async () => {
