@@ -944,3 +944,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5602](bug-5602-transitions-that-never-happened.md) | The history listed transitions that never happened. |
 | [5605](bug-5605-a-window-looked-whole.md) | The console showed a window as whole, and as having no servers. The entry has 5606 too. |
 | [5607](bug-5607-small-untruths-of-the-console.md) | Small untruths of the console. The entry has 5610 to 5615 too. |
+| [6600](bug-6600-namesakes-of-all-admit-themselves.md) | Namesakes of all the coordinators acknowledge writes while the old ones answer without them. *Open.* |
+| [6601](bug-6601-a-spare-waiver-ends-a-later-wait.md) | A spare `skip-witnesses` file stayed, and ended a later wait on old disks. |

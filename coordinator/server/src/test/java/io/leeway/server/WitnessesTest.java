@@ -112,6 +112,21 @@ class WitnessesTest {
     }
   }
 
+  /** Bug 6601. The operator may reach this coordinator after another's file has ended the wait. */
+  @Test
+  void aWaiverThatComesTooLateIsNotKeptForAnotherWait() throws Exception {
+    try (Cluster cluster = new Cluster(dir.resolve("present"))) {
+      cluster.client(cluster.coordinator("c1")).putQuery("first", "sum(load) within 1");
+      Path waiver = cluster.stateDir("c1").resolve(WitnessWait.WAIVER_FILE);
+
+      // The first file may be in time for a removal that is done only once.
+      for (int round = 0; round < 2; round++) {
+        Files.createFile(waiver);
+        await(() -> Files.exists(waiver), exists -> !exists);
+      }
+    }
+  }
+
   /** Bug 6100. */
   @Test
   void theStateDirKnowsOfAWriteBeforeItsClientDoes() throws Exception {

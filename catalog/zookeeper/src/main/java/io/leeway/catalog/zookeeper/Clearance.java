@@ -89,8 +89,6 @@ public final class Clearance {
       if (isGiven && !isRecorded) {
         isRecorded = true;
         record();
-        // A file that was left would end a later wait, for which it was not meant.
-        Files.deleteIfExists(waiver);
       }
     } catch (KeeperException e) {
       isRecorded = false;

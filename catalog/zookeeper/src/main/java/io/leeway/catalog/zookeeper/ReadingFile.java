@@ -37,6 +37,8 @@ final class ReadingFile implements AutoCloseable {
   /** A disk that takes longer is not waited for, or its failure would stop all writes. */
   private static final long PATIENCE_MS = 500;
 
+  private static final long DELETION_GAP_MS = 500;
+
   private final @Nullable Path folder;
 
   /** What each file held before this process first wrote it, by its catalog's founding. */
@@ -102,6 +104,21 @@ final class ReadingFile implements AutoCloseable {
                 writer.execute(() -> isStuck = false);
               }
             });
+  }
+
+  /** Deletes a file whenever it appears, on the one thread that a hung disk may hold up. */
+  void keepDeleting(Path file) {
+    writer.scheduleWithFixedDelay(
+        () -> {
+          try {
+            Files.deleteIfExists(file);
+          } catch (IOException e) {
+            LOG.debug("Cannot delete {}", file, e);
+          }
+        },
+        0,
+        DELETION_GAP_MS,
+        TimeUnit.MILLISECONDS);
   }
 
   @Override

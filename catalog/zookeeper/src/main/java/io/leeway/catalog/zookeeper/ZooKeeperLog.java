@@ -113,7 +113,15 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
    */
   public Clearance requireClearance(Path waiver) {
     Clearance required =
-        new Clearance(ensemble, historyCheck, waiver, () -> loop.execute(this::maybeCurrent));
+        new Clearance(
+            ensemble,
+            historyCheck,
+            waiver,
+            () -> {
+              // A file that was left, or came late, would end a wait for which it was not meant.
+              readingFile.keepDeleting(waiver);
+              loop.execute(this::maybeCurrent);
+            });
     clearance = required;
     return required;
   }

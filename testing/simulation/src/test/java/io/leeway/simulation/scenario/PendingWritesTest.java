@@ -341,6 +341,26 @@ class PendingWritesTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 6600: newcomers are admitted once no other id is listed")
+  void namesakesOfAllTheCoordinatorsAcknowledgeNothingWhileThoseAnswer() {
+    List<CoordinatorHost> earlier = List.copyOf(scene.world.coordinators());
+    scene.world.log().impair((host, way) -> earlier.contains(host), Conditions.CUT);
+    List<CoordinatorHost> namesakes =
+        earlier.stream().map(one -> scene.world.addNamesakeOf(one, host -> new Deaf())).toList();
+    scene
+        .world
+        .network()
+        .impair((from, to) -> namesakes.contains(from) != namesakes.contains(to), Conditions.CUT);
+    namesakes.forEach(Host::start);
+    scene.run(8 * SECOND_US);
+
+    if (outcomeAt(namesakes.get(0), "key", tighten("a"), 3 * SECOND_US) == Kind.DONE) {
+      scene.run(5 * BEAT_US);
+      assertThat(scene.read(inside, "a").mayBeActedOn()).isFalse();
+    }
+  }
+
+  @Test
   @ExpectedToFail("Bug 6101: a region's right to answer alone never expires")
   void aCoordinatorThatIsForgottenByForceStopsAnsweringByAReplacedQuery() {
     chooseWitnesses();
