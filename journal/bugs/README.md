@@ -946,3 +946,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5607](bug-5607-small-untruths-of-the-console.md) | Small untruths of the console. The entry has 5610 to 5615 too. |
 | [6600](bug-6600-namesakes-of-all-admit-themselves.md) | Namesakes of all the coordinators acknowledge writes while the old ones answer without them. *Open.* |
 | [6601](bug-6601-a-spare-waiver-ends-a-later-wait.md) | A spare `skip-witnesses` file stayed, and ended a later wait on old disks. |
+| [5652](bug-5652-a-fleet-window-does-not-page-in-a-cut.md) | A rule of the whole fleet on a window, by region, does not page inside a cut. *Open.* |
+| [5265](bug-5265-a-long-ratio-names-no-server.md) | The page of a long ratio names no server. *Open.* |
+| [6003](bug-6003-an-edit-in-a-one-way-cut.md) | One edit at the start of a one-way cut stops the region's answers until it heals. *Open.* |
+| [6063](bug-6063-a-zookeeper-that-refuses-entries.md) | An own ZooKeeper that refuses entries is called healthy. *Open.* |
+| [6064](bug-6064-a-lost-revision-stays-in-the-history.md) | After an own ZooKeeper has lost writes, one revision names two expressions in the history. *Open.* |
+| [6067](bug-6067-a-full-disk-makes-an-upgrade-a-loss.md) | One full disk of two turns the seconds of an upgrade into lost steps. *Open.* |
+| [5108 and 5156](bug-5108 and 5156-restored-steps.md) | After a restore, a slow disk hid steps for good, and a window was bounded across the outage. |

@@ -25,6 +25,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.ZooDefs.Perms;
 import org.apache.zookeeper.ZooKeeper;
@@ -35,6 +37,7 @@ import org.apache.zookeeper.server.ZooKeeperServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Against a stock ZooKeeper, which has none of the bundled catalog's settings or certificates. */
 @Timeout(120)
@@ -83,6 +86,75 @@ class ExternalZooKeeperTest {
     } finally {
       stock.shutdown();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 6063: the catalog is proved by a write that is no entry",
+      withExceptions = AssertionError.class)
+  void aZooKeeperThatRefusesEntriesIsNotHealthy() throws Exception {
+    ServerCnxnFactory stock = startStock(dir.resolve("stock"));
+    String address = "127.0.0.1:" + stock.getLocalPort();
+    try (ZooKeeper operator = new ZooKeeper(address, 30_000, event -> {});
+        Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1", address);
+      register(cluster.client(host));
+      Http http = new Http(host.httpAddress());
+      ACL noEntries = new ACL(Perms.ALL & ~Perms.CREATE, new Id("world", "anyone"));
+      operator.setACL("/leeway/log", Arrays.asList(noEntries), -1);
+
+      if (http.send("PUT", "/v1/queries/r", "{\"query\":\"max(load) > 1\"}").status() == 200) {
+        throw new IllegalStateException("the entry was not refused");
+      }
+
+      assertThat(http.get("/v1/status").json().path("healthy").asBoolean()).isFalse();
+    } finally {
+      stock.shutdown();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 6064: only a bundled member counts the losses that were accepted",
+      withExceptions = AssertionError.class)
+  void answersToALostRevisionLoseItsNumber() throws Exception {
+    Path data = dir.resolve("stock");
+    Path old = dir.resolve("old");
+    try (Cluster cluster = new Cluster(dir)) {
+      firstRevisionInTheHistory(cluster, data, "early");
+      FileUtils.copyDirectory(data.toFile(), old.toFile());
+      firstRevisionInTheHistory(cluster, data, "lost");
+      try (Stream<Path> files = Files.walk(cluster.stateDir("c1"))) {
+        for (Path file : files.filter(it -> it.toString().contains("catalog-position")).toList()) {
+          Files.delete(file);
+        }
+      }
+
+      assertThat(firstRevisionInTheHistory(cluster, old, "lost")).isZero();
+    }
+  }
+
+  /** Runs a ZooKeeper and a coordinator, until a query that is put has an answer in the history. */
+  private static long firstRevisionInTheHistory(Cluster cluster, Path data, String query)
+      throws Exception {
+    ServerCnxnFactory stock = startStock(data);
+    try (CoordinatorHost host = cluster.coordinator("c1", "127.0.0.1:" + stock.getLocalPort())) {
+      cluster.client(host).putQuery(query, "sum(m) within 1");
+      Http http = new Http(host.httpAddress());
+      return Cluster.await(
+              () -> http.get("/v1/queries/" + query + "/history").json().path("answers"),
+              answers -> !answers.isEmpty())
+          .at("/0/revision")
+          .asLong();
+    } finally {
+      stock.shutdown();
+    }
+  }
+
+  private static ServerCnxnFactory startStock(Path data) throws IOException, InterruptedException {
+    ServerCnxnFactory stock = ServerCnxnFactory.createFactory(ANY_PORT, 60);
+    stock.startup(new ZooKeeperServer(data.toFile(), data.toFile(), TICK_MS));
+    return stock;
   }
 
   private static Query register(LeewayClient client) {

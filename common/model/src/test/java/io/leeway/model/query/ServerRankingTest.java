@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServerRankingTest {
   @ParameterizedTest
@@ -32,6 +33,15 @@ class ServerRankingTest {
   void ranksWhatTheFirstAggregateTakesIn(String alert, String ranking) {
     assertThat(ServerRanking.of(Query.parse(alert)).map(Query::toString))
         .contains(Query.parse(ranking).toString());
+  }
+
+  @Test
+  @ExpectedToFail("Bug 5265: no server is ranked by its part in a window over answers")
+  void aLongRatioHasARanking() {
+    String ratio =
+        "avg_over_time(sum(rate(bad[2m]))[1h:1m]) / avg_over_time(sum(rate(all[2m]))[1h:1m])";
+
+    assertThat(ServerRanking.of(Query.parse(ratio + " > 0.1"))).isPresent();
   }
 
   /** Bug 5266. */

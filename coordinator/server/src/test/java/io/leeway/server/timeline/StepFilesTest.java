@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StepFilesTest {
   private static final long HOUR_US = StepTimes.DAY_US / 24;
@@ -85,6 +86,24 @@ class StepFilesTest {
     restart();
     assertThat(timesOf("a")).containsExactly(1L, 2L);
     assertThat(requireNonNull(read("a")).markUs()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 6067: a disk that fails at a stop cannot say when its coordinator stopped")
+  void aDiskThatFailedUntilTheStopStillVouchesForTheTimeAfterIt() throws IOException {
+    files.write(List.of(), List.of(record("a", 1)), 2, clock.wallUs());
+    files.whenTidied().join();
+    Path moved = Files.move(folder.resolve("lasting"), folder.resolve("moved"));
+    Path obstacle = Files.createFile(folder.resolve("lasting"));
+    clock.pass(4 * HOUR_US);
+    files.write(List.of(), List.of(record("a", 2)), 3, clock.wallUs());
+    stop(files);
+
+    Files.delete(obstacle);
+    Files.move(moved, obstacle);
+    files = newFiles();
+
+    assertThat(requireNonNull(read("a")).markUs()).isNotEqualTo(StepDisk.NO_MARK);
   }
 
   @Test

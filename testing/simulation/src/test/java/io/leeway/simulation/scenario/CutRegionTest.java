@@ -23,6 +23,7 @@ import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.coordinator.survey.Survey;
 import io.leeway.link.RequirementAsked;
 import io.leeway.model.membership.Pins;
+import io.leeway.model.query.Query;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sites a and b are a region, which is cut off from the catalog and from c and d. */
 class CutRegionTest {
@@ -74,6 +76,21 @@ class CutRegionTest {
     List<Told> after = scene.run(3 * BEAT_US);
     hosts.forEach(host -> assertBounded("all", after, host, 3));
     assertThat(hosts).allMatch(CoordinatorHost::isHealthy);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 6003: relays require a revision that no coordinator inside can fetch")
+  void anEditAtTheStartOfAOneWayCutStopsNoOtherQuery() {
+    CoordinatorHost local = hosts.stream().filter(it -> it != scene.ownerOf("a")).findAny().get();
+    CoordinatorHost outside = scene.ownerOf("a");
+    sites.mute(local);
+    scene.run(SECOND_US / 10);
+
+    Command edit = new Command.PutQuery("a", Query.parse("sum(load{site='a'}) within 2%"));
+    outside.request(api -> api.submit("edit", edit, outcome -> {}));
+    scene.run(12 * BEAT_US);
+
+    assertThat(scene.read(local, "region").status()).isEqualTo(Status.BOUNDED);
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server pages inside a region that is cut off, and dies. Its page gets a row at healing. */
 class FiringsOfARegionTest {
@@ -121,6 +122,20 @@ class FiringsOfARegionTest {
     scene.run(15 * BEAT_US);
 
     assertThat(hosts).noneMatch(host -> host.coordinatorApi().mayRegionPageAlone());
+  }
+
+  @Test
+  @ExpectedToFail("Bug 5652: no step is made of an answer that the catalog has not confirmed")
+  void aWindowOfTheWholeFleetPagesForAGroupInsideTheCut() {
+    scene.put("Window", "max_over_time((max by (site) (load))[72s:3600ms]) > 500");
+    scene.run(45 * BEAT_US);
+    sites.cutOff(local);
+    scene.run(8 * SECOND_US);
+
+    scene.set("a3", 900);
+    scene.run(10 * BEAT_US);
+
+    assertThat(local.coordinatorApi().rowlessPagesOf("Window")).hasSize(1);
   }
 
   private Runnable pageAndDieInACut() {

@@ -59,6 +59,16 @@ final class PinnedSites {
     inside.remove(host);
   }
 
+  /** Lets nothing out of the region, which still receives all but the catalog's entries. */
+  void mute(CoordinatorHost coordinator) {
+    inside.add(coordinator);
+    scene
+        .world
+        .network()
+        .impair((from, to) -> inside.contains(from) && !inside.contains(to), Conditions.CUT);
+    scene.world.log().impair((host, way) -> inside.contains(host), Conditions.CUT);
+  }
+
   /** Cuts the region off with some coordinators, and returns what heals the cut. */
   Runnable cutOff(CoordinatorHost... coordinators) {
     inside.addAll(List.of(coordinators));
