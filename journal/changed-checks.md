@@ -855,6 +855,7 @@ The test of bug 4141 sets by hand what the sender knows, and no test showed that
 | `CutRegionTest.alertsOnWindowsPageInsideThoughTheQueriesAreShared` | Stricter. It has each coordinator inside in turn. |
 | `BackupTest` | Sound. It passes over only the time at which each backup was taken. |
 | the planted bug of a value that was heard above its limit | Sound. The same patch follows its line to another class. |
+| `AccessTest` | Sound. The new `POST /v1/backup/steps` must be refused to all but an administrator. |
 | the rest | They follow new signatures, and demand the same. |
 
 ## Awaiting a second reader: amendments, pauses, outages and the bench's writes
@@ -877,7 +878,10 @@ These are still looser than the promise:
 - No seeded trial has a `for` of over 6 s, so only scripts reach a wait that leaves out unseen beats.
 - `UsableRegion` allows 1.65 s for each coordinator beyond two, since a trial's regions have no distances.
 - Only scripts catch two planted bugs that the seeds once did: of a ranked key's ceiling, and of a copy that agrees too soon.
-## Awaiting a second reader: two checks of the console that expected a bug
+
+## Two checks of the console that expected a bug
 
 - The History page's test expected "None in this span" for an hour before the cluster existed, which is bug 5604. It now expects a row of no record for those 60 minutes.
 - The summary's test gave the page a status that was `ready` and whose coordinator was unhealthy, and expected "not serving", which is bug 5607. It now expects that of a status that is not ready, and "the catalog is out of reach" of one that is.
+
+**Second reading: sound.** An empty list for a time with no record claimed that nothing had happened. The summary's old expectation stands for a coordinator that is not ready, and the other case is added.
