@@ -299,6 +299,7 @@ These explain today's design.
 | [trying-the-last-fixes](trying-the-last-fixes.md) | Eleven late fixes were tried on real processes. Two kinds of page do not end. |
 | [unread-inputs](unread-inputs.md) | An exporter that has never answered is judged by what its job gives on other servers. Where that leaves doubt, agents go on, and coordinators open the answer. |
 | [one-store-of-firings](one-store-of-firings.md) | A firing that has no row stays in one store, which threads and coordinators copy, until the catalog covers it. |
+| [who-can-excuse-a-beat](who-can-excuse-a-beat.md) | Only a member that was heard when a condition last held can excuse a beat of its wait. |
 | [whole-backups](whole-backups.md) | A restore is one named act, a backup is kept compressed and streamed, and the steps of windows go to a second file. |
 
 ## Bugs

@@ -858,7 +858,7 @@ The test of bug 4141 sets by hand what the sender knows, and no test showed that
 | `AccessTest` | Sound. The new `POST /v1/backup/steps` must be refused to all but an administrator. |
 | the rest | They follow new signatures, and demand the same. |
 
-## Awaiting a second reader: amendments, pauses, outages and the bench's writes
+## Amendments, pauses, outages and the bench's writes
 
 | check | change |
 | --- | --- |
@@ -878,6 +878,9 @@ These are still looser than the promise:
 - No seeded trial has a `for` of over 6 s, so only scripts reach a wait that leaves out unseen beats.
 - `UsableRegion` allows 1.65 s for each coordinator beyond two, since a trial's regions have no distances.
 - Only scripts catch two planted bugs that the seeds once did: of a ranked key's ceiling, and of a copy that agrees too soon.
+
+**Second reading: sound.** The judge still demands a higher revision of any other text, and never allows a lower one. Each change to an invariant only adds a condition to an excuse.
+The exception for a count of none is the manual's rule.
 
 ## Two checks of the console that expected a bug
 

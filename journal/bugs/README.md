@@ -953,3 +953,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6064](bug-6064-a-lost-revision-stays-in-the-history.md) | After an own ZooKeeper has lost writes, one revision names two expressions in the history. *Open.* |
 | [6067](bug-6067-a-full-disk-makes-an-upgrade-a-loss.md) | One full disk of two turns the seconds of an upgrade into lost steps. *Open.* |
 | [5108 and 5156](bug-5108-restored-steps.md) | After a restore, a slow disk hid steps for good, and a window was bounded across the outage. |
+| [6351](bug-6351-a-test-leaked-its-udp-ports.md) | A test of links leaked its UDP ports, and timed out now and then. |
