@@ -79,7 +79,9 @@ import io.leeway.relay.membership.HeardRuns;
 import io.leeway.relay.membership.RunReporter;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -320,6 +322,20 @@ public final class Relay implements StateMachine, Link.Listener {
     boolean enrolled = source != null && source.position() >= 0;
     boolean reporting = source != null && source.isAwaited(now.monotonicUs());
     return new SourceStatus(now.time().latestUs(), isActive(), enrolled, reporting, saltOf(id));
+  }
+
+  /** Returns whether the roster has a source with just these labels. */
+  public boolean isEnrolledWith(String id, Map<String, String> labels) {
+    SourceState source = sourceTable.find(id);
+    return assignment != null
+        && source != null
+        && source.position() >= 0
+        && assignment.sources().get(source.position()).fingerprintOfLabels() == new Member(id, new TreeMap<>(labels)).fingerprintOfLabels();
+  }
+
+  /** Returns whether answers count or miss a run that has this id, and a key with this salt. */
+  public boolean hasRun(String id, long salt) {
+    return runs.hasRun(id, salt);
   }
 
   /** Takes the authentic request of an agent that has a join token and no key. */

@@ -19,6 +19,7 @@ import io.leeway.protocol.join.JoinToken;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.seal.TokenNumber;
+import io.leeway.security.Identity.Pin;
 import io.leeway.security.authority.Rotation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -318,6 +319,51 @@ class JoinTest {
       Thread.sleep(Duration.ofSeconds(14).toMillis());
 
       assertThat(answers).isNotEmpty().noneMatch(answer -> answer.bounded().isPresent());
+    }
+  }
+
+  /** Bug 6065. */
+  @Test
+  void aRefusedServerRenewsItsKeySoThatARotationDoesNotHideIt() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.start(cluster.config("other", cluster.relay.address()), 1);
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      awaitAnswer(cluster, 1);
+      Files.copy(cluster.authority.issueSource(ZONE, ID), dir.resolve("own.key"));
+      SourceConfig.Builder mistyped =
+          config(cluster, "own.key").keyFile(dir.resolve("own.key")).label("site", "lon");
+      SourceConfig unheard = cluster.config("unheard", cluster.relay.address()).build();
+      cluster.own(Agent.start(mistyped.build()));
+      await(() -> cluster.admin.answer("all").missingSources(), List.of(ID)::equals);
+
+      cluster.authority.rotateZone(ZONE, Rotation.ADD);
+
+      KeyRing added = KeyRing.parse(Files.readString(cluster.keys.zoneKey(ZONE))).forSource(ID);
+      await(this::ownKeys, added::equals);
+      assertThat(JoinClient.ask(unheard, Purpose.GET_KEYS).get(0).outcome().keys()).isNull();
+    }
+  }
+
+  /** Bug 6066. */
+  @Test
+  void anEnrolledServerRejoinsWithItsLabelsAfterThePinsHaveBeenNarrowed() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      writeToken(cluster, null);
+      Agent running = startAndAwaitAnswer(cluster, 10);
+      SourceConfig.Builder newcomer = cluster.config("new", cluster.relay.address());
+
+      cluster.authority.issueRelay(ZONE, List.of(new Pin("site", "ams-1")));
+      await(() -> check(newcomer), Verdict.LABELS_REFUSED::equals);
+
+      assertThat(check(config(cluster, "own.key"))).isEqualTo(Verdict.ENROLLED);
+      assertThat(check(config(cluster, "own.key").label("pool", "new")))
+          .isEqualTo(Verdict.LABELS_REFUSED);
+      cluster.authority.revokeZone(ZONE);
+      writeToken(cluster, ID);
+      await(() -> check(newcomer), Verdict.WRONG_KEY::equals);
+      running.gauge(LOAD.name()).set(20);
+      awaitAnswer(cluster, 20);
     }
   }
 

@@ -185,6 +185,16 @@ public final class RelayHost implements AutoCloseable {
     }
 
     @Override
+    public boolean isEnrolledWith(String source, Map<String, String> labels) {
+      return relay.isEnrolledWith(source, labels);
+    }
+
+    @Override
+    public boolean hasRun(String source, long salt) {
+      return relay.hasRun(source, salt);
+    }
+
+    @Override
     public void onWrongToken() {
       relay.onWrongToken();
     }

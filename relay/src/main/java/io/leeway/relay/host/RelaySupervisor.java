@@ -16,6 +16,7 @@ import io.leeway.relay.Relay;
 import io.leeway.relay.RelayState;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -66,6 +67,14 @@ final class RelaySupervisor implements StateMachine, Link.Listener {
 
   @Nullable SourceStatus statusOf(String source) {
     return relay == null ? null : relay.statusOf(source);
+  }
+
+  boolean isEnrolledWith(String source, Map<String, String> labels) {
+    return relay != null && relay.isEnrolledWith(source, labels);
+  }
+
+  boolean hasRun(String source, long salt) {
+    return relay != null && relay.hasRun(source, salt);
   }
 
   List<String> enrolledWith(TokenNumber token) {

@@ -405,6 +405,15 @@ public final class HeardRuns {
     return ofId != null && run != null && ofId.isReady(run, nowUs);
   }
 
+  /** Returns whether an id has a run that has not ended, and whose key has a certain salt. */
+  public boolean hasRun(String id, long salt) {
+    RunsOfId ofId = byId.get(id);
+    return ofId != null
+        && ofId.runs().stream()
+            .anyMatch(
+                run -> run.hasKey() && run.member.salt() == salt && !run.leaving && !run.hasEnded());
+  }
+
   /** Returns whether answers may still go by a record of an id, so that it must get no receipt. */
   public boolean hasRecord(String id) {
     RunsOfId ofId = byId.get(id);

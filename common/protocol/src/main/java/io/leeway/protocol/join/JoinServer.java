@@ -37,6 +37,16 @@ public final class JoinServer {
     /** The name of a label whose value the zone does not allow. */
     Optional<String> refusedLabel(Map<String, String> labels);
 
+    /** Returns whether the roster has a source with just these labels, which pins then spare. */
+    default boolean isEnrolledWith(String source, Map<String, String> labels) {
+      return false;
+    }
+
+    /** Returns whether answers count or miss a run that has this id, and a key with this salt. */
+    default boolean hasRun(String source, long salt) {
+      return false;
+    }
+
     /**
      * Notes that a running agent has asked for its key with an authentic token, and the verdict.
      */
@@ -148,7 +158,7 @@ public final class JoinServer {
     if (!status.admits(request.salt())) {
       return new JoinReply(tag, Verdict.WRONG_KEY, "", null);
     }
-    String refusedLabel = zone.refusedLabel(request.labels()).orElse("");
+    String refusedLabel = zone.isEnrolledWith(request.source(), request.labels()) ? "" : zone.refusedLabel(request.labels()).orElse("");
     Verdict verdict = judge(request.token(), status, refusedLabel);
     String label = verdict == Verdict.LABELS_REFUSED ? refusedLabel : "";
     byte[] publicKey = request.publicKey();
@@ -210,12 +220,12 @@ public final class JoinServer {
   }
 
   /**
-   * Only an enrolled source is renewed, so a rotation ends every key that operators cannot see in
-   * the roster. A relay that has not had the latest step never takes an agent back.
+   * A source is renewed only if it is enrolled or answers miss it. So a rotation ends every key that
+   * operators cannot see, and hides no server that is refused. A relay that has not had the latest step never takes an agent back.
    */
-  private static boolean isRenewalDue(JoinRequest request, SourceStatus status, KeyRing keys) {
+  private boolean isRenewalDue(JoinRequest request, SourceStatus status, KeyRing keys) {
     return request.token() == null
-        && status.enrolled()
+        && (status.enrolled() || zone.hasRun(request.source(), request.salt()))
         && request.rotationStep() < keys.rotationStep();
   }
 
