@@ -74,6 +74,7 @@ final class Point {
   private long startNs;
   private long timeNs;
   private boolean hasValue;
+  private boolean hasHadStart;
 
   // These describe the step to the latest data point.
   private boolean hasAppeared;
@@ -99,7 +100,10 @@ final class Point {
   @Nullable Refusal take(DataPoint data, long collection, long nowUs) {
     boolean isSecondValue = collection == lastCollection;
     boolean keepsItsStart = data.hasStart() && data.startNs() == startNs;
-    boolean movesItsStart = data.hasStart() && startNs > 0 && !keepsItsStart;
+    // A sender that knows its starts dates a new process's first data point from its own time.
+    boolean beginsAnew = isTotal && hasHadStart && data.startNs() >= data.timeNs();
+    boolean movesItsStart =
+        (data.hasStart() || beginsAnew) && startNs > 0 && data.startNs() != startNs;
     boolean overlaps = movesItsStart && data.startNs() < timeNs - SLACK_NS;
     boolean wasMisleading = wouldMislead();
     hasAppeared = !hasValue || lastCollection < collection - 1;
@@ -116,6 +120,7 @@ final class Point {
     heardAtUs = nowUs;
     hasValue = data.hasValue();
     if (hasValue) {
+      hasHadStart |= data.hasStart();
       startNs = data.startNs();
       timeNs = data.timeNs();
       data.update().accept(this);
@@ -234,7 +239,7 @@ final class Point {
 
   /**
    * The buckets' series are totals of what each data point added, so that a change of scale starts
-   * new series and does not count anything twice.
+   * new series and does not count anything twice. They begin again with each process.
    */
   void take(ExponentialHistogramDataPoint data) {
     if (!ExponentialCounts.isValid(data)) {
@@ -268,10 +273,26 @@ final class Point {
       }
     }
     lastCumulative = new Cumulative(counts, data.getZeroCount());
+    Map<Part, Double> earlier = hasRestarted ? emptyBuckets() : Map.of();
     added.forEach(this::addToBucket);
     if (zeros > 0) {
       addToBucket(Buckets.zero(data.getZeroThreshold()), (double) zeros);
     }
+    earlier.forEach((part, count) -> seemsToGoOn |= 0 < count && count <= valueOf(part).number);
+  }
+
+  /** Sets the exponential buckets to zero, and returns what they had. */
+  private Map<Part, Double> emptyBuckets() {
+    Map<Part, Double> counts = new LinkedHashMap<>();
+    values.forEach(
+        (part, value) -> {
+          if (value.total != null) {
+            counts.put(part, value.number);
+            value.total = new ExactSum();
+            value.number = 0;
+          }
+        });
+    return counts;
   }
 
   /** Returns about how much memory it takes. */
