@@ -8,7 +8,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -137,11 +136,7 @@ record CheckpointFile(Path path, String id, String boot, Clock clock) {
   /** A loss of power must not bring back a file that this run has followed. */
   private void deleteForGood() throws IOException {
     Files.delete(path);
-    if (path.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-      try (FileChannel folder = FileChannel.open(path.toAbsolutePath().resolveSibling(""))) {
-        folder.force(true);
-      }
-    }
+    LastingFile.syncFolderOf(path);
   }
 
   /**

@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,9 @@ final class Checkpointer implements AutoCloseable {
   private final Path usersState;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Checkpointer::newThread);
+  private final AtomicBoolean hasNewSenders = new AtomicBoolean();
   private boolean isFailing;
+  private boolean areSendersFailing;
 
   /** Starts saving a store, to the folder that the config of the moment names. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failure to save is logged.
@@ -45,6 +49,7 @@ final class Checkpointer implements AutoCloseable {
     this.store = store;
     this.config = config;
     thread.scheduleWithFixedDelay(() -> save(false), 0, PERIOD_S, TimeUnit.SECONDS);
+    store.knownSenders().onNews(this::saveSendersSoon);
   }
 
   /** Gives a new store what the last run saved, if that can be believed. */
@@ -54,7 +59,11 @@ final class Checkpointer implements AutoCloseable {
         .stateDir()
         .ifPresent(
             folder -> {
-              restore(LastingFile.ofSenders(folder), store.knownSenders()::restore, "senders");
+              try {
+                new SendersFile(folder).restore(store.knownSenders());
+              } catch (IOException | RuntimeException e) {
+                LOG.warn("Earlier senders are unknown, by the file in {}: {}", folder, e.getMessage());
+              }
               restore(LastingFile.ofPages(folder), store.lastingNotes()::restore, "pages");
               // Every build that records its senders also writes this file, even if it is empty.
               if (!Files.exists(LastingFile.ofPages(folder).path())) {
@@ -89,6 +98,7 @@ final class Checkpointer implements AutoCloseable {
     if (thread.isShutdown()) {
       return;
     }
+    store.knownSenders().onNews(() -> {});
     thread.execute(() -> save(true));
     thread.shutdown();
     try {
@@ -98,7 +108,31 @@ final class Checkpointer implements AutoCloseable {
     }
   }
 
+  /** A sender may raise a page at the next beat, and its host may crash just after that. */
+  private void saveSendersSoon() {
+    if (!hasNewSenders.getAndSet(true)) {
+      thread.execute(() -> saveSenders(false));
+    }
+  }
+
+  private void saveSenders(boolean hasStopped) {
+    hasNewSenders.set(false);
+    try {
+      Optional<Path> folder = config.get().stateDir();
+      if (folder.isPresent()) {
+        new SendersFile(folder.get()).save(store.knownSenders(), hasStopped);
+      }
+      areSendersFailing = false;
+    } catch (IOException | RuntimeException e) {
+      if (!areSendersFailing) {
+        LOG.warn("The senders cannot be saved in state_dir: {}", e.toString());
+      }
+      areSendersFailing = true;
+    }
+  }
+
   private void save(boolean hasStopped) {
+    saveSenders(hasStopped);
     DaemonConfig present = config.get();
     CheckpointFile file = fileOf(present);
     try {
@@ -113,7 +147,7 @@ final class Checkpointer implements AutoCloseable {
         boots.save(store.bootTimes().save());
       }
       if (present.stateDir().isPresent()) {
-        saveWhatOutlastsReboots(present.stateDir().get());
+        LastingFile.ofPages(present.stateDir().get()).save(store.lastingNotes().save());
       }
       isFailing = false;
     } catch (IOException | RuntimeException e) {
@@ -123,16 +157,6 @@ final class Checkpointer implements AutoCloseable {
             e.toString());
       }
       isFailing = true;
-    }
-  }
-
-  private void saveWhatOutlastsReboots(Path folder) throws IOException {
-    LastingFile.ofPages(folder).save(store.lastingNotes().save());
-    LastingFile senders = LastingFile.ofSenders(folder);
-    if (store.knownSenders().isEmpty()) {
-      Files.deleteIfExists(senders.path());
-    } else {
-      senders.save(store.knownSenders().save());
     }
   }
 

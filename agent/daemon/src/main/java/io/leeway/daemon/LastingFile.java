@@ -1,7 +1,13 @@
 package io.leeway.daemon;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,10 +29,21 @@ record LastingFile(Path path) {
     return new LastingFile(stateDir.resolve("pages"));
   }
 
+  /** Replaces the file, so that a loss of power leaves either the old or the new one whole. */
   void save(byte[] contents) throws IOException {
     Path draft = path.resolveSibling(path.getFileName() + ".new");
-    Files.write(draft, withChecksum(contents));
+    Files.write(draft, withChecksum(contents), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
     Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+    syncFolderOf(path);
+  }
+
+  /** Makes the creation, renaming or deletion of a file outlast a loss of power. */
+  static void syncFolderOf(Path file) throws IOException {
+    if (file.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      try (FileChannel folder = FileChannel.open(file.toAbsolutePath().resolveSibling(""))) {
+        folder.force(true);
+      }
+    }
   }
 
   /** Hands over its contents, if there is such a file. */

@@ -10,6 +10,7 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,9 @@ public final class KnownSenders {
   /** The job is empty if the input cannot tell processes apart. */
   private record Sent(String metric, String job) {}
 
+  /** It stands for every metric that no input of this run has given. */
+  private static final Sent ANY = new Sent("", UNRECORDED);
+
   private final Clock clock;
   private final Map<Sent, Long> heardAtUs = new HashMap<>(0);
   private final Map<Sent, Long> ofEarlierRuns = new HashMap<>(0);
@@ -45,6 +49,11 @@ public final class KnownSenders {
 
   private final Function<String, Stream<Labels>> seriesOf;
   private volatile boolean mayHaveUnrecorded;
+
+  /** The metrics that inputs have given while any other is suspected. */
+  private final Set<String> given = new HashSet<>(0);
+
+  private Runnable onNews = () -> {};
 
   /** Takes what gives the pushed series that a metric has now. */
   public KnownSenders(Clock clock, Function<String, Stream<Labels>> seriesOf) {
@@ -56,7 +65,22 @@ public final class KnownSenders {
     return heardAtUs.isEmpty() && ofEarlierRuns.isEmpty();
   }
 
+  /** Sets what is told, and must not wait, when an earlier save would leave out a sender. */
+  public synchronized void onNews(Runnable listener) {
+    onNews = listener;
+  }
+
+  /** Saves a run whose inputs have stopped. */
   public synchronized byte[] save() {
+    return save(Set.of());
+  }
+
+  /** Saves a run that may crash. Its senders may gain labels until then, so they may have any. */
+  public synchronized byte[] saveWhileRunning() {
+    return save(heardAtUs.keySet().stream().map(Sent::metric).collect(toSet()));
+  }
+
+  private byte[] save(Set<String> withAnyLabels) {
     dropTheOld();
     Map<Sent, Long> all = new HashMap<>(ofEarlierRuns);
     all.putAll(heardAtUs);
@@ -67,7 +91,9 @@ public final class KnownSenders {
             all.entrySet(),
             (it, to) -> to.text(it.getKey().metric()).text(it.getKey().job()).signed(it.getValue()))
         .list(
-            labelsByMetric.entrySet(),
+            labelsByMetric.entrySet().stream()
+                .filter(it -> !withAnyLabels.contains(it.getKey()))
+                .toList(),
             (it, to) -> to.text(it.getKey()).list(it.getValue(), Key::write))
         .toBytes();
   }
@@ -89,13 +115,24 @@ public final class KnownSenders {
     metrics.stream()
         .limit(MOST)
         .forEach(metric -> ofEarlierRuns.put(new Sent(metric, UNRECORDED), clock.wallUs()));
-    mayHaveUnrecorded = !metrics.isEmpty();
+    mayHaveUnrecorded |= !metrics.isEmpty();
+  }
+
+  /** Says that an earlier run had senders of which there is no record, so any may have died. */
+  public synchronized void suspectEveryMetric() {
+    ofEarlierRuns.put(ANY, clock.wallUs());
+    mayHaveUnrecorded = true;
   }
 
   /** Ends the suspicion of the metrics that any input gives. */
   void onGiven(Set<String> metrics) {
     if (mayHaveUnrecorded) {
       synchronized (this) {
+        if (!ofEarlierRuns.containsKey(ANY)) {
+          given.clear();
+        } else if (given.size() < MOST) {
+          given.addAll(metrics);
+        }
         ofEarlierRuns
             .keySet()
             .removeIf(it -> it.job().equals(UNRECORDED) && metrics.contains(it.metric()));
@@ -111,15 +148,20 @@ public final class KnownSenders {
     if (heardAtUs.size() >= MOST) {
       dropTheOld();
     }
+    boolean hasNews = false;
     for (String metric : metrics) {
       Sent sent = new Sent(metric, job);
       if (heardAtUs.size() < MOST || heardAtUs.containsKey(sent)) {
-        heardAtUs.put(sent, nowUs);
+        Long lastUs = heardAtUs.put(sent, nowUs);
+        hasNews |= lastUs == null || nowUs - lastUs > SLACK_US / 2;
       }
     }
     ofEarlierRuns
         .keySet()
         .removeIf(it -> metrics.contains(it.metric()) || (!job.isEmpty() && job.equals(it.job())));
+    if (hasNews) {
+      onNews.run();
+    }
   }
 
   /**
@@ -128,6 +170,9 @@ public final class KnownSenders {
    */
   public synchronized ForgottenValues unheardOf(Collection<String> metrics, long withinUs) {
     long fromUs = clock.wallUs() - Math.min(withinUs + SLACK_US, MEMORY_US);
+    if (ofEarlierRuns.getOrDefault(ANY, Long.MIN_VALUE) >= fromUs && !given.containsAll(metrics)) {
+      return ForgottenValues.ofLostSenders(Set.of());
+    }
     List<String> unheard =
         ofEarlierRuns.entrySet().stream()
             .filter(it -> it.getValue() >= fromUs && metrics.contains(it.getKey().metric()))
@@ -145,6 +190,7 @@ public final class KnownSenders {
   public synchronized void clear() {
     heardAtUs.clear();
     ofEarlierRuns.clear();
+    given.clear();
   }
 
   /** A metric that has no series now keeps its labels, and one with too many has none. */
