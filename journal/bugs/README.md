@@ -954,3 +954,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6067](bug-6067-a-full-disk-makes-an-upgrade-a-loss.md) | One full disk of two turns the seconds of an upgrade into lost steps. *Open.* |
 | [5108 and 5156](bug-5108-restored-steps.md) | After a restore, a slow disk hid steps for good, and a window was bounded across the outage. |
 | [6351](bug-6351-a-test-leaked-its-udp-ports.md) | A test of links leaked its UDP ports, and timed out now and then. |
+| [6030](bug-6030-a-restarted-histogram-replayed.md) | A restarted OpenTelemetry application replayed its old exponential histogram. |
+| [6035](bug-6035-restart-of-an-observable-counter.md) | The restart of an observable OpenTelemetry counter went unseen. |
+| [6060](bug-6060-a-crash-forgot-a-new-sender.md) | An agent's crash or full disk ended a dead sender's page. |
+| [6065](bug-6065-a-rotation-hid-a-refused-server.md) | A rotation of keys hid a server that was refused. |
+| [6066](bug-6066-narrowed-pins-kept-a-member-out.md) | An enrolled server could not rejoin after its zone's pins were narrowed. |

@@ -330,7 +330,8 @@ public final class Relay implements StateMachine, Link.Listener {
     return assignment != null
         && source != null
         && source.position() >= 0
-        && assignment.sources().get(source.position()).fingerprintOfLabels() == new Member(id, new TreeMap<>(labels)).fingerprintOfLabels();
+        && assignment.sources().get(source.position()).fingerprintOfLabels()
+            == new Member(id, new TreeMap<>(labels)).fingerprintOfLabels();
   }
 
   /** Returns whether answers count or miss a run that has this id, and a key with this salt. */

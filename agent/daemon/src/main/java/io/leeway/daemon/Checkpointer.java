@@ -62,7 +62,8 @@ final class Checkpointer implements AutoCloseable {
               try {
                 new SendersFile(folder).restore(store.knownSenders());
               } catch (IOException | RuntimeException e) {
-                LOG.warn("Earlier senders are unknown, by the file in {}: {}", folder, e.getMessage());
+                LOG.warn(
+                    "Earlier senders are unknown, by the file in {}: {}", folder, e.getMessage());
               }
               restore(LastingFile.ofPages(folder), store.lastingNotes()::restore, "pages");
               // Every build that records its senders also writes this file, even if it is empty.

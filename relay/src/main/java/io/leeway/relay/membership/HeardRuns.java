@@ -411,7 +411,8 @@ public final class HeardRuns {
     return ofId != null
         && ofId.runs().stream()
             .anyMatch(
-                run -> run.hasKey() && run.member.salt() == salt && !run.leaving && !run.hasEnded());
+                run ->
+                    run.hasKey() && run.member.salt() == salt && !run.leaving && !run.hasEnded());
   }
 
   /** Returns whether answers may still go by a record of an id, so that it must get no receipt. */

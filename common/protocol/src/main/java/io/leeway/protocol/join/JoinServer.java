@@ -158,7 +158,10 @@ public final class JoinServer {
     if (!status.admits(request.salt())) {
       return new JoinReply(tag, Verdict.WRONG_KEY, "", null);
     }
-    String refusedLabel = zone.isEnrolledWith(request.source(), request.labels()) ? "" : zone.refusedLabel(request.labels()).orElse("");
+    String refusedLabel =
+        zone.isEnrolledWith(request.source(), request.labels())
+            ? ""
+            : zone.refusedLabel(request.labels()).orElse("");
     Verdict verdict = judge(request.token(), status, refusedLabel);
     String label = verdict == Verdict.LABELS_REFUSED ? refusedLabel : "";
     byte[] publicKey = request.publicKey();
@@ -220,8 +223,9 @@ public final class JoinServer {
   }
 
   /**
-   * A source is renewed only if it is enrolled or answers miss it. So a rotation ends every key that
-   * operators cannot see, and hides no server that is refused. A relay that has not had the latest step never takes an agent back.
+   * A source is renewed only if it is enrolled or answers miss it. So a rotation ends every key
+   * that operators cannot see, and hides no server that is refused. A relay that has not had the
+   * latest step never takes an agent back.
    */
   private boolean isRenewalDue(JoinRequest request, SourceStatus status, KeyRing keys) {
     return request.token() == null
