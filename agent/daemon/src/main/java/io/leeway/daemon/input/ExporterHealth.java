@@ -52,11 +52,20 @@ final class ExporterHealth implements InputNotes.Keeper {
     static final Had SOMETHING = new Had(1, List.of());
   }
 
-  /** The metrics that a failed collector could own, and that the page lacks. */
-  private record Unseen(MetricNames own, Set<String> present) implements Predicate<String> {
+  /** What a failure could have kept off the page: some metrics' series with a part's labels. */
+  private record Owned(MetricNames metrics, Map<String, String> part) {}
+
+  /** The metrics that failures could own, that the page lacks, and that the filter would keep. */
+  private record Unseen(Set<Owned> owned, SeriesFilter filter, Set<String> present)
+      implements Predicate<String> {
     @Override
     public boolean test(String metric) {
-      return own.test(metric) && !present.contains(metric) && !metric.equals(PageParser.UP);
+      // A feed asks about the empty name to learn whether a metric of any name may be the input's.
+      return !present.contains(metric)
+          && !metric.equals(PageParser.UP)
+          && owned.stream()
+              .filter(it -> it.metrics().test(metric))
+              .anyMatch(it -> metric.isEmpty() || filter.mayKeep(metric, it.part()));
     }
   }
 
@@ -204,9 +213,11 @@ final class ExporterHealth implements InputNotes.Keeper {
 
   /** Returns what the last page's failed devices or servers leave unknown, if anything. */
   @Nullable Doubt ofFailedParts() {
-    return failedParts.equals(FailedParts.NONE)
-        ? null
-        : new Doubt(failedParts.metrics(), failedParts.metrics(), failedParts.labels(), claim());
+    if (failedParts.equals(FailedParts.NONE)) {
+      return null;
+    }
+    Unseen kept = new Unseen(Set.of(new Owned(failedParts.metrics(), Map.of())), filter, Set.of());
+    return new Doubt(kept, failedParts.metrics(), failedParts.labels(), claim());
   }
 
   @Override
@@ -388,13 +399,22 @@ final class ExporterHealth implements InputNotes.Keeper {
 
   private @Nullable Unseen unseenIn(Scrape page, List<FailureFlag> neverWorked) {
     boolean hasForgottenSome = nameCharacters > MAX_NAME_CHARACTERS && !failures.isEmpty();
-    List<String> own =
+    Set<Owned> owned =
         hasForgottenSome
-            ? MetricNames.ANY.patterns()
-            : patternsOwnedBy(
-                Stream.concat(
-                    neverWorked.stream(), failures.stream().filter(FailureFlag::isAboutTheTarget)));
-    return own.isEmpty() ? null : new Unseen(new MetricNames(own), page.metrics().keySet());
+            ? Set.of(new Owned(MetricNames.ANY, Map.of()))
+            : Stream.concat(
+                    neverWorked.stream(), failures.stream().filter(FailureFlag::isAboutTheTarget))
+                .map(this::ownedBy)
+                .filter(it -> !it.metrics().patterns().isEmpty())
+                .collect(Collectors.toUnmodifiableSet());
+    return owned.isEmpty() ? null : new Unseen(owned, filter, page.metrics().keySet());
+  }
+
+  /** Only the labels that the filter tests are kept, so that many failed parts count as few. */
+  private Owned ownedBy(FailureFlag flag) {
+    Map<String, String> part = flag.part();
+    part.keySet().removeIf(label -> !filter.tests(label));
+    return new Owned(new MetricNames(patternsOwnedBy(Stream.of(flag))), part);
   }
 
   /** Returns the unseen metrics that no scrape can withhold, as their names are not known. */

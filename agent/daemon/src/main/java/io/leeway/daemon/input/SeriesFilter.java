@@ -5,6 +5,7 @@ import io.leeway.protocol.expression.LabelMatcher;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,13 @@ public final class SeriesFilter {
     return dropped.stream().noneMatch(rule -> rule.name().test(metric) && rule.fitsAllOf(part))
         && (kept.isEmpty()
             || kept.stream().anyMatch(rule -> rule.name().test(metric) && rule.mayFit(part)));
+  }
+
+  /** Returns whether any rule tests a label. */
+  boolean tests(String label) {
+    return Stream.concat(dropped.stream(), kept.stream())
+        .flatMap(rule -> rule.tests().stream())
+        .anyMatch(test -> test.label().equals(label));
   }
 
   private static Predicate<String> testOf(String pattern) {

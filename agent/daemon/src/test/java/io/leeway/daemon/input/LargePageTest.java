@@ -273,6 +273,33 @@ class LargePageTest {
     assertThat(server.read(sum("node_filesystem_files"))).containsIgnoringCase(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "node_scrape_collector_success{collector=\"systemd\"} 0; node_systemd_units; ''",
+        "node_scrape_collector_success{collector=\"zfs\"} 0; node_zfs_size; input_failed",
+        "node_filesystem_device_error{mountpoint=\"/run\"} 1; node_filesystem_size; ''",
+        "node_filesystem_device_error{mountpoint=\"/run\"} 1; node_filesystem_files; ''",
+        "node_filesystem_device_error{mountpoint=\"/data\"} 1; node_filesystem_files; input_failed",
+        "up{job=\"db\"} 0; db_connections; ''",
+        "up{job=\"db\"} 0; node_zfs_size; input_unread"
+      })
+  void aFailureLeavesUnknownOnlyWhatTheFilterWouldKeep(String flag, String metric, String expected)
+      throws IOException {
+    readWith(
+        new SeriesFilter(
+            List.of(),
+            List.of(
+                Map.of("__name__", "node_load1|node_zfs_.*"),
+                Map.of("__name__", "node_filesystem_files", "mountpoint", "/data"))));
+    server.want(sum(metric));
+
+    read("node_load1 1\n" + flag + "\n");
+
+    assertThat(server.read(sum(metric))).isEqualToIgnoringCase(expected);
+  }
+
   private void readWith(SeriesFilter filter) {
     input = inputOf(filter);
     reader = new Reader(input);
