@@ -10,6 +10,6 @@ After a slow look a sender reads again only which pages are open, and posts thos
 
 **A failed attempt.** The results were first kept in concurrent maps, which the core may not use.
 
-**Cost.** Each distinct term still walks its own missing members once a beat. The second reading and the 45 s have no test of their own.
+**Cost.** Each distinct term still walks its own missing members once a beat. The second reading, the 45 s and the use of the shared results by `PageFacts` have no test of their own.
 
 **Test.** `ManySilentServersTest`.

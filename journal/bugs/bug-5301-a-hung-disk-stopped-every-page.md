@@ -8,4 +8,4 @@ Found by an independent test of paging. The disk under the catalog and `state_di
 
 **Cost.** While the disk hangs, a page outlasts a restart only at the other coordinators and in Alertmanager.
 
-**Test.** `DiskWorkTest`.
+**Test.** `DiskWorkTest`. No test shows that `Alerting` saves through it.

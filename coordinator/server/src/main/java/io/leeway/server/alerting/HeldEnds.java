@@ -52,7 +52,7 @@ final class HeldEnds {
   /**
    * Returns those of the due ends that may go now.
    *
-   * @param isOvertaken tests whether Alertmanager has a later page under an end's labels
+   * @param isOvertaken tests whether a later page with an end's labels has been posted since
    */
   List<PageEnds.End> released(
       List<PageEnds.End> due, AlertSnapshot snapshot, Predicate<PageEnds.End> isOvertaken) {

@@ -310,7 +310,19 @@ final class Mirror {
                           && !last.alert.isLaterThan(end.page()));
                 })
             .toList();
-    return heldEnds.released(due, snapshot, this::holdsLaterPage);
+    return heldEnds.released(due, snapshot, this::isOvertaken);
+  }
+
+  /**
+   * Returns whether a later page has been posted since an end. One that was posted before it shows
+   * nothing, since the page that ended may itself have had no row yet.
+   */
+  private boolean isOvertaken(PageEnds.End end) {
+    AlertmanagerAlert page = held == null ? null : held.get(labelsOf(end));
+    long lapseUs = end.page().atUs() + CatalogTimes.PAGE_VALIDITY_US;
+    return page != null
+        && isLater(page, end)
+        && !page.endsAt().isBefore(Instant.EPOCH.plus(lapseUs, ChronoUnit.MICROS));
   }
 
   /** Returns whether Alertmanager was read to hold a page of an end's group that came after it. */

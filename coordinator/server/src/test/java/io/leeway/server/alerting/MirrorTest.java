@@ -325,6 +325,24 @@ class MirrorTest {
     assertThat(mirror.dueEnds(snapshot())).hasSize(1);
   }
 
+  /** Bug 6630. The page opened in an outage, and ended before it was due to be posted again. */
+  @Test
+  void butNotForAPageWithoutARowThatNobodyHasSentSinceTheEnd() {
+    pages = List.of(page(Map.of()).unrecorded());
+    List<AlertmanagerAlert> own = post(Fate.TAKEN);
+    second += 10;
+    end("another");
+    cutOffARegion();
+    for (int read = 0; read < 3; read++) {
+      assertThat(mirror.dueEnds(snapshot())).isEmpty();
+      second += 15;
+      mirror.onRead(own, snapshot());
+    }
+
+    assertThat(mirror.dueEnds(snapshot())).isEqualTo(ends);
+    assertThat(mirror.abandoned(snapshot().now())).isEmpty();
+  }
+
   @Test
   void anEndIsNotRepeatedAgainstAFiringThatBeganBeforeIt() {
     AlertmanagerAlert ofRegion = post(Fate.UNSENT).get(0).of(pages.get(0).unrecorded());

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A "for" that no one agent judges fires only if its condition held at every beat, and soon after
@@ -175,6 +176,23 @@ class AggregateWaitsAcrossGapsTest {
     fleet.runBeats(3);
 
     IntStream.range(0, 3 * WINDOW_BEATS).forEach(number -> beat(number % 15 != 14));
+
+    assertThat(states()).containsOnly(AlertState.CLEAR);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 6632: after a restart, a zone that has long been silent counts as just lost")
+  void aZoneThatWasSilentThroughoutAWaitDoesNotPauseItAfterARestart() {
+    fleet.put("q", "max(steady) > 80 for 5m tolerate 1 missing");
+    fleet.runBeats(3);
+    fleet.world.relaysOf("fra").forEach(Host::kill);
+    fleet.runBeats(3);
+    IntStream.range(0, WINDOW_BEATS).forEach(hot -> beat(true));
+    Runnable mend = fault(2);
+    beat(false);
+    mend.run();
+
+    IntStream.range(0, WINDOW_BEATS).forEach(well -> beat(false));
 
     assertThat(states()).containsOnly(AlertState.CLEAR);
   }
