@@ -281,6 +281,8 @@ final class Sequence {
     }
     overdueUntil = overdue;
     isReviewDue = false;
+    // Steps are made long before they are owed if the agents' own window takes days to fill.
+    firstSought = Math.min(firstSought, startOf(overdue) - Block.SIZE);
     // However short its windows are, a new step goes on from the last.
     long firstHeld = startOf(Math.min(firstNeeded, overdue - Block.SIZE));
     blocks.headMap(firstHeld).clear();

@@ -10,10 +10,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rules whose long sums of rates have been written as windows over answers, as apply does. */
 class LongRatesTest {
@@ -151,6 +155,42 @@ class LongRatesTest {
         assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
       }
     }
+  }
+
+  /** Bug 6660. The agents' window of three days is owed no step until those have passed. */
+  @Test
+  void aYoungShareOfDaysIsClearBesideADeadServer() {
+    SourceHost dead = fleet.addServer("dead", "ams");
+    fleet.show(dead, "failures", "k", Map.of("a", 0.0, "b", 0.0));
+    putRule("sum(rate(failures{k=\"a\"}[3d])) / sum(rate(failures[3d])) > 0.01");
+    for (int beat = 0; beat < 3 * BEATS_OF_A_ROUND; beat++) {
+      counts.put("b", 100.0 * beat);
+      if (beat == BEATS_OF_A_ROUND) {
+        dead.kill();
+      }
+      run(1);
+      if (beat >= BEATS_OF_A_ROUND) {
+        assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 6661: the agents' own long windows take the memory of needed ones")
+  void longRatesLeaveAnAgentRoomForAShortOne() {
+    IntStream.range(0, 4_900).forEach(series -> counts.put("k" + series, 0.0));
+    putRule(
+        Stream.of("30m", "1h", "2h", "6h", "1d", "3d")
+            .map(
+                length ->
+                    "sum(rate(failures{k!=\"a\"}[_])) / sum(rate(failures[_]))"
+                        .replace("_", length))
+            .collect(Collectors.joining(" + ", "", " > 1")));
+    run(5);
+    fleet.put("short", "sum(rate(failures[5m])) > 1 allow partial windows");
+    run(10);
+
+    assertThat(fleet.latest("short").result().alert()).isEqualTo(AlertState.CLEAR);
   }
 
   private void putRule(String rule) {
