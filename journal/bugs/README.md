@@ -964,3 +964,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6632](bug-6632-a-dead-zone-pauses-a-wait-after-a-restart.md) | After a restart during a `for`, a long dead zone keeps a healthy alert unknown. It is open. |
 | [6660](bug-6660-days-of-loading.md) | An SLO's windows of days were unknown beside a dead server. |
 | [6661](bug-6661-long-rates-take-more-room.md) | The agents' own long windows take the room of needed ones. *Open.* |
+| [6352](bug-6352-a-test-ordered-from-an-ended-run.md) | A test's relay gave its order to an agent's run that had ended. |

@@ -84,7 +84,9 @@ public final class FakeRelay implements AutoCloseable {
 
   public void order(ServerExpression expression) throws IOException {
     EncodedExpression encoded = EncodedExpression.of(expression);
-    Report first = await(report -> true);
+    // A report that is already waiting may be of a run that has ended, which takes no order.
+    long nowUs = Clock.SYSTEM.monotonicUs();
+    Report first = await(report -> report.sentAtUs() > nowUs);
     reply(
         new ExpressionOrder(
             first.source(),
