@@ -947,6 +947,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6600](bug-6600-namesakes-of-all-admit-themselves.md) | Namesakes of all the coordinators acknowledge writes while the old ones answer without them. *Open.* |
 | [6601](bug-6601-a-spare-waiver-ends-a-later-wait.md) | A spare `skip-witnesses` file stayed, and ended a later wait on old disks. |
 | [6700](bug-6700-a-left-out-metric-was-unknown.md) | A failed flag made a metric unknown for good, though `keep` or `drop` left it out. |
+| [6701](bug-6701-a-share-of-good-requests-is-never-clear.md) | An alert on 99.9% of good requests is unknown for good, though nothing fails. *Open.* |
 | [5652](bug-5652-a-fleet-window-does-not-page-in-a-cut.md) | A rule of the whole fleet on a window, by region, does not page inside a cut. *Open.* |
 | [5265](bug-5265-a-long-ratio-names-no-server.md) | The page of a long ratio names no server. *Open.* |
 | [6003](bug-6003-an-edit-in-a-one-way-cut.md) | One edit at the start of a one-way cut stops the region's answers until it heals. *Open.* |
