@@ -781,6 +781,18 @@ test("the history shows an outage, whose view each row is, an edit and a deletio
   await see(".headline", "bounded");
 });
 
+test("the history keeps its query if Show is pressed before the first reply", async () => {
+  const release = await hold("**/v1/**");
+  const releaseWatch = await hold("**/v1/watch", "POST");
+  await visit("history/10m/now/total");
+  await press("Show");
+  assert.match(page.url(), /history\/10m\/now\/total$/);
+  release();
+  releaseWatch();
+
+  await see("#history-head", "total");
+});
+
 test("a span of history that could not be read is read again", async () => {
   await page.route("**/v1/transitions?*", (route) => route.abort(), { times: 1 });
   await visit("history/1h/86400/total/id%3Ds1");

@@ -55,9 +55,6 @@ export class HistoryPage {
   }
 
   draw(length, end, id, group) {
-    if (!Number.isFinite(nowUs())) {
-      return [];
-    }
     const route = {
       length: Object.hasOwn(MINUTES, length) ? length : USUAL_SPAN,
       end: /^\d{1,11}$/.test(end) ? end : "now",
@@ -66,6 +63,11 @@ export class HistoryPage {
     };
     if (id !== this.#route.id) {
       this.#field.value = id ?? "";
+    }
+    if (!Number.isFinite(nowUs())) {
+      this.#route = route;
+      this.#past = null;
+      return [];
     }
     const past = this.#pastOf(route);
     const query = id && this.#data.catalog.query(id);
