@@ -29,6 +29,7 @@ public final class BackupCommand implements Callable<Integer> {
         file,
         draft -> {
           client.backup(draft);
+          BackupFiles.requireNoLessWhole(file, draft);
           BackupFiles.setAsideIfOfAnother(file, draft)
               .ifPresent(
                   aside ->
@@ -58,7 +59,7 @@ public final class BackupCommand implements Callable<Integer> {
             if (!client.backUpSteps(draft)) {
               throw new NoSteps();
             }
-            BackupFiles.setAsideIfWhole(steps, draft)
+            BackupFiles.setAsideIfFuller(steps, draft)
                 .ifPresent(
                     aside ->
                         options.remark(

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import io.leeway.cli.CommandFailure;
+import io.leeway.cli.Exit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +20,16 @@ final class BackupFiles {
 
   static Path stepsOf(Path catalog) {
     return catalog.resolveSibling(catalog.getFileName() + ".steps");
+  }
+
+  /** Keeps a backup from being replaced by the part of it that a restore has brought so far. */
+  static void requireNoLessWhole(Path earlier, Path next) throws IOException {
+    if (Files.isRegularFile(earlier) && isPartlyRestored(next) && !isPartlyRestored(earlier)) {
+      throw new CommandFailure(
+          Exit.CONFLICT,
+          "a restore of this cluster has not finished, so %s is not replaced; run that restore again, or back up to another file"
+              .formatted(earlier));
+    }
   }
 
   /**
@@ -36,9 +48,9 @@ final class BackupFiles {
     return Optional.of(Files.move(earlier, aside));
   }
 
-  /** Renames whole steps that some with losses are about to replace, and returns their new name. */
-  static Optional<Path> setAsideIfWhole(Path earlier, Path next) throws IOException {
-    return Files.isRegularFile(earlier) && lacksSome(next) && !lacksSome(earlier)
+  /** Renames steps that some with more losses are about to replace, and returns their new name. */
+  static Optional<Path> setAsideIfFuller(Path earlier, Path next) throws IOException {
+    return Files.isRegularFile(earlier) && lostIn(next) > lostIn(earlier)
         ? Optional.of(Files.move(earlier, freeNameBeside(earlier)))
         : Optional.empty();
   }
@@ -52,8 +64,14 @@ final class BackupFiles {
     }
   }
 
-  private static boolean lacksSome(Path steps) throws IOException {
-    return fieldOf(steps, "lacks_some").equals("true");
+  private static boolean isPartlyRestored(Path catalog) throws IOException {
+    return fieldOf(catalog, "partly_restored").equals("true");
+  }
+
+  private static long lostIn(Path steps) throws IOException {
+    String count = fieldOf(steps, "lost_steps");
+    long least = fieldOf(steps, "lacks_some").equals("true") ? 1 : 0;
+    return count.matches("\\d{1,18}") ? Math.max(least, Long.parseLong(count)) : least;
   }
 
   /** Returns a field of a file's first object, or nothing if it has none or is not JSON. */

@@ -66,6 +66,20 @@ class BackupCommandTest {
   }
 
   @Test
+  void theBackupOfAnUnfinishedRestoreReplacesOnlyOneOfItsKind() throws IOException {
+    run("backup");
+    coordinator.reply("GET /v1/backup", 200, "{\"cluster\":1,\"partly_restored\":true}");
+
+    assertThat(run("backup")).isEqualTo(Exit.CONFLICT.code());
+    assertThat(dir.toFile().list()).containsOnly("saved", "saved.steps");
+    assertThat(dir.resolve("saved")).content().contains("queries");
+
+    Files.delete(dir.resolve("saved"));
+    assertThat(run("backup")).isZero();
+    assertThat(run("backup")).isZero();
+  }
+
+  @Test
   void stepsWithLossesEraseNoWholeOnes() {
     run("backup");
     coordinator.reply("GET /v1/backup/steps", 200, "{\"steps\":\"few\",\"lacks_some\":true}");
@@ -75,6 +89,20 @@ class BackupCommandTest {
 
     assertThat(dir.toFile().list()).containsOnly("saved", "saved.steps", "saved.steps.earlier-1");
     assertThat(dir.resolve("saved.steps.earlier-1")).content().contains("second");
+  }
+
+  @Test
+  void stepsWithAFurtherLossEraseNoneThatLackedFewer() {
+    String part = "{\"steps\":\"%s\",\"lacks_some\":true,\"lost_steps\":%d}";
+    coordinator.reply("GET /v1/backup/steps", 200, part.formatted("most", 3));
+    run("backup");
+    coordinator.reply("GET /v1/backup/steps", 200, part.formatted("few", 40_000));
+    run("backup");
+    coordinator.reply("GET /v1/backup/steps", 200, part.formatted("more", 38_000));
+    run("backup");
+
+    assertThat(dir.toFile().list()).containsOnly("saved", "saved.steps", "saved.steps.earlier-1");
+    assertThat(dir.resolve("saved.steps.earlier-1")).content().contains("most");
   }
 
   private int run(String command) {

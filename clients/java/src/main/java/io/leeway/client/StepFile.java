@@ -16,7 +16,7 @@ final class StepFile {
   private static final String PATH = "/v1/backup/steps";
 
   /** Only the last has no {@code next}, which shows that a file is whole. */
-  record Part(@Nullable String steps, @Nullable String next, boolean lacksSome) {}
+  record Part(@Nullable String steps, @Nullable String next, boolean lacksSome, long lostSteps) {}
 
   private StepFile() {}
 

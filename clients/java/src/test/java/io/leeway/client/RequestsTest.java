@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.client.LeewayException.Kind;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RequestsTest {
   private static final String REGISTERED =
@@ -199,6 +202,30 @@ class RequestsTest {
     second.replyWith(200, "{\"queries\":[]}");
 
     assertThat(client.backup()).isEqualTo("{\"queries\":[]}");
+  }
+
+  @Test
+  void aBackupThatCannotBeWrittenIsNotAskedForAgain(@TempDir Path dir) {
+    first.replyWith(200, "{}");
+    second.replyWith(200, "{}");
+
+    assertThatThrownBy(() -> client.backup(dir.resolve("gone/saved")))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("gone");
+    assertThat(first.requests)
+        .filteredOn(request -> request.target().equals("/v1/backup"))
+        .hasSizeLessThan(2);
+  }
+
+  @Test
+  void aBackupOfManyPiecesIsWrittenWhole(@TempDir Path dir) throws IOException {
+    String large = "0123456789".repeat(100_001);
+    first.replyWith(200, "{\"text\":\"" + large + "\"}");
+    second.replyWith(200, "{\"text\":\"" + large + "\"}");
+
+    client.backup(dir.resolve("saved"));
+
+    assertThat(dir.resolve("saved")).hasContent("{\"text\":\"" + large + "\"}");
   }
 
   @Test

@@ -85,7 +85,7 @@ final class TimelineHost implements MeterBinder, StepBackup, AutoCloseable {
     } else if (present.equals(Steps.Report.NONE) || present.loading() > 0) {
       return CompletableFuture.failedFuture(new IOException("it is still loading some"));
     }
-    return folder.save(from).thenApply(part -> part.lackingSome(present.lost() > 0));
+    return folder.save(from).thenApply(part -> part.lacking(present.lostSteps()));
   }
 
   @Override

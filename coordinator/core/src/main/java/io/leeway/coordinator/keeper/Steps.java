@@ -79,6 +79,13 @@ public final class Steps {
       return count(folded -> folded.lost() > 0);
     }
 
+    /** Returns how many steps are lost, summed over the windows. */
+    public long lostSteps() {
+      return windows.byWindow().values().stream()
+          .mapToLong(spans -> spans.values().stream().mapToLong(Folded::lost).min().orElse(0))
+          .sum();
+    }
+
     /** Returns the rest of a sentence about this coordinator, for each. */
     public List<String> troubles() {
       List<String> all = new ArrayList<>();

@@ -15,13 +15,14 @@ public interface StepBackup {
    * @param steps null if the part has none
    * @param next where the following part begins, or null if this is the last
    * @param lacksSome whether windows have lost steps, which an earlier backup may have
+   * @param lostSteps how many, summed over the windows, by which a further loss shows
    */
   @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
-  record Part(byte @Nullable [] steps, @Nullable String next, boolean lacksSome) {
-    public static final Part NONE = new Part(null, null, false);
+  record Part(byte @Nullable [] steps, @Nullable String next, boolean lacksSome, long lostSteps) {
+    public static final Part NONE = new Part(null, null, false, 0);
 
-    public Part lackingSome(boolean lacks) {
-      return new Part(steps, next, lacks);
+    public Part lacking(long lost) {
+      return new Part(steps, next, lost > 0, lost);
     }
   }
 

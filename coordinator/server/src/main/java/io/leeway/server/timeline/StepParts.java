@@ -159,7 +159,8 @@ final class StepParts {
     return new Part(
         found.isEmpty() ? null : new Contents(place.isBrief, found).toBytes(),
         next == null ? null : next.text(),
-        /* lacksSome= */ false);
+        /* lacksSome= */ false,
+        /* lostSteps= */ 0);
   }
 
   private NavigableSet<String> sequencesOf(Shelf shelf, boolean isBrief) throws IOException {

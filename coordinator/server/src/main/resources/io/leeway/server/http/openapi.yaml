@@ -815,6 +815,7 @@ paths:
                   steps: {type: string, description: "Its steps, encoded, if it has any."}
                   next: {type: string, description: The last part has none.}
                   lacks_some: {type: boolean, description: "Whether windows have lost steps, which an earlier backup may have."}
+                  lost_steps: {type: integer, format: int64, description: "How many, summed over the windows."}
         default: {$ref: "#/components/responses/Refusal"}
     post:
       operationId: restoreSteps
@@ -1682,6 +1683,7 @@ components:
         format: {type: integer}
         revision: {type: integer, format: int64}
         cluster: {type: integer, format: int64, description: Names the cluster whose history a restore takes over.}
+        partly_restored: {type: boolean, description: A restore had begun and not finished. Replace no earlier backup with this one.}
         saved_at_us: {type: integer, format: int64}
         settings: {$ref: "#/components/schemas/Settings"}
         metrics: {type: array, items: {$ref: "#/components/schemas/Metric"}}

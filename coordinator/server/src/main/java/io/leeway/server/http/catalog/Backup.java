@@ -185,6 +185,11 @@ final class Backup {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   long cluster;
 
+  /** Whether the catalog was amid a restore, and so had only a part of an earlier backup. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  private boolean partlyRestored;
+
   /** It is 0 in a backup before format 4. */
   @JsonProperty private long savedAtUs;
 
@@ -292,6 +297,7 @@ final class Backup {
   static Supplier<Backup> of(Catalog catalog, long unnamed, long nowUs) {
     long revision = catalog.revision();
     long cluster = catalog.origin().clusterIn(new HistoryId(unnamed, 0));
+    boolean isRestoring = catalog.origin().isRestoring();
     Map<String, String> zoneByRetired = new TreeMap<>(catalog.fleet().retirements().unconfirmed());
     SettingsJson settings = SettingsJson.of(catalog.settings());
     Roster roster = catalog.rosters().latest();
@@ -324,6 +330,7 @@ final class Backup {
                   .map(SavedQuery::of)
                   .toList());
       backup.cluster = cluster;
+      backup.partlyRestored = isRestoring;
       backup.savedAtUs = nowUs;
       backup.retirements = saveRetirements(zoneByRetired);
       backup.steps =

@@ -143,6 +143,20 @@ class RestoreTest {
   }
 
   @Test
+  void aBackupSaysWhetherARestoreWasUnfinished() throws IOException {
+    original.commit(new Command.PutQuery("q", Query.parse("sum(load) within 1")));
+    List<Command> all = Backup.read(new ByteArrayInputStream(original.save(CLUSTER))).commands();
+
+    restored.run(all.subList(0, 2));
+    byte[] partial = restored.save(CLUSTER);
+    restored.run(all);
+
+    assertThat(partial).asString(UTF_8).contains("\"partly_restored\":true");
+    assertThat(Backup.read(new ByteArrayInputStream(partial)).queries()).isEmpty();
+    assertThat(restored.save(CLUSTER)).asString(UTF_8).doesNotContain("partly_restored");
+  }
+
+  @Test
   void stepsKeepTheirDateAndNoneIsMadeBeforeTheRestoredRosterCounts() throws IOException {
     original.commit(enrol(2));
     for (int minutes = 1; minutes < 30; minutes++) {
