@@ -926,6 +926,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6151](bug-6151-a-large-restore-never-ended.md) | A restore of the largest catalog ran out of heap, or began again for ever. |
 | [6730](bug-6730-a-backup-erased-a-better-one.md) | A scheduled backup replaced a better one, amid a restore or after a second loss of steps. The entry has 6731 too. |
 | [6732](bug-6732-a-full-disk-repeated-the-backup.md) | With its own disk full, `leeway backup` kept the coordinators busy, and blamed them. |
+| [6733](bug-6733-a-repeated-restore-brings-no-steps.md) | The steps of a restore that is run again are read only after a restart. It is open. |
 | [6032](bug-6032-query-add-undoes-labels.md) | `query add` undid another's change of labels. |
 | [6069](bug-6069-an-inventory-acknowledged-early.md) | An inventory load was acknowledged before it counted. |
 | [6033](bug-6033-an-autoscaler-told-zero.md) | An autoscaler was told 0 while every server was missing. |

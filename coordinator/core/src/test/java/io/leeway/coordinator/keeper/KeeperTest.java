@@ -297,6 +297,24 @@ class KeeperTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 6733: a keeper does not read again a block that a restore has added to")
+  void theStepsOfARestoreThatIsRunAgainFillTheWindow() {
+    Keepers all = new Keepers(1, LONG);
+    all.run(100);
+    long savedAtUs = all.nowUs;
+    List<StepRecord> saved = List.copyOf(all.node(0).stored);
+    all.node(0).erase();
+    all.node(0).start();
+    all.run(3);
+
+    all.node(0).stored.addAll(saved);
+    all.sinceBackup = new Keeper.SinceBackup(savedAtUs, all.nowUs);
+    all.run(3);
+
+    assertThat(all.node(0).read(LONG).lost()).isZero();
+  }
+
+  @Test
   void aNewWindowReadsTheStepsThatAreKept() {
     Keepers all = new Keepers(2, SHORT);
     all.run(600);
