@@ -971,3 +971,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6352](bug-6352-a-test-ordered-from-an-ended-run.md) | A test's relay gave its order to an agent's run that had ended. |
 | [6353, 6354, 6355 and 6356](bug-6353-what-four-mends-left.md) | Four mends each left a narrower case. *Open.* |
 | [6357](bug-6357-show-pressed-early-lost-the-query.md) | The console's history lost its query and span if Show was pressed before the first reply. |
+| [6760, 6761](bug-6760-unlike-servers-in-maintenance-hang.md) | Maintenance of servers with unlike profiles hung the coordinators. One case is open. |
+| [6762](bug-6762-a-second-window-pages-an-absent.md) | An `absent` paged in the second of two maintenance windows. |

@@ -52,8 +52,16 @@ final class HolderIndex {
     }
   }
 
-  /** Servers in maintenance that no search can tell apart, but for their labels. */
-  record RestingKind(ProfileRecord record, MemberMetrics gauges) {}
+  /** Servers in maintenance that differ only in their labels, and in those of their series. */
+  record RestingKind(ProfileRecord names, MemberMetrics gauges) {}
+
+  /** The positions of one such kind: all of them, and those of each record with its values. */
+  record Resting(BitSet positions, Map<ProfileRecord, BitSet> byRecord) {
+    private void add(int position, ProfileRecord record) {
+      positions.set(position);
+      byRecord.computeIfAbsent(record, first -> new BitSet()).set(position);
+    }
+  }
 
   private final Zone zone;
   private final Map<Kind, BitSet> byKind = new HashMap<>();
@@ -66,7 +74,7 @@ final class HolderIndex {
   /** Values of labels make many more kinds, so this is made only once a search needs them. */
   private @Nullable Map<Profile, BitSet> byListed;
 
-  private @Nullable Map<RestingKind, BitSet> resting;
+  private @Nullable Map<RestingKind, Resting> resting;
 
   HolderIndex(Zone zone, ZoneProfiles profiles, @Nullable Earlier earlier) {
     this.zone = zone;
@@ -91,16 +99,16 @@ final class HolderIndex {
   }
 
   /** Returns the positions of the servers in maintenance, which are not to be changed. */
-  Map<RestingKind, BitSet> resting() {
+  Map<RestingKind, Resting> resting() {
     if (resting == null) {
       resting = new LinkedHashMap<>();
       for (String id : zone.maintenance().keySet()) {
         int position = zone.positionOf(id);
-        RestingKind kind =
-            new RestingKind(
-                requireNonNullElse(profiles.of(id), ProfileRecord.of(Profile.EMPTY)),
-                zone.member(position).metrics());
-        resting.computeIfAbsent(kind, first -> new BitSet()).set(position);
+        ProfileRecord record = requireNonNullElse(profiles.of(id), ProfileRecord.of(Profile.EMPTY));
+        RestingKind kind = new RestingKind(record.withoutValues(), zone.member(position).metrics());
+        resting
+            .computeIfAbsent(kind, first -> new Resting(new BitSet(), new LinkedHashMap<>()))
+            .add(position, record);
       }
     }
     return resting;

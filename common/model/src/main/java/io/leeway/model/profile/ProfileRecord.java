@@ -100,6 +100,15 @@ public record ProfileRecord(
     return new ProfileRecord(Profile.EMPTY, listing(Profile.EMPTY, atUs).former, null, labels);
   }
 
+  /** Returns the record of names alone, which many more servers share. */
+  ProfileRecord withoutValues() {
+    List<Former> names =
+        former.stream()
+            .map(old -> new Former(old.profile().withoutValues(), old.untilUs()))
+            .toList();
+    return new ProfileRecord(listed.withoutValues(), names, rest, labelsIfRetired);
+  }
+
   public ProfileRecord with(@Nullable Rest next) {
     return new ProfileRecord(listed, former, next);
   }

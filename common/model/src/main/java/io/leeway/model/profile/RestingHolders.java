@@ -3,6 +3,8 @@ package io.leeway.model.profile;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.leeway.model.profile.HolderIndex.Resting;
+import io.leeway.model.profile.HolderIndex.RestingKind;
 import io.leeway.model.profile.ProfileRecord.Rest;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
@@ -30,7 +32,7 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
   private static final Rest JUST_BEGUN = new Rest(ProfileRecord.NEVER, false);
 
   /**
-   * Stands for all of those servers that are alike in these.
+   * Stands for those of one kind, by the last of them to list the metrics.
    *
    * @param rest how its maintenance began, which is never if that is yet to be recorded
    * @param listedUntilUs when it stopped listing the metrics, which may be never
@@ -57,14 +59,14 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
           .indexOf(zone)
           .resting()
           .forEach(
-              (kind, positions) -> {
+              (kind, resting) -> {
                 long untilUs =
-                    positions.intersects(selected)
+                    resting.positions().intersects(selected)
                             && kind.gauges().mayHave(MemberSet.metricOf(term))
-                        ? listedUntilUs(sought, kind.gauges(), kind.record())
+                        ? lastListedUntilUs(sought, kind, resting, selected)
                         : Long.MIN_VALUE;
                 if (untilUs != Long.MIN_VALUE) {
-                  Rest rest = requireNonNullElse(kind.record().rest(), JUST_BEGUN);
+                  Rest rest = requireNonNullElse(kind.names().rest(), JUST_BEGUN);
                   holders.add(new Holder(rest, untilUs));
                 }
               });
@@ -86,6 +88,24 @@ public record RestingHolders(List<Holder> holders, long listedInServiceUntilUs) 
     return holders.stream()
         .filter(holder -> !holder.rest().wasSilent() || listedInServiceUntilUs == Long.MIN_VALUE)
         .anyMatch(holder -> holder.heldUntilUs() > rivalUs);
+  }
+
+  /**
+   * Values of labels can make each server's record unlike the others. They only rule series out, so
+   * the search ends at the first record that does as well as the names alone.
+   */
+  private static long lastListedUntilUs(
+      SoughtSeries sought, RestingKind kind, Resting resting, BitSet selected) {
+    long byNamesUs = listedUntilUs(sought, kind.gauges(), kind.names());
+    long latestUs = Long.MIN_VALUE;
+    for (Map.Entry<ProfileRecord, BitSet> alike : resting.byRecord().entrySet()) {
+      if (latestUs == byNamesUs) {
+        break;
+      } else if (alike.getValue().intersects(selected)) {
+        latestUs = Math.max(latestUs, listedUntilUs(sought, kind.gauges(), alike.getKey()));
+      }
+    }
+    return latestUs;
   }
 
   private static long listedInServiceUntilUs(

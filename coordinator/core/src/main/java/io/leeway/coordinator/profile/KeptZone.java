@@ -176,7 +176,7 @@ final class KeptZone {
       if (counting.maintenance().containsKey(server)) {
         Rest begun = new Rest(beatUs, !isHeard.test(server));
         record = record.with(Objects.requireNonNullElse(record.rest(), begun));
-      } else if (!latest.maintenance().containsKey(server)) {
+      } else if (!latest.maintenance().containsKey(server) || hasLeftMaintenance(server, isHeard)) {
         record = record.with(null);
       }
       change(server, record);
@@ -187,6 +187,14 @@ final class KeptZone {
           .forEach(position -> heardAtUs[position] = 0);
     }
     followed = counting;
+  }
+
+  /**
+   * Tests a server in service whose next window is about to begin. That window keeps a restored
+   * start, but not the start of one that has just ended.
+   */
+  private boolean hasLeftMaintenance(String server, Predicate<String> isHeard) {
+    return isHeard.test(server) || (followed != null && followed.maintenance().containsKey(server));
   }
 
   /** Notes who in service was heard at a beat. It must follow the roster of that beat first. */

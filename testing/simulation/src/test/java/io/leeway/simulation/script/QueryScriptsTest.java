@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs each script in src/test/resources/queries. README.md describes their language. */
@@ -65,6 +67,29 @@ class QueryScriptsTest {
         beat 20
         pages none
         """);
+  }
+
+  /** Bug 6762. The second window begins from just before the first one's end to just after it. */
+  @ParameterizedTest
+  @ValueSource(ints = {32, 33, 34, 35, 36, 37})
+  void anAbsentWaitsForAServerThatWasBackForAMomentBetweenTwoWindows(int beats) {
+    run(
+        "two windows in a row",
+        """
+        page a running=1
+        page b other=1
+        source a site=ams
+        source b site=ams
+        query gone absent(running)
+        beat 8
+        rest a
+        beat %d
+        rest a
+        beat 8
+        expect gone: unknown
+        pages none
+        """
+            .formatted(beats));
   }
 
   @Test
