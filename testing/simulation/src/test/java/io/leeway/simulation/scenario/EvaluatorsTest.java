@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Coordinators that answer their queries of series on further threads. */
 class EvaluatorsTest {
@@ -88,6 +89,20 @@ class EvaluatorsTest {
     cluster.run(20 * BEAT_US);
 
     assertThat(cluster.catalog().pages().of("slow").values()).anyMatch(Page::isActive);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 6763: a window that has lost all its steps starts its wait again")
+  void aWaitPausesWhileAShortWindowHasLostAllItsSteps() {
+    cluster.put("short", "max_over_time(sum(sessions)[4s:2s]) > -1 for 60s allow partial windows");
+    cluster.put("long", "max_over_time(sum(sessions)[12s:2s]) > -1 for 60s allow partial windows");
+    cluster.run(28 * BEAT_US);
+
+    pauseAllEvaluators();
+    cluster.run(20 * BEAT_US);
+
+    assertThat(cluster.catalog().pages().of("long").values()).anyMatch(Page::isActive);
+    assertThat(cluster.catalog().pages().of("short").values()).anyMatch(Page::isActive);
   }
 
   private List<Runnable> pauseAllEvaluators() {
