@@ -974,3 +974,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6760, 6761](bug-6760-unlike-servers-in-maintenance-hang.md) | Maintenance of servers with unlike profiles hung the coordinators. One case is open. |
 | [6762](bug-6762-a-second-window-pages-an-absent.md) | An `absent` paged in the second of two maintenance windows. |
 | [6763](bug-6763-an-empty-window-restarts-a-wait.md) | A window that has lost all its steps starts its wait again. It is open. |
+| [6790](bug-6790-a-cut-list-dropped-later-transitions.md) | A cut list of transitions left out later ones. |

@@ -8,6 +8,7 @@ import io.leeway.server.store.Spans.Span;
 import io.leeway.server.timeline.Timeline.Transitions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -85,13 +86,22 @@ final class TransitionReader {
         new Transitions(last, isPartial || all.size() > limit, List.of(), List.of()));
   }
 
-  /** A coordinator that gave all that it was allowed may have more from before its first. */
+  /**
+   * A coordinator that gave all that it was allowed may have more of its first instant, and from
+   * before it. A part of an instant would make the changes after it look like repeats.
+   */
   private static long wholeFrom(Map<String, Parcel> replies, int each) {
     return replies.values().stream()
         .filter(reply -> reply.entries().size() >= each)
-        .mapToLong(reply -> reply.entries().stream().mapToLong(Entry::fromUs).min().orElse(0))
+        .map(reply -> reply.entries().stream().mapToLong(Entry::fromUs).summaryStatistics())
+        .mapToLong(times -> times.getMin() + (fillsAnyReply(times) ? 0 : 1))
         .max()
         .orElse(Long.MIN_VALUE);
+  }
+
+  /** An instant that has more entries than any reply holds can be listed only in part. */
+  private static boolean fillsAnyReply(LongSummaryStatistics times) {
+    return times.getCount() >= MOST_ENTRIES && times.getMin() == times.getMax();
   }
 
   private CompletableFuture<List<Transition>> changesAmong(List<Transition> some, long floorUs) {

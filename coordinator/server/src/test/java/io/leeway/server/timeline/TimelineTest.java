@@ -117,6 +117,35 @@ class TimelineTest {
         .containsExactly("q7");
   }
 
+  @Test
+  void aCutListIsTheEndOfTheWholeListThoughManyQueriesChangeAtOneInstant() {
+    all.start("c2");
+    for (int beat = 0; beat < 4; beat++) {
+      List<Answer> answers = new ArrayList<>();
+      for (int query = 0; query < 50; query++) {
+        boolean isInTrouble = beat == 1 || (beat == 2 && query % 10 != 0);
+        answers.add(
+            answer("q" + query, START + beat * BEAT, isInTrouble ? widened(5) : bounded(5)));
+      }
+      all.give("c1", answers);
+      all.give("c2", answers);
+      all.settle();
+    }
+
+    for (long untilUs : List.of(START + 3 * BEAT, Long.MAX_VALUE)) {
+      List<Transition> whole = all.get("c1").transitions(Set.of(), 0, untilUs, 1_000).join().all();
+      for (int limit = 1; limit <= 60; limit++) {
+        assertThat(all.get("c1").transitions(Set.of(), 0, untilUs, limit).join().all())
+            .map(one -> one.query() + " at " + one.timestampUs())
+            .as("with a limit of %d", limit)
+            .isEqualTo(
+                whole.subList(whole.size() - limit, whole.size()).stream()
+                    .map(one -> one.query() + " at " + one.timestampUs())
+                    .toList());
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 200})
   void transitionsComeWithTheTimeInWhichNoCoordinatorRecordedAnyQuery(int minutesSince) {
