@@ -888,3 +888,9 @@ The exception for a count of none is the manual's rule.
 - The summary's test gave the page a status that was `ready` and whose coordinator was unhealthy, and expected "not serving", which is bug 5607. It now expects that of a status that is not ready, and "the catalog is out of reach" of one that is.
 
 **Second reading: sound.** An empty list for a time with no record claimed that nothing had happened. The summary's old expectation stands for a coordinator that is not ready, and the other case is added.
+
+## The relay's heap in the bench's options
+
+`JvmOptionsTest` expects a process of many relays to start with its whole heap. That is now the service's 1 GB, where it was 256 MB.
+
+Awaiting a second reader.

@@ -975,3 +975,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6762](bug-6762-a-second-window-pages-an-absent.md) | An `absent` paged in the second of two maintenance windows. |
 | [6763](bug-6763-an-empty-window-restarts-a-wait.md) | A window that has lost all its steps starts its wait again. It is open. |
 | [6790](bug-6790-a-cut-list-dropped-later-transitions.md) | A cut list of transitions left out later ones. |
+| [6358](bug-6358-a-page-changed-its-number-with-its-row.md) | A page that was sent without its row could get another number with it, and so page twice. |
+| [6359](bug-6359-the-bench-lacked-two-new-settings.md) | The bench gave relays and coordinators other JVM options than a release does. |

@@ -489,6 +489,10 @@ public final class Catalog {
         }
         return outcome;
       }
+      if (request.command() instanceof PageChange change) {
+        pages.apply(change, queries.byId(), request.version(), stampUs);
+        return Outcome.done(revision);
+      }
       return request.command() instanceof PutQuery put
           ? put(put, request.key().writer(), request.version(), stampUs)
           : apply(request.command(), stampUs);
@@ -535,9 +539,6 @@ public final class Catalog {
           stampUs,
           settings.timetable().beatUs());
       queries.remove(delete.id());
-      return Outcome.done(revision);
-    } else if (command instanceof PageChange change) {
-      pages.apply(change, queries.byId(), stampUs);
       return Outcome.done(revision);
     } else if (command instanceof RecordProfiles record) {
       profiles.apply(record, rosters, stampUs);

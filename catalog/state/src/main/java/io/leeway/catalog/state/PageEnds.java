@@ -144,23 +144,23 @@ public final class PageEnds {
   }
 
   /**
-   * Returns the lowest number under which no end of a group is on its way. The end that has that
-   * number is forgotten, since to send it now would close the new page.
+   * Returns the lowest number, from {@code least} on, under which no end of a group is on its way.
+   * The end that has that number is forgotten, since to send it now would close the new page.
    */
-  int takeNumber(StandingQuery query, Page row, long stampUs) {
-    int number = nextNumber(query, row, stampUs);
+  int takeNumber(StandingQuery query, Page row, int least, long stampUs) {
+    int number = nextNumber(query, row, least, stampUs);
     endsLike(query, row).stream().filter(end -> end.page.number() == number).forEach(this::remove);
     return number;
   }
 
   /** Returns the number that a group's page would be given at some time. */
-  public int nextNumber(StandingQuery query, Page row, long nowUs) {
+  public int nextNumber(StandingQuery query, Page row, int least, long nowUs) {
     Set<Integer> inDoubt =
         endsLike(query, row).stream()
             .filter(end -> end.posts.values().stream().anyMatch(atUs -> mayArrive(atUs, nowUs)))
             .map(end -> end.page.number())
             .collect(toSet());
-    return IntStream.iterate(0, next -> next + 1)
+    return IntStream.iterate(least, next -> next + 1)
         .filter(next -> !inDoubt.contains(next))
         .findFirst()
         .orElseThrow();

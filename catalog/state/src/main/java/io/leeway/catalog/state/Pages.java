@@ -71,7 +71,7 @@ public final class Pages {
       return row;
     }
     Page end = ends.latestOf(query, labels);
-    return end == null ? Page.none(group) : end.excusing(Excused.NOBODY);
+    return end == null ? Page.none(group) : end.stored(end.version(), Excused.NOBODY, 0);
   }
 
   public List<ClusterLabels> clusterLabels() {
@@ -106,9 +106,10 @@ public final class Pages {
     return known == null ? query.owner() : known.owner;
   }
 
-  void apply(PageChange change, Map<String, StandingQuery> queries, long stampUs) {
+  void apply(PageChange change, Map<String, StandingQuery> queries, int version, long stampUs) {
     if (change instanceof PageChange.Write write) {
-      forEachCurrent(write.rows(), queries, (query, next) -> replace(query, next, stampUs));
+      forEachCurrent(
+          write.rows(), queries, (query, next) -> replace(query, next, version, stampUs));
     } else if (change instanceof PageChange.NameServers names) {
       forEachCurrent(names.rows(), queries, this::name);
     } else if (change instanceof PageChange.CountSenders counts) {
@@ -152,7 +153,7 @@ public final class Pages {
       int number = row.number();
       if (row.isActive() && !old.metadata().labels().equals(next.metadata().labels())) {
         end(old, row, stampUs, stampUs);
-        number = ends.takeNumber(next, row, stampUs);
+        number = ends.takeNumber(next, row, 0, stampUs);
       }
       if (old.query().meansTheSameAs(next.query())) {
         add(id, owner, row.stored(++lastVersion, row.excused(), number));
@@ -212,7 +213,7 @@ public final class Pages {
     }
   }
 
-  private void replace(StandingQuery query, Page next, long stampUs) {
+  private void replace(StandingQuery query, Page next, int version, long stampUs) {
     Page old = rowOf(query.id(), next.group());
     String owner = ownerOf(query);
     if (old.phase() != Page.Phase.GONE) {
@@ -226,7 +227,10 @@ public final class Pages {
     }
     if (next.phase() != Page.Phase.GONE) {
       boolean starts = isRelabelled || (next.isActive() && !old.isActive());
-      int number = starts ? ends.takeNumber(query, next, stampUs) : old.number();
+      // A page that was sent without its row would be a second page under any other number.
+      int sent =
+          old.isActive() || version < Versions.OLDEST_THAT_WRITES_SENT_NUMBERS ? 0 : next.number();
+      int number = starts ? ends.takeNumber(query, next, sent, stampUs) : old.number();
       List<String> servers =
           old.isActive() ? old.servers() : next.isActive() ? List.of() : next.servers();
       Page named = next.naming(servers).having(old.senders());
@@ -266,7 +270,7 @@ public final class Pages {
     if ((saved.isActive() || (row.equals(saved) && !saved.servers().isEmpty()))
         && !rows.containsKey(saved.labels())
         && !rows.containsKey(row.labels())) {
-      int number = Math.max(row.number(), ends.takeNumber(query, row, stampUs));
+      int number = Math.max(row.number(), ends.takeNumber(query, row, 0, stampUs));
       add(query.id(), query.owner(), row.stored(++lastVersion, listFor(row), number));
     }
   }

@@ -26,6 +26,9 @@ public final class Versions {
   /** An earlier version had no witnesses, and acknowledged each write when it was committed. */
   public static final int OLDEST_WITH_WITNESSES = 13;
 
+  /** In an earlier version, the write that started a page had the number of the page before. */
+  public static final int OLDEST_THAT_WRITES_SENT_NUMBERS = 14;
+
   /** A relay refuses an agent of an earlier version, which sends everything in the clear. */
   public static final int OLDEST_AGENT = 11;
 

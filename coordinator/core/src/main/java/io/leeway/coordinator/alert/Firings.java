@@ -121,6 +121,13 @@ public final class Firings {
     return byQuery.getOrDefault(query, Collections.emptySortedMap()).get(group);
   }
 
+  /** Returns a row that is to be written, with the number under which it has been sent. */
+  Page numberedAsSent(String query, Page row) {
+    Firing firing = of(query, row.labels());
+    int number = firing != null && firing.isSent() ? firing.page().number() : 0;
+    return row.stored(row.version(), row.excused(), number);
+  }
+
   FiringRules rules() {
     return rules;
   }
@@ -199,7 +206,7 @@ public final class Firings {
     int number =
         row.isSent()
             ? row.number()
-            : catalog.get().pages().ends().nextNumber(alert, page, latestTimeUs.getAsLong());
+            : catalog.get().pages().ends().nextNumber(alert, page, 0, latestTimeUs.getAsLong());
     add(firing.sentAs(page.stored(page.version(), page.excused(), number)));
   }
 

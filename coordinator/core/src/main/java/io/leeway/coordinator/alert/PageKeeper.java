@@ -469,7 +469,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
                     !isReconsidering
                         || row.phase() != Page.Phase.WAITING
                         || row.waited().heldUs() == 0)
-            .map(row -> PageChange.Row.of(query, row))
+            .map(row -> PageChange.Row.of(query, firings.numberedAsSent(query.id(), row)))
             .toList();
     due.compute(query.id(), (id, earlier) -> rows.isEmpty() ? null : new ArrayDeque<>(rows));
   }

@@ -14,7 +14,7 @@ record JvmOptions(int cores, boolean hasSeries) {
   static final int CATALOG_HEAP_MEGABYTES = 512;
 
   static final int COORDINATOR_HEAP_MEGABYTES = 2_048;
-  static final int RELAY_HEAP_MEGABYTES = 256;
+  static final int RELAY_HEAP_MEGABYTES = 1_024;
 
   private static final List<String> OF_EVERY_SERVER =
       List.of(
@@ -26,11 +26,13 @@ record JvmOptions(int cores, boolean hasSeries) {
           "-XX:MaxInlineLevel=6",
           "-XX:LoopUnrollLimit=0");
 
-  private static final List<String> WITHOUT_REFINEMENT =
+  private static final List<String> OF_A_COORDINATOR_ON_JAVA_17 =
       List.of(
           "-XX:-G1UseAdaptiveConcRefinement",
           "-XX:G1ConcRefinementGreenZone=100000000",
-          "-XX:G1ConcRefinementThreads=0");
+          "-XX:G1ConcRefinementThreads=0",
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:GCLockerRetryAllocationCount=100");
 
   private static final List<String> OF_A_RELAY =
       List.of(
@@ -117,7 +119,7 @@ record JvmOptions(int cores, boolean hasSeries) {
     List<String> options = new ArrayList<>(OF_EVERY_SERVER);
     if (duty == ProcessRole.COORDINATORS) {
       options.add("-XX:+UseG1GC");
-      options.addAll(Runtime.version().feature() == 17 ? WITHOUT_REFINEMENT : List.of());
+      options.addAll(Runtime.version().feature() == 17 ? OF_A_COORDINATOR_ON_JAVA_17 : List.of());
       options.addAll(hugePages());
     } else if (duty == ProcessRole.RELAYS || duty == ProcessRole.LONE_RELAYS) {
       options.addAll(OF_A_RELAY);

@@ -31,8 +31,7 @@ class JvmOptionsTest {
   @Test
   void aProcessOfManyRelaysDiffersOnlyByStartingWithItsWholeHeap() throws IOException {
     assertThat(options(ProcessRole.RELAYS, JvmOptions.RELAY_HEAP_MEGABYTES))
-        .hasSameElementsAs(
-            Stream.concat(packaged("relay").stream(), Stream.of("-Xms256m")).toList());
+        .hasSameElementsAs(Stream.concat(packaged("relay").stream(), Stream.of("-Xms1g")).toList());
   }
 
   /** Leaves out the numbers of threads, which a JVM on a machine of its own chooses by itself. */

@@ -15,6 +15,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
@@ -56,6 +57,30 @@ class PagesWithoutRowsTest {
     fleet.runBeats(4);
     assertThat(fleet.activePages("hot")).isEmpty();
     assertThat(rowless()).isEmpty();
+  }
+
+  /** Bug 6358. */
+  @Test
+  void aPageKeepsItsNumberWhenItGetsItsRow() {
+    beginOutageWith("heat > 80").run();
+    show(99);
+    fleet.runBeats(4);
+    show(50);
+    fleet.runBeats(4);
+    CoordinatorApi api = fleet.world.coordinators().get(0).coordinatorApi();
+    long end = api.catalog().pages().ends().all().get(0).page().version();
+    api.submit("post", new PageChange.BeginPost(1, List.of(end)), outcome -> {});
+    fleet.runBeats(1);
+    Runnable restore = cutTheCatalog();
+    show(99);
+    fleet.runBeats(4);
+    assertThat(api.rowlessPagesOf("hot")).extracting(Page::number).containsExactly(1);
+
+    fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + CatalogTimes.LATEST_POST_US);
+    restore.run();
+    fleet.runBeats(10);
+
+    assertThat(fleet.activePages("hot")).extracting(Page::number).containsExactly(1);
   }
 
   @Test

@@ -1,0 +1,11 @@
+# Bug 6358: a page changed its number when it got its row
+
+Found when `PageDeliveryTest.aPageThatTheCatalogLacksOutlastsItsCoordinator` failed once on busy cores, with two pages for one alert.
+
+**Cause.** A page that starts while an end of its group may be on its way has the label `leeway_page`. If it was sent without a row, the catalog chose its number again when the row was written. By then the end could be settled, or 16 minutes old, so the row had other labels and paged a second time.
+
+**Mend.** The write carries the number that was sent, and the catalog takes the lowest free number from that one on. Writes of earlier versions carried the number of the page before, and are replayed by their own rule.
+
+**What is left.** A coordinator that writes the row before it has heard of the sent firing still gives it the lowest number. The first copy then ends as a page that goes on under other labels.
+
+**Test.** `PagesWithoutRowsTest.aPageKeepsItsNumberWhenItGetsItsRow`, which failed without the mend.
