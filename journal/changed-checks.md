@@ -893,4 +893,4 @@ The exception for a count of none is the manual's rule.
 
 `JvmOptionsTest` expects a process of many relays to start with its whole heap. That is now the service's 1 GB, where it was 256 MB.
 
-Awaiting a second reader.
+**Second reading: sound.** The check stays exact, and the heap is that of the service.

@@ -6,6 +6,6 @@ Found when `PageDeliveryTest.aPageThatTheCatalogLacksOutlastsItsCoordinator` fai
 
 **Mend.** The write carries the number that was sent, and the catalog takes the lowest free number from that one on. Writes of earlier versions carried the number of the page before, and are replayed by their own rule.
 
-**What is left.** A coordinator that writes the row before it has heard of the sent firing still gives it the lowest number. The first copy then ends as a page that goes on under other labels.
+**What is left.** See [6360](bug-6360-a-late-write-lacks-its-pages-number.md).
 
 **Test.** `PagesWithoutRowsTest.aPageKeepsItsNumberWhenItGetsItsRow`, which failed without the mend.

@@ -19,6 +19,7 @@ import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SimulatedLog.Way;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.Map;
@@ -62,15 +63,7 @@ class PagesWithoutRowsTest {
   /** Bug 6358. */
   @Test
   void aPageKeepsItsNumberWhenItGetsItsRow() {
-    beginOutageWith("heat > 80").run();
-    show(99);
-    fleet.runBeats(4);
-    show(50);
-    fleet.runBeats(4);
-    CoordinatorApi api = fleet.world.coordinators().get(0).coordinatorApi();
-    long end = api.catalog().pages().ends().all().get(0).page().version();
-    api.submit("post", new PageChange.BeginPost(1, List.of(end)), outcome -> {});
-    fleet.runBeats(1);
+    CoordinatorApi api = beginToPostAnEnd();
     Runnable restore = cutTheCatalog();
     show(99);
     fleet.runBeats(4);
@@ -81,6 +74,24 @@ class PagesWithoutRowsTest {
     fleet.runBeats(10);
 
     assertThat(fleet.activePages("hot")).extracting(Page::number).containsExactly(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 6360: a write that was made before its page was sent lacks the number",
+      withExceptions = AssertionError.class)
+  void aPageKeepsItsNumberThoughItsFirstWriteCommitsLate() {
+    CoordinatorApi api = beginToPostAnEnd();
+    Runnable restore = fleet.world.log().impair((host, way) -> way == Way.READING, Conditions.CUT);
+    api.submit("settle", new PageChange.SettlePost(1, "am"), outcome -> {});
+    show(99);
+    fleet.runBeats(3);
+    int sent = api.rowlessPagesOf("hot").get(0).number();
+
+    restore.run();
+    fleet.runBeats(10);
+
+    assertThat(fleet.activePages("hot")).extracting(Page::number).containsExactly(sent);
   }
 
   @Test
@@ -391,6 +402,20 @@ class PagesWithoutRowsTest {
     List<Page> pages = fleet.world.coordinators().get(0).coordinatorApi().rowlessPagesOf("hot");
     assertThat(pages).anyMatch(page -> page.group().equals(Page.OVERFLOW));
     assertThat(pages.stream().mapToLong(Page::bytes).sum()).isBetween(1_900_000L, 2_010_000L);
+  }
+
+  /** Returns the coordinator whose post of a page's end has had no reply yet. */
+  private CoordinatorApi beginToPostAnEnd() {
+    beginOutageWith("heat > 80").run();
+    show(99);
+    fleet.runBeats(4);
+    show(50);
+    fleet.runBeats(4);
+    CoordinatorApi api = fleet.world.coordinators().get(0).coordinatorApi();
+    long end = api.catalog().pages().ends().all().get(0).page().version();
+    api.submit("post", new PageChange.BeginPost(1, List.of(end)), outcome -> {});
+    fleet.runBeats(1);
+    return api;
   }
 
   private Runnable pageAndDieDuringAnOutage() {
