@@ -4,7 +4,7 @@ An earlier round of mends had taken 60,000 living servers from 98% usable to col
 
     ./leeway bench --series --living --sources 60000 --queries 5000 --seconds 100 --warmup 130 --seed 11011
 
-Each run had 32 virtual cores. *Wait* is how long those waited for the host's, and shows how crowded it was. Runs with the same seed were made one after the other. Every run failed, since the replay lagged by about 10 s or more.
+Each run had 32 virtual cores. *Wait* is how long those waited for the host's, and shows how crowded it was. Runs with the same seed were made one after the other. Every run failed, since the replay lagged by about 10 s.
 
 | commit | seed | wait | usable | writes never acknowledged | offences |
 | --- | --- | --- | --- | --- | --- |
@@ -18,9 +18,10 @@ Each run had 32 virtual cores. *Wait* is how long those waited for the host's, a
 | `fb4b3ceaa` | 11013 | 5 s | 99.15% | 0 | 0 |
 | `926a2d915` | 11013 | 30 s | 95.57% | 0 | 0 |
 | `40a2078c3`, all | 11014 | 776 s | 52.60% | 3,573 | 0 |
+| `40a2078c3` | 11014 | 267 s | 83.69% | 1,036 | 0 |
 
 **Neither version is shown to be faster.** The medians of the three pairs are 98.48 and 98.45%, and in each pair the run with less wait did better.
 
-**A crowded host still brings collapse.** With seed 11014, only 2,034 queries had been admitted by the end, and tens of thousands of servers were silent at a time. Sources sent 12.06% of streaming's messages. [Earlier versions](sixty-thousand-with-threads.md#a-fixed-heap-on-crowded-hosts) were 27 to 64% usable on such hosts.
+**A crowded host still brings collapse.** In the worst run, only 2,034 queries had been admitted by the end, and tens of thousands of servers were silent at a time. Sources sent 12.06% of streaming's messages. [Earlier versions](sixty-thousand-with-threads.md#a-fixed-heap-on-crowded-hosts) were 27 to 64% usable on such hosts. The last commit had no quiet host, so a cost of the last mends is not ruled out.
 
 **The two offences** were of alerts, as in [bug 4260](bugs/bug-4260-clear-in-a-surge.md). Their record was not kept, so they were not traced. No run since [5202's mend](bugs/bug-5202-overload-clears-alerts.md) has had one, which is too little to prove it the cause.
