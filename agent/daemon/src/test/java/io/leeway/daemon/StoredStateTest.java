@@ -66,7 +66,7 @@ class StoredStateTest {
   @TempDir Path folder;
 
   static List<String> releases() {
-    return List.of("fb4b3ceaa");
+    return List.of("fb4b3ceaa", "3247eeff8");
   }
 
   @ParameterizedTest

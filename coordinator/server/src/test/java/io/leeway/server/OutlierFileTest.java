@@ -32,7 +32,7 @@ class OutlierFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "state-fb4b3ceaa.zip")
+  @ValueSource(strings = {"state-fb4b3ceaa.zip", "state-3247eeff8.zip"})
   void theFileOfEachReleaseIsRead(String name) throws IOException {
     Timelines.unzip(name, folder);
 

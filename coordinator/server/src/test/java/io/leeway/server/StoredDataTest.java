@@ -28,6 +28,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @Timeout(180)
 class StoredDataTest {
+  /** These catalogs wait for their relays, which are long gone, unless that is waived. */
+  private static final List<String> LIST_THEIR_WITNESSES = List.of("3247eeff8");
+
   @TempDir Path folder;
 
   static List<String> releases() {
@@ -43,7 +46,8 @@ class StoredDataTest {
         "0414671e9",
         "295e4b20d",
         "0c237e072",
-        "fb4b3ceaa");
+        "fb4b3ceaa",
+        "3247eeff8");
   }
 
   @ParameterizedTest
@@ -51,13 +55,17 @@ class StoredDataTest {
   void itsCatalogOpensWholeAndStaysSoThroughARestart(String release) throws Exception {
     JsonNode saved = unpack(release);
     try (Cluster cluster = new Cluster(folder.resolve("catalog"))) {
+      if (LIST_THEIR_WITNESSES.contains(release)) {
+        waiveWitnesses(cluster, "c1");
+        waiveWitnesses(cluster, "c3");
+      }
       for (CoordinatorHost host : List.of(cluster.coordinator("c1"), cluster.coordinator("c3"))) {
         assertHolds(backupOf(host), saved);
       }
     }
     try (Cluster cluster = new Cluster(folder.resolve("catalog"))) {
       // Everything has restarted, and the relays that the stored catalog lists are long gone.
-      Files.createFile(cluster.stateDir("c1").resolve(WitnessWait.WAIVER_FILE));
+      waiveWitnesses(cluster, "c1");
       CoordinatorHost host = cluster.coordinator("c1");
       // A coordinator at a new address writes nothing until all that were established have moved.
       cluster.coordinator("c2");
@@ -85,6 +93,11 @@ class StoredDataTest {
       assertHolds(backupOf(host), saved);
       assertAnswers(cluster, host, saved);
     }
+  }
+
+  private static void waiveWitnesses(Cluster cluster, String id) throws IOException {
+    Files.createFile(
+        Files.createDirectories(cluster.stateDir(id)).resolve(WitnessWait.WAIVER_FILE));
   }
 
   private static void assertHolds(JsonNode now, JsonNode saved) {

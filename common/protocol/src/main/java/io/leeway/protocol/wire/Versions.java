@@ -3,10 +3,10 @@ package io.leeway.protocol.wire;
 /** The versions of the protocol. docs/internals/protocol.md says how to raise them. */
 public final class Versions {
   /** The only version that coordinators and relays speak. */
-  public static final int CURRENT = 14;
+  public static final int CURRENT = 15;
 
   /** The version of the catalog's log and snapshots. */
-  public static final int STORED = 14;
+  public static final int STORED = 15;
 
   /** What was stored from this version on is read as it is, and anything older is converted. */
   public static final int OLDEST_UNCONVERTED = 7;

@@ -70,7 +70,7 @@ class PagesFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "state-fb4b3ceaa.zip")
+  @ValueSource(strings = {"state-fb4b3ceaa.zip", "state-3247eeff8.zip"})
   void theFileOfEachReleaseIsRead(String name) throws IOException {
     Timelines.unzip(name, dir);
     List<Firing> rows = new ArrayList<>();

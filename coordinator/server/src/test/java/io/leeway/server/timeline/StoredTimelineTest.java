@@ -70,7 +70,7 @@ class StoredTimelineTest {
 
   /** A real coordinator left each of these, and testing/upgrade/store_state.py stored it. */
   @ParameterizedTest
-  @ValueSource(strings = "state-fb4b3ceaa.zip")
+  @ValueSource(strings = {"state-fb4b3ceaa.zip", "state-3247eeff8.zip"})
   void aCoordinatorsFolderGivesWhatItServed(String name, @TempDir Path folder) throws IOException {
     Timelines.unzip(name, folder);
     JsonNode served = new ObjectMapper().readTree(folder.resolve("served.json").toFile());
