@@ -123,6 +123,7 @@ record JvmOptions(int cores, boolean hasSeries) {
       options.addAll(hugePages());
     } else if (duty == ProcessRole.RELAYS || duty == ProcessRole.LONE_RELAYS) {
       options.addAll(OF_A_RELAY);
+      options.addAll(hugePages());
     }
     if (duty != ProcessRole.CATALOG) {
       options.add("--add-exports=java.base/sun.nio.ch=ALL-UNNAMED");
