@@ -75,6 +75,7 @@ final class ExpressionReporter {
   private int reportBytes;
   private Sheet sheet = new Sheet();
   private final List<Long> questionIds = new ArrayList<>(0);
+  private int charges;
 
   private final DroppedWindows droppedWindows = new DroppedWindows();
   private final DroppedWindows droppedOfQuestions = new DroppedWindows();
@@ -173,6 +174,7 @@ final class ExpressionReporter {
     store.setExpressions(all, questions);
     sheet = new Sheet();
     questionIds.clear();
+    charges = 0;
     byId.values().forEach(this::addLine);
   }
 
@@ -194,9 +196,14 @@ final class ExpressionReporter {
           decoded.encoded().id(),
           (id, known) -> new Condition(row, known == null ? new Streaks() : known.streaks()));
     }
+    charges = Report.chargesWith(charges, decoded.encoded().id(), ordered.token());
     if (ordered.isQuestion() && questionIds.size() < Report.MAX_QUESTIONS) {
       questionIds.add(decoded.encoded().id());
     }
+  }
+
+  int charges() {
+    return charges;
   }
 
   List<Long> questionIds() {

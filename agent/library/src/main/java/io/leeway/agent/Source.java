@@ -628,7 +628,8 @@ public final class Source implements StateMachine {
             readings,
             ofSeries,
             dating,
-            expressions.questionIds());
+            expressions.questionIds(),
+            expressions.charges());
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
     pastReports.note(report, isNewBeat);
     expressions.onReportSent();

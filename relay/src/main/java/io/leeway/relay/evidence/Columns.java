@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -250,10 +249,13 @@ public final class Columns {
 
   /** Returns the expressions that a source's agent is to evaluate, the oldest first. */
   public List<EncodedExpression> orderedOf(int source) {
-    return IntStream.range(0, columns.size())
-        .filter(column -> orderedByColumn.get(column).get(source))
-        .mapToObj(column -> columns.get(column).encoded())
-        .toList();
+    List<EncodedExpression> ordered = new ArrayList<>(orderedCounts[source]);
+    for (int column = 0; column < columns.size(); column++) {
+      if (orderedByColumn.get(column).get(source)) {
+        ordered.add(columns.get(column).encoded());
+      }
+    }
+    return ordered;
   }
 
   /** Returns the sum of the ids of what a source is to evaluate. */

@@ -66,7 +66,7 @@ public final class ExpressionOrderer {
       promote(source, report.questions(), nowUs);
     }
     if (sent != null) {
-      recharge(source);
+      recharge(source, report.charges());
     }
     if (sent != null || (columns != null && columns.countOrderedOf(source) > 0)) {
       order(source, expressions -> expressions.heldAfter(report), false, nowUs);
@@ -81,10 +81,10 @@ public final class ExpressionOrderer {
     }
   }
 
-  private void recharge(int source) {
+  private void recharge(int source, int reported) {
     RunningAgent agent = agents.apply(source);
     if (columns != null && charges != null && agent != null) {
-      List<Long> due = agent.expressions().tokenChanges().takeDue(charges, source);
+      List<Long> due = agent.expressions().tokenChanges().takeDue(charges, source, reported);
       if (!due.isEmpty()) {
         ExpressionOrders.promoting(agent, due, columns)
             .forEach(order -> port.send(agent.address(), order));

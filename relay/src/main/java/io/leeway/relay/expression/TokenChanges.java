@@ -2,6 +2,7 @@ package io.leeway.relay.expression;
 
 import static io.leeway.protocol.datagram.ExpressionOrder.TOKEN_OF_QUESTIONS;
 
+import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.relay.evidence.Charges;
 import io.leeway.relay.evidence.Columns;
@@ -12,9 +13,10 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The expressions that an agent may still charge to their former tokens. No report shows that, so
- * each change is ordered several times. All those orders may be lost, or have been another relay's
- * to send, so where tokens compete the agent is also reminded of every charge, ever more rarely.
+ * The expressions that an agent may still charge to their former tokens. Each change is ordered
+ * several times. All those orders may be lost, or have been another relay's to send, so where
+ * tokens compete the agent is also reminded of every charge, ever more rarely. None of that is sent
+ * to an agent whose report has the right checksum of its charges.
  */
 final class TokenChanges {
   private static final int TIMES_ORDERED = 4;
@@ -50,20 +52,42 @@ final class TokenChanges {
   private long reportsUntilReminder = REPORTS_BEFORE_A_REMINDER;
   private int reminded;
 
-  /** Returns the expressions to order again in reply to a report of the source at a position. */
-  List<Long> takeDue(Comparisons present, int source) {
-    noteChanges(present, source);
-    List<Long> due = new ArrayList<>(pending);
-    if (ordersLeft > 0 && --ordersLeft == 0) {
-      pending.clear();
+  /**
+   * Returns the expressions to order again in reply to a report of the source at a position.
+   *
+   * @param reported the report's {@linkplain Report#charges checksum}
+   */
+  List<Long> takeDue(Comparisons present, int source, int reported) {
+    if (known != present.columns.charges() || knownPosition != source) {
+      noteChanges(present, source);
     }
+    boolean isReminded = false;
     if (hasEverChanged || known.hasSeveralTokens()) {
       quietReports++;
-      if (--reportsUntilReminder <= 0) {
-        remind(present.columns.orderedOf(source), due);
-      }
+      isReminded = --reportsUntilReminder <= 0;
+    }
+    if (ordersLeft == 0 && !isReminded) {
+      return List.of();
+    }
+    List<EncodedExpression> all = present.columns.orderedOf(source);
+    boolean areRight = reported != 0 && reported == checksumOf(all, source);
+    List<Long> due = new ArrayList<>(areRight ? List.of() : pending);
+    if (ordersLeft > 0 && (--ordersLeft == 0 || areRight)) {
+      ordersLeft = 0;
+      pending.clear();
+    }
+    if (isReminded) {
+      remind(areRight ? List.of() : all, due);
     }
     return due;
+  }
+
+  private int checksumOf(List<EncodedExpression> all, int source) {
+    int checksum = 0;
+    for (EncodedExpression one : all) {
+      checksum = Report.chargesWith(checksum, one.id(), known.tokenOf(source, one.id()));
+    }
+    return checksum;
   }
 
   private void noteChanges(Comparisons present, int source) {
@@ -83,7 +107,9 @@ final class TokenChanges {
         reportsUntilReminder = Math.min(reportsUntilReminder, REPORTS_BEFORE_A_REMINDER);
       }
     }
-    pending.removeIf(id -> !charges.has(id));
+    if (ordersLeft > 0) {
+      pending.removeIf(id -> !charges.has(id));
+    }
     known = charges;
     knownPosition = source;
   }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param expressions the readings of the server expressions; null if the agent has none
  * @param dating null if the agent is of a release that gives none
  * @param questions the ids of the expressions that it takes to be only for questions
+ * @param charges the {@linkplain #chargesWith checksum} of its expressions' tokens; 0 if it has
+ *     none, or is of a version before 15
  */
 public record Report(
     String source,
@@ -29,7 +31,8 @@ public record Report(
     List<Reading> readings,
     @Nullable EncodedReadings expressions,
     @Nullable Dating dating,
-    List<Long> questions)
+    List<Long> questions,
+    int charges)
     implements Datagram {
   /** A report names at most so many: a server's questions, and some shards of each. */
   public static final int MAX_QUESTIONS = 1_024;
@@ -38,6 +41,9 @@ public record Report(
    * This precedes them. An agent of version 6 has another field there, which begins with 0 or 1.
    */
   private static final int QUESTIONS_FOLLOW = 2;
+
+  private static final long MIXER = 0x9E3779B97F4A7C15L;
+  private static final int CHARGES_MASK = (1 << 28) - 1;
 
   /** Without questions. */
   public Report(
@@ -62,7 +68,8 @@ public record Report(
         readings,
         expressions,
         dating,
-        List.of());
+        List.of(),
+        0);
   }
 
   /** Without a dating. */
@@ -102,6 +109,15 @@ public record Report(
     this(source, incarnation, sentAtUs, instantUs, orderId, wantsTime, leaving, readings, null);
   }
 
+  /**
+   * Adds an expression and its token to a checksum of four bytes, in which order does not count.
+   */
+  public static int chargesWith(int checksum, long expression, int token) {
+    long mixed = (expression + token) * MIXER;
+    return (checksum + (int) ((mixed ^ mixed >>> Integer.SIZE) * MIXER >>> Integer.SIZE))
+        & CHARGES_MASK;
+  }
+
   public Report withDating(@Nullable Dating other) {
     return new Report(
         source,
@@ -114,7 +130,8 @@ public record Report(
         readings,
         expressions,
         other,
-        questions);
+        questions,
+        charges);
   }
 
   @Override
@@ -123,12 +140,13 @@ public record Report(
     out.flag(wantsTime).flag(leaving).list(readings, Reading::write);
     out.optional(expressions, EncodedReadings::write);
     Dating.write(dating, out);
-    if (!questions.isEmpty()) {
-      out.octet(QUESTIONS_FOLLOW).list(questions, (id, to) -> to.fixed64(id));
+    if (!questions.isEmpty() || charges != 0) {
+      out.octet(QUESTIONS_FOLLOW).list(questions, (id, to) -> to.fixed64(id)).unsigned(charges);
     }
   }
 
   static Report read(WireReader in) {
+    boolean hasMore;
     Report report =
         new Report(
             in.text(),
@@ -141,9 +159,10 @@ public record Report(
             in.list(Reading::read),
             in.optional(EncodedReadings::read),
             Dating.read(in),
-            in.hasRemaining() && in.octet() == QUESTIONS_FOLLOW
+            (hasMore = in.hasRemaining() && in.octet() == QUESTIONS_FOLLOW)
                 ? in.list(MAX_QUESTIONS, WireReader::fixed64)
-                : List.of());
+                : List.of(),
+            hasMore && in.hasRemaining() ? in.index() : 0);
     in.skipRest();
     return report;
   }

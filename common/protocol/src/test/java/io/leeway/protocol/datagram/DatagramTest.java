@@ -159,7 +159,8 @@ class DatagramTest {
 
   @Example
   void aReportNamesItsQuestionsThoughItHasNoDating() {
-    Report report = new Report("s1", 7, -1, 64, 3, true, false, List.of(), null, null, List.of(5L));
+    Report report =
+        new Report("s1", 7, -1, 64, 3, true, false, List.of(), null, null, List.of(5L), 9);
 
     assertThat(decode(Datagram.WIRE.encode(report))).isEqualTo(report);
   }

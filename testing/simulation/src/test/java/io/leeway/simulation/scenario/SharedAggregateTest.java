@@ -66,6 +66,25 @@ class SharedAggregateTest {
   }
 
   @Test
+  void aServerWhoseChargesAreRightIsNotRemindedOfThem() {
+    fleet.runBeats(2);
+    AtomicInteger orders = new AtomicInteger();
+    fleet
+        .world
+        .network()
+        .corrupt(
+            fleet.world.relaysOf("a").get(0),
+            sent -> {
+              orders.addAndGet(sent instanceof ExpressionOrder ? 1 : 0);
+              return List.of(sent);
+            });
+
+    fleet.runBeats(40);
+
+    assertThat(orders).hasValue(0);
+  }
+
+  @Test
   void itIsNotChargedToTheFirstAloneWhileBothNeedIt() {
     put("first", "large", "max(excess) > 100");
 
