@@ -894,3 +894,8 @@ The exception for a count of none is the manual's rule.
 `JvmOptionsTest` expects a process of many relays to start with its whole heap. That is now the service's 1 GB, where it was 256 MB.
 
 **Second reading: sound.** The check stays exact, and the heap is that of the service.
+
+## Awaiting a second reader: longer rates are narrower
+
+Two tests in `ReportedSeriesTest` demanded that a healthy rate and slope over 80 s have the exact width of 500 ppm, which was [bug 6701](bugs/bug-6701-a-share-of-good-requests-is-never-clear.md).
+They now demand the narrower widths that round trips prove, to two decimals, since those depend on when the round trips were. Their checks that each report holds the truth are as they were.

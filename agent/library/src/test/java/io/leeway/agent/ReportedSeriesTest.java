@@ -359,6 +359,33 @@ class ReportedSeriesTest {
     assertARateHoldsTheTruthUnderASlew(slewUsPerBeat);
   }
 
+  /** A share of two such rates can be told from 99.9% (bug 6701). */
+  @Test
+  void aRateAllowsForNoSlewThatRoundTripsHaveRuledOut() {
+    ServerExpression rate = over(WindowCall.Function.RATE, "x", 300);
+    fixture.doubtUs = 5 * MS;
+    order(rate, 0);
+    passBeats(400);
+
+    assertThat(reportOf(rate)).matches("99\\.9(79|8)\\d+\\.\\.100\\.020\\d+");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"890, 5", "-890, 5", "890, 30", "-890, 30", "890, 80", "-540, 20", "540, 20"})
+  void aLongRateHoldsTheTruthWhileASlewBeginsAndEnds(long slewUsPerBeat, long doubtMs) {
+    ServerExpression rate = over(WindowCall.Function.RATE, "x", 300);
+    fixture.doubtUs = doubtMs * MS;
+    order(rate, 0);
+    passBeats(200);
+
+    for (int beat = 0; beat < 500; beat++) {
+      clock.trueUs += beat < 250 ? slewUsPerBeat : 0;
+      clock.wallErrorUs -= beat < 250 ? slewUsPerBeat : 0;
+      passBeats(1);
+      assertThat(reportOf(rate)).as("beat %d", beat).matches(HOLDS_100);
+    }
+  }
+
   @Test
   @ExpectedToFail("Bug 6301: a slew of over 500 ppm is unseen while each round trip can hide it")
   void aRateHoldsTheTruthUnderAFasterSlew() {
@@ -404,7 +431,7 @@ class ReportedSeriesTest {
       passBeats(1);
       assertThat(reportOf(rate)).matches(HOLDS_100);
     }
-    assertThat(reportOf(rate)).isEqualTo(UNSLIPPED_100);
+    assertThat(reportOf(rate)).matches("99\\.96\\d+\\.\\.100\\.03\\d+");
   }
 
   @ParameterizedTest
@@ -436,7 +463,7 @@ class ReportedSeriesTest {
           });
     }
     assertThat(reportOf(over(WindowCall.Function.DERIV, "x", 80)))
-        .isEqualTo("99.73828125..100.26171875");
+        .matches("99\\.8[45]\\d+\\.\\.100\\.1[45]\\d+");
   }
 
   @Test

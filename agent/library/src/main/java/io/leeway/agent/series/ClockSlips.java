@@ -31,8 +31,8 @@ public final class ClockSlips {
   /** An offset, or a rate that cannot yet allow for a slip, may be off by one part in so many. */
   private static final int PARTS_OF_A_RATE = 1_000;
 
-  /** ntpd slews by one part in so many, 500 ppm, which round trips are too slow to show. */
-  private static final int PARTS_OF_A_SLEW = 2_000;
+  /** A clock that keeps within one part in so many, 200 ppm, is never taken to have slipped. */
+  private static final int PARTS_OF_A_DRIFT = 5_000;
 
   /** The ends of a long window are known only to about one part in so many. */
   private static final int PARTS_OF_A_WINDOW = 100;
@@ -61,6 +61,7 @@ public final class ClockSlips {
   }
 
   private final List<Slip> slips = new ArrayList<>(0);
+  private final ClockOffsets offsets = new ClockOffsets();
   private volatile boolean hasEverSlipped;
   private volatile boolean isInCluster;
   private @Nullable TimeFix known;
@@ -81,6 +82,11 @@ public final class ClockSlips {
    */
   public synchronized boolean onTime(TimeFix now, List<ClockStep> steps) {
     isInCluster = true;
+    if (known != null && Math.abs(lostUs(known, now)) > LEAST_US) {
+      // The cluster's time may have stepped, or a relay have been wrong, which could hide a slew.
+      offsets.clear();
+    }
+    offsets.add(now);
     if (known == null) {
       known = now;
       spentSteps = steps;
@@ -217,11 +223,19 @@ public final class ClockSlips {
   }
 
   /**
-   * Returns how far the clock may have drifted from the cluster's time in so long, with no round
-   * trip to show it. A store that is in no cluster has only its own time.
+   * Returns how far the clock may have drifted from the cluster's time between two readings, with
+   * no slip to show it. It allows for a slew unless round trips have ruled one out. A store that is
+   * in no cluster has only its own time.
    */
-  long unseenDriftUs(long elapsedUs) {
-    return isInCluster ? Math.abs(elapsedUs) / (PARTS_OF_A_SLEW - 1) + 1 : 0;
+  long unseenDriftUs(long fromUs, long untilUs) {
+    long slewUs = isInCluster ? ClockOffsets.slewUs(untilUs - fromUs) : 0;
+    if (slewUs <= LEAST_US) {
+      return slewUs;
+    }
+    long usualUs = Math.abs(untilUs - fromUs) / (PARTS_OF_A_DRIFT - 1) + 1;
+    synchronized (this) {
+      return Math.min(slewUs, Math.max(usualUs, offsets.driftUs(fromUs, untilUs) + LEAST_US));
+    }
   }
 
   /**

@@ -494,7 +494,7 @@ public final class Feed implements AutoCloseable {
   long slipBetweenUs(long fromUs, long untilUs) {
     long leadUs = readAtUs - sampledAtUs;
     ClockSlips slips = sink.slips();
-    return slips.unseenDriftUs(untilUs - fromUs)
+    return slips.unseenDriftUs(fromUs + leadUs, untilUs + leadUs)
         + slips.errorBetweenUs(fromUs + leadUs - maxAgeUs, untilUs + leadUs);
   }
 

@@ -7,14 +7,12 @@ import io.leeway.simulation.world.SourceHost;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Alerts on 99.9% of requests, for a service that has no errors. */
 class AvailabilityRuleTest {
   private static final int BEATS_TO_FILL = 200;
 
   @Test
-  @ExpectedToFail("Bug 6701: each side of a share allows for a slew, though both have one clock")
   void oneOnTheShareOfGoodRequestsIsClear() {
     assertThat(stateOf("sum(rate(requests{k=\"good\"}[5m])) / sum(rate(requests[5m])) < 0.999"))
         .isEqualTo(AlertState.CLEAR);
