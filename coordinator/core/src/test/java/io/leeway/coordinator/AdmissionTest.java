@@ -151,6 +151,22 @@ class AdmissionTest {
     assertThat(write("refused", puts.get(19)).problem()).contains("an earlier try");
   }
 
+  /** Bug 6661. The rules have 60 windows on the agents, and ten sets of steps that they need. */
+  @Test
+  void theAgentsOwnLongWindowsTakeNoRoomFromNeededSteps() {
+    write("", new DeclareHeap(CoordinatorFixture.PEER, 40 << 20));
+    String ratio =
+        "avg_or_zero_over_time(sum(rate(bad#[2m]))[_:1m]) / avg_or_zero_over_time(sum(rate(all#[2m]))[_:1m])";
+
+    for (int slo = 0; slo < 5; slo++) {
+      for (String length : List.of("30m", "1h", "2h", "6h", "1d", "3d")) {
+        String rule = ratio.replace("#", "" + slo).replace("[_", "[" + length) + " > 0.01";
+        assertThat(write("", new PutQuery("slo" + slo + length, Query.parse(rule), "")).kind())
+            .isEqualTo(Kind.DONE);
+      }
+    }
+  }
+
   private static List<PutQuery> costly(String owner, int count) {
     return IntStream.range(0, count)
         .mapToObj(

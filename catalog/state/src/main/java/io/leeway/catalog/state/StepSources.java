@@ -40,6 +40,7 @@ public final class StepSources {
    * The steps of a hidden query that some window reads.
    *
    * @param partners the hidden queries of the other sides of its share
+   * @param isSpare whether its reader has a value without it
    */
   public record Span(
       String source,
@@ -47,7 +48,8 @@ public final class StepSources {
       long lengthUs,
       long offsetUs,
       Tolerance tolerance,
-      List<String> partners) {
+      List<String> partners,
+      boolean isSpare) {
 
     /** Returns the span of another side of its share. */
     public Span seenFrom(String side) {
@@ -56,7 +58,7 @@ public final class StepSources {
               .filter(id -> !id.equals(side))
               .sorted()
               .toList();
-      return new Span(side, stepUs, lengthUs, offsetUs, tolerance, others);
+      return new Span(side, stepUs, lengthUs, offsetUs, tolerance, others, isSpare);
     }
   }
 
@@ -172,7 +174,13 @@ public final class StepSources {
             .sorted()
             .toList();
     return new Span(
-        source, window.stepUs(), window.lengthUs(), window.offsetUs(), tolerance, partners);
+        source,
+        window.stepUs(),
+        window.lengthUs(),
+        window.offsetUs(),
+        tolerance,
+        partners,
+        window.isSpare());
   }
 
   void add(StandingQuery reader) {

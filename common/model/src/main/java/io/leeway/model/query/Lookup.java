@@ -51,6 +51,7 @@ public sealed interface Lookup {
    *     steps' times that are divided by it or subtracted from it. It leaves out what they lack
    * @param onAgents null unless it is a long rate. This then has the last steps of the same rate by
    *     the agents' own windows, which count what a server gave while it was missing
+   * @param isSpare whether it is the {@code onAgents} of another, which has a value without it
    */
   record Window(
       Function function,
@@ -62,7 +63,8 @@ public sealed interface Lookup {
       boolean mayBePartial,
       boolean needsSeries,
       List<Window> partners,
-      @Nullable Window onAgents)
+      @Nullable Window onAgents,
+      boolean isSpare)
       implements Lookup {
 
     Window with(List<Window> otherPartners, @Nullable Window otherOnAgents) {
@@ -76,7 +78,23 @@ public sealed interface Lookup {
           mayBePartial,
           needsSeries,
           otherPartners,
-          otherOnAgents);
+          otherOnAgents,
+          isSpare);
+    }
+
+    Window asSpare() {
+      return new Window(
+          function,
+          inner,
+          name,
+          tests,
+          lengthUs,
+          offsetUs,
+          mayBePartial,
+          needsSeries,
+          partners,
+          onAgents,
+          /* isSpare= */ true);
     }
 
     /** Returns the terms of its expression, and of the windows that are nested in that. */

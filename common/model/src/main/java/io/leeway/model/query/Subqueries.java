@@ -121,7 +121,7 @@ final class Subqueries {
     try {
       return own == null || others.size() < partners.size()
           ? null
-          : windowOf(own, Need.OPTIONAL).with(windowsOf(others), null);
+          : windowOf(own, Need.OPTIONAL).with(windowsOf(others), null).asSpare();
     } catch (QuerySyntaxException tooLongForAgents) {
       return null;
     }
@@ -175,7 +175,8 @@ final class Subqueries {
         manner.allowsPartialWindows() && !subquery.isInFull(),
         needsSeries,
         List.of(),
-        null);
+        null,
+        /* isSpare= */ false);
   }
 
   private Formula add(Syntax written, Lookup lookup, List<String> labels) {

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.keeper;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.Origin;
 import io.leeway.coordinator.keeper.Letter.Reply;
@@ -44,8 +45,9 @@ final class Keeper {
    * A key that has windows.
    *
    * @param firstDueUs the time from which it must have every step
+   * @param isSpare whether all its readers have a value without it
    */
-  record Wanted(StepKey key, long firstDueUs, List<Window<?>> windows) {}
+  record Wanted(StepKey key, long firstDueUs, List<Window<?>> windows, boolean isSpare) {}
 
   /**
    * What only the coordinator can know.
@@ -94,6 +96,9 @@ final class Keeper {
    */
   private static final int SAMPLED = 16;
 
+  private static final String WITHOUT_SPARE_STEPS =
+      "no steps of the agents' own windows for some long rates, which can therefore miss what a server counts while it is missing. Steps would take ";
+
   private final StepDisk disk;
   private final Front front;
   private final Filler filler;
@@ -102,7 +107,7 @@ final class Keeper {
   private final Map<StepKey, Sequence> byKey = new HashMap<>();
   private final Map<String, Sequence> byId = new HashMap<>();
 
-  /** The sequences that there is room for, oldest first. Only these are kept. */
+  /** The sequences that there is room for. Only these are kept. */
   private final Set<Sequence> kept = new LinkedHashSet<>();
 
   private final Map<String, Letter> letters = new TreeMap<>();
@@ -122,6 +127,7 @@ final class Keeper {
   private long markUs = StepDisk.NO_MARK;
   private boolean isInEvent;
   private Map<StepKey, Integer> groups = Map.of();
+  private Set<StepKey> withoutRoom = Set.of();
   private @Nullable String excess;
   private long reviewAtUs = Long.MIN_VALUE;
   private boolean isReportDue;
@@ -155,7 +161,7 @@ final class Keeper {
     }
   }
 
-  /** Takes the keys oldest first, which is the order in which they are given room. */
+  /** Takes the keys in the order in which they are given room. */
   void want(List<Wanted> present) {
     wanted = present;
     Map<StepKey, Sequence> before = new HashMap<>(byKey);
@@ -210,7 +216,8 @@ final class Keeper {
     markUs = knowsMark ? settledUs : StepDisk.NO_MARK;
     if (isReportDue) {
       isReportDue = false;
-      front.onReport(new Steps.Report(new FoldedWindows(Map.copyOf(folded)), groups, excess));
+      front.onReport(
+          new Steps.Report(new FoldedWindows(Map.copyOf(folded), withoutRoom), groups, excess));
     }
     write();
   }
@@ -261,6 +268,7 @@ final class Keeper {
     List<Sequence> before = List.copyOf(kept);
     Map<StepKey, Integer> measured = new HashMap<>();
     Set<Window<?>> windows = new HashSet<>();
+    Set<StepKey> givenUp = new HashSet<>();
     StepCost total = StepCost.NONE;
     kept.clear();
     excess = null;
@@ -272,8 +280,11 @@ final class Keeper {
         total = more;
         kept.add(sequence);
         windows.addAll(one.windows);
+      } else if (!one.isSpare) {
+        excess = "no steps for the newest windows, since steps would take " + over;
       } else {
-        excess = over;
+        givenUp.add(one.key);
+        excess = requireNonNullElse(excess, WITHOUT_SPARE_STEPS + over);
       }
       if (sequence.isMeasured()) {
         measured.put(one.key, sequence.groups());
@@ -281,6 +292,8 @@ final class Keeper {
     }
     before.stream().filter(sequence -> !kept.contains(sequence)).forEach(Sequence::end);
     isReportDue |= folded.keySet().retainAll(windows) || !measured.equals(groups) || excess != null;
+    isReportDue |= !givenUp.equals(withoutRoom);
+    withoutRoom = Set.copyOf(givenUp);
     groups = Map.copyOf(measured);
   }
 

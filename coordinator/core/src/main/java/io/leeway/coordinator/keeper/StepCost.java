@@ -40,12 +40,12 @@ public record StepCost(double memoryBytes, double diskBytes, double valuesPerSec
         windows.stream().mapToLong(one -> one.lengthUs() + one.offsetUs()).distinct().count()
             + windows.stream().mapToLong(Window::offsetUs).distinct().count();
     int days = 1 + (isBrief(reachUs) ? StepDisk.BRIEF_DAYS : StepDisk.MOST_DAYS);
+    // The newest block fills only as the windows leave the one before it.
+    double openSteps = Math.min(blocks - 1, ends) * Block.SIZE;
     // A step and a fold each cost about as much as a group before they have any.
     double values = groups + 1;
     return new StepCost(
-        values
-            * (blocks * folders * BYTES_PER_FOLDED_GROUP
-                + Math.min(blocks, ends) * Block.SIZE * BYTES_PER_OPEN_VALUE),
+        values * (blocks * folders * BYTES_PER_FOLDED_GROUP + openSteps * BYTES_PER_OPEN_VALUE),
         groups * BYTES_PER_STORED_VALUE * days * StepTimes.DAY_US / stepUs,
         groups * ENDS_PER_VALUE * 1e6 / stepUs);
   }

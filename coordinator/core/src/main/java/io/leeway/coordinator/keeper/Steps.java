@@ -64,7 +64,7 @@ public final class Steps {
    * What the keeper has last said.
    *
    * @param groups how many each key had at its latest step, once its query has warmed up
-   * @param excess the limit for which some keys are not kept, or null if all are
+   * @param excess says which keys are not kept, and for which limit. It is null if all are
    */
   public record Report(
       FoldedWindows windows, Map<StepKey, Integer> groups, @Nullable String excess) {
@@ -93,14 +93,15 @@ public final class Steps {
         all.add("has windows that lack steps which no coordinator has any longer");
       }
       if (excess != null) {
-        all.add("keeps no steps for the newest windows, since steps would take " + excess);
+        all.add("keeps " + excess);
       }
       return all;
     }
 
     private long count(Predicate<Folded<?>> test) {
-      return windows.byWindow().values().stream()
-          .filter(spans -> spans.values().stream().allMatch(test))
+      return windows.byWindow().entrySet().stream()
+          .filter(one -> windows.hasRoomFor(one.getKey()))
+          .filter(one -> one.getValue().values().stream().allMatch(test))
           .count();
     }
   }
@@ -166,8 +167,11 @@ public final class Steps {
     return report;
   }
 
-  /** Replaces the windows. It takes the time at which the steps of each of their keys began. */
-  private void want(Map<StepKey, Long> beginnings, List<Window<?>> all) {
+  /**
+   * Replaces the windows. It takes the time at which the steps of each of their keys began. The
+   * oldest have room first, and the spare ones only what is left.
+   */
+  private void want(Map<StepKey, Long> beginnings, List<Window<?>> all, Set<StepKey> needed) {
     Map<StepKey, Set<Window<?>>> byKey = new HashMap<>();
     all.forEach(one -> byKey.computeIfAbsent(one.key(), key -> new LinkedHashSet<>()).add(one));
     List<Wanted> present = new ArrayList<>();
@@ -176,11 +180,14 @@ public final class Steps {
         (key, beginningUs) -> {
           // A step's beat may be almost a beat before its time.
           long firstDueUs = beginningUs + timetable().beatUs();
-          present.add(new Wanted(key, firstDueUs, List.copyOf(requireNonNull(byKey.get(key)))));
+          List<Window<?>> windows = List.copyOf(requireNonNull(byKey.get(key)));
+          present.add(new Wanted(key, firstDueUs, windows, !needed.contains(key)));
           keysByQuery.put(key.name(), key);
         });
     present.sort(
-        Comparator.comparingLong(Wanted::firstDueUs).thenComparing(one -> one.key().name()));
+        Comparator.comparing(Wanted::isSpare)
+            .thenComparingLong(Wanted::firstDueUs)
+            .thenComparing(one -> one.key().name()));
     if (!present.equals(wanted)) {
       wanted = List.copyOf(present);
       isWantedTold = false;
@@ -202,7 +209,10 @@ public final class Steps {
       return null;
     }
     Map<StepKey, List<Window<?>>> byKey =
-        all.stream().<Window<?>>map(Lookups::windowOf).collect(Collectors.groupingBy(Window::key));
+        all.stream()
+            .filter(span -> !span.isSpare())
+            .<Window<?>>map(Lookups::windowOf)
+            .collect(Collectors.groupingBy(Window::key));
     StepCost total = StepCost.NONE;
     StepCost ofOwner = StepCost.NONE;
     for (Map.Entry<StepKey, List<Window<?>>> one : byKey.entrySet()) {
@@ -273,6 +283,7 @@ public final class Steps {
     firstExpiryUs = Long.MAX_VALUE;
     Map<StepKey, Long> beginnings = new LinkedHashMap<>();
     List<Window<?>> windows = new ArrayList<>();
+    Set<StepKey> needed = new HashSet<>();
     for (StepSources.Span span : spans) {
       for (Stretch stretch : Stretch.allOf(span, catalog::queryOrQuestion)) {
         long reachUs = span.lengthUs() + span.offsetUs() + StepTimes.UNREAD_US;
@@ -281,11 +292,14 @@ public final class Steps {
           firstExpiryUs = Math.min(firstExpiryUs, expiryUs);
           Window<?> window = Lookups.windowOf(span, stretch);
           windows.add(window);
+          if (!span.isSpare()) {
+            needed.add(window.key());
+          }
           beginnings.merge(window.key(), stretch.beginningUs(), Math::min);
         }
       }
     }
-    want(beginnings, windows);
+    want(beginnings, windows, needed);
   }
 
   private void tick(Outlook outlook) {

@@ -352,6 +352,24 @@ class KeeperTest {
     assertThat(all.node(1).report.troubles()).isEmpty();
   }
 
+  /** Bug 6661. A reader tolerates nothing while it waits for spare steps. */
+  @Test
+  void nobodyWaitsForSpareStepsThatHaveNoRoom() {
+    StepKey other = new StepKey("y", STEP_US);
+    Keepers all = new Keepers(1);
+    all.spare = Set.of(KEY, other);
+    all.making = Set.of(KEY, other);
+    all.groups = 200;
+    all.want(sideOf(KEY, other), sideOf(other, KEY));
+    all.run(30);
+
+    Node node = all.node(0);
+    assertThat(node.read(sideOf(KEY, other)).unloaded()).isZero();
+    assertThat(node.read(sideOf(other, KEY)).unloaded()).isZero();
+    assertThat(node.report.loading()).isZero();
+    assertThat(node.report.troubles()).singleElement().asString().contains("agents' own windows");
+  }
+
   /** Bug 5103. */
   @Test
   void theBriefStepsOfAWindowThatIsMadeLongerAreStoredAgainToLast() {

@@ -194,6 +194,9 @@ final class Keepers {
   /** The keys of the steps that are made. */
   Set<StepKey> making = Set.of(KEY);
 
+  /** The keys whose readers have a value without them. */
+  Set<StepKey> spare = Set.of();
+
   /** The key whose first group lacks more members than are tolerated. */
   @Nullable StepKey lackingFirstGroup;
 
@@ -231,7 +234,8 @@ final class Keepers {
                     new Keeper.Wanted(
                         key,
                         sinceUs,
-                        Stream.of(windows).filter(one -> one.key().equals(key)).toList()))
+                        Stream.of(windows).filter(one -> one.key().equals(key)).toList(),
+                        spare.contains(key)))
             .toList();
     nodes.forEach(node -> node.tell(keeper -> keeper.want(wanted)));
   }

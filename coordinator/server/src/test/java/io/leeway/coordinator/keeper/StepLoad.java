@@ -74,8 +74,9 @@ public final class StepLoad implements Keeper.Front {
                   WINDOW_STEPS * MINUTE_US,
                   0,
                   Tolerance.parse("5%"),
-                  List.of()));
-      wanted.add(new Keeper.Wanted(month.key(), nowUs, List.of(month)));
+                  List.of(),
+                  /* isSpare= */ false));
+      wanted.add(new Keeper.Wanted(month.key(), nowUs, List.of(month), /* isSpare= */ false));
     }
   }
 

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rules whose long sums of rates have been written as windows over answers, as apply does. */
 class LongRatesTest {
@@ -176,7 +175,6 @@ class LongRatesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 6661: the agents' own long windows take the memory of needed ones")
   void longRatesLeaveAnAgentRoomForAShortOne() {
     IntStream.range(0, 4_900).forEach(series -> counts.put("k" + series, 0.0));
     putRule(

@@ -130,6 +130,12 @@ public final class Evaluator implements FeedSink {
   /** How many expressions of each metric the present evaluation has suspended for memory. */
   private final Map<String, Integer> suspensions = new HashMap<>(0);
 
+  /** The {@link SpareRates}, once the present evaluation has run out of memory. */
+  private @Nullable Set<Root> spare;
+
+  /** How many of those it has suspended to make room for others. */
+  private int spareSuspensions;
+
   public Evaluator(Clock clock, ClockSlips slips, Labels server) {
     this.clock = clock;
     this.slips = slips;
@@ -626,6 +632,8 @@ public final class Evaluator implements FeedSink {
     budget.beginEvaluation(delaysReport);
     long nowUs = clock.monotonicUs();
     suspensions.clear();
+    spare = null;
+    spareSuspensions = 0;
     boolean hasPutOffSome = false;
     for (Root root : due) {
       if (hasNoHopeOfRoom(root)) {
@@ -658,11 +666,12 @@ public final class Evaluator implements FeedSink {
   }
 
   private boolean hasNoHopeOfRoom(Root root) {
-    return !suspensions.isEmpty()
+    return spare != null
         && !root.hasHadAValue()
         && cellsOf(root) == 0
-        && root.metrics().stream()
-            .anyMatch(it -> suspensions.getOrDefault(it, 0) >= MOST_SUSPENSIONS);
+        && ((spareSuspensions >= MOST_SUSPENSIONS && spare.contains(root))
+            || root.metrics().stream()
+                .anyMatch(it -> suspensions.getOrDefault(it, 0) >= MOST_SUSPENSIONS));
   }
 
   private void update(Root root, Node node, Consumer<SelectorNode> change, long nowUs) {
@@ -691,20 +700,42 @@ public final class Evaluator implements FeedSink {
     cells = Node.cellsOf(graph.nodes());
     while (cells > graph.mostCells()) {
       List<Root> standing = roots.stream().filter(root -> !root.isQuestion()).toList();
-      Set<Node> needed = new HashSet<>();
-      standing.forEach(root -> Collections.addAll(needed, root.nodes()));
+      spare = spare == null ? SpareRates.among(standing) : spare;
+      Set<Node> needed = nodesOf(standing.stream());
       ToLongFunction<Root> ownCells =
           root ->
               Node.cellsOf(Arrays.stream(root.nodes()).filter(it -> !needed.contains(it)).toList());
       Root next =
           Node.cellsOf(needed) > graph.mostCells()
-              ? newestOverItsShare(standing)
+              ? orSpare(newestOverItsShare(standing), standing, spare)
               : Collections.max(
                   roots, Comparator.comparingLong(ownCells).thenComparingLong(Root::rank));
       suspend(next, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
-      next.metrics().forEach(metric -> suspensions.merge(metric, 1, Integer::sum));
+      if (spare.contains(next)) {
+        spareSuspensions++;
+      } else {
+        next.metrics().forEach(metric -> suspensions.merge(metric, 1, Integer::sum));
+      }
       cells = Node.cellsOf(graph.nodes());
     }
+  }
+
+  /** Returns the newest spare expression of the same token instead, if those can make the room. */
+  private Root orSpare(Root chosen, List<Root> standing, Set<Root> spare) {
+    Predicate<Root> mayGo =
+        root -> spare.contains(root) && root.demand().token == chosen.demand().token;
+    return Node.cellsOf(nodesOf(standing.stream().filter(mayGo.negate()))) > graph.mostCells()
+        ? chosen
+        : standing.stream()
+            .filter(root -> mayGo.test(root) && cellsOf(root) > 0)
+            .reduce((older, newer) -> newer)
+            .orElse(chosen);
+  }
+
+  private static Set<Node> nodesOf(Stream<Root> some) {
+    Set<Node> nodes = new HashSet<>();
+    some.forEach(root -> Collections.addAll(nodes, root.nodes()));
+    return nodes;
   }
 
   /**
