@@ -3,17 +3,17 @@ package io.leeway.relay.evidence;
 import static io.leeway.protocol.datagram.ExpressionOrder.TOKEN_OF_QUESTIONS;
 
 import io.leeway.protocol.datagram.TokenSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** The tokens that need each of a layout's expressions, and the sources of which each needs it. */
 public final class Charges {
   private record Need(int token, BitSet sources) {}
 
-  private final Map<Long, List<Need>> byExpression = new HashMap<>();
+  private final Long2ObjectMap<List<Need>> byExpression = new Long2ObjectOpenHashMap<>();
   private int firstToken = TOKEN_OF_QUESTIONS;
   private boolean hasSeveralTokens;
 
@@ -50,13 +50,17 @@ public final class Charges {
 
   /** Returns the expressions of both layouts whose tokens may have changed for some source. */
   public List<Long> differencesFrom(Charges earlier) {
-    return earlier.byExpression.keySet().stream()
+    return earlier
+        .byExpression
+        .keySet()
+        .longStream()
         .filter(id -> has(id) && !needsOf(id).equals(earlier.needsOf(id)))
+        .boxed()
         .toList();
   }
 
   void add(long expression, int token, BitSet sources) {
-    List<Need> needs = byExpression.computeIfAbsent(expression, first -> new ArrayList<>(1));
+    List<Need> needs = byExpression.computeIfAbsent(expression, (long first) -> new ArrayList<>(1));
     for (Need need : needs) {
       if (need.token == token) {
         need.sources.or(sources);
@@ -70,7 +74,7 @@ public final class Charges {
 
   /** Notes an expression that no token may need yet, so that the first to need it is a change. */
   void addWarmup(long expression) {
-    byExpression.computeIfAbsent(expression, first -> new ArrayList<>(0));
+    byExpression.computeIfAbsent(expression, (long first) -> new ArrayList<>(0));
   }
 
   /** Charges an expression to the tokens of another, for whose sake it is evaluated. */

@@ -15,6 +15,7 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.number.Range;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -23,6 +24,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,14 +52,11 @@ public final class Columns {
 
   /** Orders the columns of one subject after another, or defers them. */
   private final class Wishes {
-    /** By source, the columns that get only the room that is left. */
-    final BitSet[] deferredBySource =
-        Stream.generate(BitSet::new).limit(orderedCounts.length).toArray(BitSet[]::new);
+    /** By source, how many columns get only the room that is left. */
+    private final int[] deferredCounts = new int[orderedCounts.length];
 
     /** By column, the sources for which it has been deferred. Most subjects add none to them. */
     private final Int2ObjectMap<BitSet> deferred = new Int2ObjectOpenHashMap<>();
-
-    private final BitSet fresh = new BitSet();
 
     void add(BitSet members, Choice[] choices, int token) {
       BitSet left = choices.length == 1 ? members : (BitSet) members.clone();
@@ -80,21 +78,36 @@ public final class Columns {
         return;
       }
       charges.add(columns.get(index).encoded().id(), token, chosen);
-      boolean defers = standsForGauge || columns.get(index).screen() != null;
-      BitSet dealtWith =
-          defers
-              ? deferred.computeIfAbsent(index, (int first) -> new BitSet())
-              : orderedByColumn.get(index);
+      if (!standsForGauge && columns.get(index).screen() == null) {
+        order(chosen, index);
+        return;
+      }
+      BitSet dealtWith = deferred.computeIfAbsent(index, (int first) -> new BitSet());
       fresh.clear();
       fresh.or(chosen);
       fresh.andNot(dealtWith);
+      dealtWith.or(fresh);
       for (int source = fresh.nextSetBit(0); source >= 0; source = fresh.nextSetBit(source + 1)) {
-        if (defers) {
-          dealtWith.set(source);
-          deferredBySource[source].set(index);
-        } else {
-          order(source, index);
+        deferredCounts[source]++;
+      }
+    }
+
+    /** Nearly every source has room for all that was deferred, and gets it column by column. */
+    void orderDeferred(@Nullable Columns earlier) {
+      BitSet crowded = new BitSet();
+      for (int source = 0; source < deferredCounts.length; source++) {
+        if (orderedCounts[source] + deferredCounts[source] > mostPerSource) {
+          crowded.set(source);
+          BitSet own = new BitSet();
+          for (Int2ObjectMap.Entry<BitSet> column : deferred.int2ObjectEntrySet()) {
+            own.set(column.getIntKey(), column.getValue().get(source));
+          }
+          orderWhatFits(source, own, earlier);
         }
+      }
+      for (Int2ObjectMap.Entry<BitSet> column : deferred.int2ObjectEntrySet()) {
+        column.getValue().andNot(crowded);
+        order(column.getValue(), column.getIntKey());
       }
     }
   }
@@ -102,8 +115,9 @@ public final class Columns {
   /** A member of a gauge's subject is also in a filter, which follows it between beats. */
   private static final int BYTES_PER_MEMBER_OF_A_GAUGE = 16;
 
+  private final Layout layout;
   private final List<Column> columns = new ArrayList<>();
-  private final Long2IntMap indexById = new Long2IntOpenHashMap();
+  private final Long2IntMap indexById = new Long2IntOpenHashMap(0, Hash.VERY_FAST_LOAD_FACTOR);
   private final Map<KeyValidator, KeyValidator> validators = new HashMap<>();
 
   /** By subject: its variants, and last what its other sources are asked. */
@@ -126,10 +140,7 @@ public final class Columns {
   /** By source, the sum of the ids of those columns. */
   private final long[] orderedSums;
 
-  /** By column, the listings of the subjects which list only the keys that they want. */
-  private final Map<Integer, Set<Listing>> picks = new HashMap<>();
-
-  /** By the id of such a column's expression, the sources that have too many keys for it. */
+  /** By the id of a shared term's expression, the sources that have too many keys for it. */
   private final Long2ObjectMap<BitSet> overflowing = new Long2ObjectOpenHashMap<>();
 
   /** By column, its shards, once any source has needed them. */
@@ -137,6 +148,8 @@ public final class Columns {
 
   private final Map<String, Range> declared = new HashMap<>();
   private final List<Extreme> extremes = new ArrayList<>();
+
+  private final BitSet fresh = new BitSet();
 
   private @Nullable ReadingSlots slots;
   private boolean hasNewOverflow;
@@ -147,6 +160,7 @@ public final class Columns {
    * decode.
    */
   Columns(Layout layout, Assignment assignment, ZoneBudget budget, @Nullable Columns earlier) {
+    this.layout = layout;
     int sources = assignment.sources().size();
     assignment.metrics().forEach(metric -> declared.put(metric.name(), metric.range()));
     this.choicesBySubject = new Choice[layout.size()][];
@@ -160,20 +174,18 @@ public final class Columns {
           .forEach(known -> validators.put(known, known));
     }
     this.subjectsByColumn = layout.numbers();
-    Wishes wishes = wishesOf(layout, earlier);
+    Wishes wishes = wishesOf(earlier);
     int asked = columns.size();
     int[] columnsBySubject = new int[layout.size()];
     for (int number : subjectsByColumn) {
       columnsBySubject[number] = columnOf(number);
     }
     IntArrays.radixSortIndirect(subjectsByColumn, columnsBySubject, true);
-    for (int source = 0; source < sources; source++) {
-      orderDeferred(source, wishes.deferredBySource[source], earlier);
-    }
+    wishes.orderDeferred(earlier);
     for (Plan.Warmup warmup : layout.warmups()) {
       charges.addWarmup(warmup.expression().id());
       int index = indexOf(warmup.expression(), earlier);
-      warmup.sources().stream().forEach(source -> order(source, index));
+      order(setOf(warmup.sources()), index);
     }
     if (earlier != null) {
       earlier.overflowing.forEach(
@@ -196,7 +208,7 @@ public final class Columns {
             .computeIfAbsent(end, first -> new Extreme(end, extreme, new BitSet()))
             .relying()
             .set(index);
-        orderedByColumn.get(index).stream().forEach(source -> order(source, extreme));
+        order(orderedByColumn.get(index), extreme);
       }
     }
     extremes.addAll(byEnd.values());
@@ -237,10 +249,17 @@ public final class Columns {
         (id, sources) -> {
           for (Shard shard : shards.computeIfAbsent(indexOf(id), this::divide)) {
             int index = indexFor(shard.expression(), id, earlier);
-            sources.stream().forEach(source -> order(source, index));
+            order(sources, index);
           }
         });
     return true;
+  }
+
+  /**
+   * Returns whether it has shards, which rest on the keys that the subjects' listings then wanted.
+   */
+  boolean hasShards() {
+    return !shards.isEmpty();
   }
 
   List<Shard> shardsOf(int column) {
@@ -347,7 +366,7 @@ public final class Columns {
    * Goes through the subjects, the oldest first. Those that have no variants share their question's
    * choice.
    */
-  private Wishes wishesOf(Layout layout, @Nullable Columns earlier) {
+  private Wishes wishesOf(@Nullable Columns earlier) {
     Wishes wishes = new Wishes();
     Choice[][] byQuestion = new Choice[layout.questions()][];
     BitSet[] groups = new BitSet[layout.groups()];
@@ -362,10 +381,9 @@ public final class Columns {
         byQuestion[layout.questionNumber(number)] = choices;
       }
       choicesBySubject[number] = choices;
-      notePicks(choices, layout.listing(number));
       boolean isOfGauge = !columns.get(columnOf(number)).isEvaluatedByAgents();
       memberBytes +=
-          (long) subject.sources().size()
+          (long) layout.members(number).size()
               * (isOfGauge ? BYTES_PER_MEMBER_OF_A_GAUGE : Integer.BYTES);
       if (!isOfGauge || !isUsual) {
         int group = layout.groupNumber(number);
@@ -382,19 +400,18 @@ public final class Columns {
     return set;
   }
 
-  private void notePicks(Choice[] choices, Listing listing) {
-    for (int index = 0; index < choices.length && isPicked(listing); index++) {
-      picks
-          .computeIfAbsent(
-              choices[index].column, first -> Collections.newSetFromMap(new IdentityHashMap<>()))
-          .add(listing);
-    }
-  }
-
   private List<Shard> divide(int column) {
     ServerExpression whole = columns.get(column).expression();
     Set<Key> wanted = new HashSet<>();
-    picks.getOrDefault(column, Set.of()).forEach(listing -> wanted.addAll(listing.wanted()));
+    Set<Listing> picks = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (int number : subjectsByColumn) {
+      Listing listing = layout.listing(number);
+      if (isPicked(listing)
+          && Arrays.stream(choicesOf(number)).anyMatch(choice -> choice.column == column)
+          && picks.add(listing)) {
+        wanted.addAll(listing.wanted());
+      }
+    }
     return whole == null ? List.of() : Shard.allOf(whole, wanted);
   }
 
@@ -418,13 +435,7 @@ public final class Columns {
    * A source that has no room for them all first gets the screens that several of them share. It
    * then gets the expressions with the rarest screens, since a crowd is likely to be screened out.
    */
-  private void orderDeferred(int source, BitSet deferred, @Nullable Columns earlier) {
-    if (countOrderedOf(source) + deferred.cardinality() <= mostPerSource) {
-      for (int index = deferred.nextSetBit(0); index >= 0; index = deferred.nextSetBit(index + 1)) {
-        order(source, index);
-      }
-      return;
-    }
+  private void orderWhatFits(int source, BitSet deferred, @Nullable Columns earlier) {
     Map<@Nullable EncodedExpression, Integer> sharers = new HashMap<>();
     for (int index : deferred.stream().toArray()) {
       Column column = columns.get(index);
@@ -439,10 +450,25 @@ public final class Columns {
   }
 
   private void order(int source, int column) {
-    if (countOrderedOf(source) < mostPerSource && !orderedByColumn.get(column).get(source)) {
-      orderedByColumn.get(column).set(source);
+    order(source, orderedByColumn.get(column), columns.get(column).encoded().id());
+  }
+
+  private void order(BitSet sources, int column) {
+    BitSet ordered = orderedByColumn.get(column);
+    long id = columns.get(column).encoded().id();
+    fresh.clear();
+    fresh.or(sources);
+    fresh.andNot(ordered);
+    for (int source = fresh.nextSetBit(0); source >= 0; source = fresh.nextSetBit(source + 1)) {
+      order(source, ordered, id);
+    }
+  }
+
+  private void order(int source, BitSet ordered, long id) {
+    if (orderedCounts[source] < mostPerSource && !ordered.get(source)) {
+      ordered.set(source);
       orderedCounts[source]++;
-      orderedSums[source] += columns.get(column).encoded().id();
+      orderedSums[source] += id;
     }
   }
 

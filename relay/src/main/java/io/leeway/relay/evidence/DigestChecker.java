@@ -48,6 +48,11 @@ public final class DigestChecker {
   private final Folder.Kept kept;
   private Columns columns;
 
+  /**
+   * Whether the columns are of an earlier roster or layout. A plan often follows a roster at once.
+   */
+  private boolean areColumnsStale;
+
   public DigestChecker(Assignment assignment) {
     this(assignment, ZoneBudget.ofHeap(ZoneBudget.USUAL_HEAP_BYTES));
   }
@@ -69,7 +74,8 @@ public final class DigestChecker {
     this.breaches = earlier == null ? new SeriesBreaches() : earlier.breaches;
     this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources(), breaches);
     this.columns =
-        new Columns(layout, assignment, budget, earlier == null ? null : earlier.columns);
+        earlier == null ? new Columns(layout, assignment, budget, null) : earlier.columns;
+    this.areColumnsStale = earlier != null;
     this.lastValues = lastValues;
     List<Key> servers = assignment.sources().stream().map(source -> Key.of(source.id())).toList();
     this.kept =
@@ -78,7 +84,6 @@ public final class DigestChecker {
             servers,
             earlier == null ? new CellWriter() : earlier.kept.cellWriter(),
             true);
-    outliers.watch(columns.all());
   }
 
   /** Returns the checker that carries the session on, with the same layout and another roster. */
@@ -137,6 +142,11 @@ public final class DigestChecker {
   }
 
   public Columns columns() {
+    if (areColumnsStale) {
+      areColumnsStale = false;
+      columns = new Columns(layout, assignment, budget, columns);
+      outliers.watch(columns.all());
+    }
     return columns;
   }
 
@@ -157,8 +167,7 @@ public final class DigestChecker {
     layout.apply(plan);
     if (changesColumns(plan)) {
       lastValues.follow(layout);
-      columns = new Columns(layout, assignment, budget, columns);
-      outliers.watch(columns.all());
+      areColumnsStale = true;
     }
   }
 
@@ -171,7 +180,7 @@ public final class DigestChecker {
 
   /** Unless the reports are whole, the sources that they lack are not missing. */
   private TrueTallies fold(InstantReports reports, @Nullable Listing[] listings, boolean isWhole) {
-    ZoneBudget left = budget.besides(columns.memberBytes());
+    ZoneBudget left = budget.besides(columns().memberBytes());
     if (layout.renewKeys(left.keyBytes() / 2)) {
       layout.forgetNames();
     }
@@ -267,11 +276,13 @@ public final class DigestChecker {
         .withLastReports(lastValues.takeChanges(nowUs));
   }
 
-  private static boolean changesColumns(Plan plan) {
+  private boolean changesColumns(Plan plan) {
     return plan.changesSubjects()
-        || plan.rules().stream()
-            .anyMatch(
-                changed -> changed.rule() != null && Columns.isPicked(changed.rule().listing()));
+        || (columns.hasShards()
+            && plan.rules().stream()
+                .anyMatch(
+                    changed ->
+                        changed.rule() != null && Columns.isPicked(changed.rule().listing())));
   }
 
   private List<RangeCheck> checkRanges(InstantReports reports, boolean knowsWhoIsSilent) {

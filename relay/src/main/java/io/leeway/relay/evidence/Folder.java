@@ -59,6 +59,14 @@ final class Folder {
   /** By the layout's number for a question, its last values, once they have been needed. */
   private final LastValues.OfQuestion[] lastValues;
 
+  /** By position, the number of the key that is a source's id, once it has been needed. */
+  private final int[] serverKeys;
+
+  /* The sources whose plain readings a question's subjects have added. Each is in several of those, and becomes a last value once. */
+  private final long[] plainSources;
+  private LastValues.@Nullable OfQuestion plainQuestion;
+  private int plainColumn;
+
   /* These are of the subject that is being folded. */
   private final Map<Unknown, BitSet> unknown = new EnumMap<>(Unknown.class);
   private Combination combination = Combination.SUM;
@@ -76,6 +84,8 @@ final class Folder {
     this.columns = inputs.columns();
     this.keys = inputs.keys();
     this.session = session;
+    this.plainSources = new long[reports.slots() / Long.SIZE + 1];
+    this.serverKeys = new int[session.servers().size()];
   }
 
   /** Demands the readings that a subject needs. All subjects do so before any is folded. */
@@ -110,6 +120,7 @@ final class Folder {
     extraSeries = 0;
     peak = Double.NaN;
     space.sums.clear();
+    space.sums.makeRoom(keys);
     Positions members = layout.members(number);
     if (!addAll(members, columns.choicesOf(number), lastValuesOf(number), mostKeyBytes)) {
       unknown.clear();
@@ -146,14 +157,20 @@ final class Folder {
   /** Nearly every member of a sum has a plain reading, to which none of the special cases apply. */
   private boolean addAll(
       Positions members, Columns.Choice[] choices, LastValues.OfQuestion last, long mostKeyBytes) {
-    boolean mayBePlain = combination == Combination.SUM && choices.length == 1;
+    boolean mayBePlain =
+        combination == Combination.SUM && choices.length == 1 && !columns.hasOverflows();
     int column = choices[0].column();
+    if (last != plainQuestion || column != plainColumn) {
+      keepPlainValues();
+      plainQuestion = last;
+      plainColumn = column;
+    }
     for (int member = 0; member < members.size(); member++) {
       int source = members.get(member);
       int plain = mayBePlain ? readings.findPlain(source, column) : -1;
-      if (plain >= 0 && !columns.hasOverflows()) {
-        space.sums.add(readings.kept(), plain);
-        last.keepSeries(source, reports, readings.offsetOf(plain), 0);
+      if (plain >= 0) {
+        readings.addTo(space.sums, plain);
+        plainSources[source / Long.SIZE] |= 1L << source;
       } else if (reports.isPresent(source)) {
         Unknown reason = add(source, Columns.choose(choices, source), last);
         if (reason != null) {
@@ -167,6 +184,18 @@ final class Folder {
       }
     }
     return true;
+  }
+
+  /** Makes last values of the plain readings that were added. It must follow the last fold. */
+  void keepPlainValues() {
+    for (int word = 0; word < plainSources.length; word++) {
+      for (long left = plainSources[word]; left != 0; left &= left - 1) {
+        int source = word * Long.SIZE + Long.numberOfTrailingZeros(left);
+        int offset = readings.offsetOf(readings.findPlain(source, plainColumn));
+        requireNonNull(plainQuestion).keepSeries(source, reports, offset, 0);
+      }
+      plainSources[word] = 0;
+    }
   }
 
   /** Returns the combiner of the values that are not plain, which few sums need. */
@@ -316,9 +345,12 @@ final class Folder {
   }
 
   private int keyOf(int source) {
-    return combination.keepsServersApart()
-        ? keys.numberOf(session.servers().get(source))
-        : KeyTable.NONE;
+    if (!combination.keepsServersApart()) {
+      return KeyTable.NONE;
+    } else if (serverKeys[source] == KeyTable.NONE) {
+      serverKeys[source] = keys.numberOf(session.servers().get(source));
+    }
+    return serverKeys[source];
   }
 
   /**

@@ -24,6 +24,7 @@ public final class InstantReports {
   private final BitSet expected = new BitSet();
   private final BitSet present = new BitSet();
   private final BitSet relabelled = new BitSet();
+  private final BitSet asEnrolled = new BitSet();
   private final BitSet late = new BitSet();
   private final GaugeReadings gauges;
   private final List<RangeCheck> ranges;
@@ -54,6 +55,10 @@ public final class InstantReports {
     present.set(source);
     gauges.add(source, said);
     relabelled.set(source, enrolled(source).isRelabelled(said.member(), said.fingerprint()));
+    asEnrolled.set(
+        source,
+        enrolled(source).lostGauges().isEmpty()
+            && said.fingerprint().equals(enrolled(source).fingerprint()));
     for (int metric = 0; metric < metrics.size(); metric++) {
       checkRange(source, said, metrics.get(metric), ranges.get(metric));
     }
@@ -113,6 +118,11 @@ public final class InstantReports {
   /** Returns whether a present source's agent has other labels than its record. */
   boolean isRelabelled(int source) {
     return relabelled.get(source);
+  }
+
+  /** Returns whether a present source's agent has its record's fingerprint, and no lost gauge. */
+  boolean isAsEnrolled(int source) {
+    return asEnrolled.get(source);
   }
 
   GaugeReadings gauges() {

@@ -47,30 +47,30 @@ final class LastValues {
   /* These are the fields of an entry. A gauge has its two ends where series have the last two. */
   private static final int INSTANT = 0;
   private static final int KIND = 1;
-  private static final int OFFSET_AND_COUNT = 2;
+  private static final int COUNT = 2;
   private static final int FIELDS = 3;
 
-  /* These kinds of series are the bits of NaNs, which no gauge's lower end has. */
-  private static final long IN_REPORT = -1;
+  /** This kind of series is the bits of a NaN, which no gauge's lower end has. */
   private static final long DECODED = -2;
+
+  /*
+   * Series that are in a held report have a place, and no entry. From its lowest bit on, a place has
+   * the side of the report's shelf, a bit that is always set, the offset plus one, and the count.
+   * Each of those is at most 20,000, and has 15 bits.
+   */
+  private static final int NO_PLACE = 0;
+  private static final int IS_PLACE = 2;
+  private static final int OFFSET_SHIFT = 2;
+  private static final int COUNT_SHIFT = 17;
+  private static final int PLACES_PER_PAGE = 256;
 
   /**
    * The instant of an entry which records that its source was asked, and has never given a value.
    */
   private static final long NOTHING_YET = NEVER + 1;
 
-  /** A report that some entries point into. */
-  private static final class Held {
-    long instantUs = NEVER;
-    Readings readings = Readings.NONE;
-    int entries;
-    int bytes;
-  }
-
   private static final class OfSource {
     final String id;
-    final Held one = new Held();
-    final Held other = new Held();
 
     /** By question. An entry's values are not here if there was no room for them. */
     final Map<OfQuestion, KeyedSummary> decoded = new HashMap<>();
@@ -94,14 +94,6 @@ final class LastValues {
       this.id = id;
       this.isNew = isNew;
     }
-
-    /** Returns the report of an instant, or else the one that should make way for it. */
-    Held heldFor(long instantUs) {
-      boolean isOne =
-          one.instantUs == instantUs
-              || (other.instantUs != instantUs && one.entries < other.entries);
-      return isOne ? one : other;
-    }
   }
 
   /** One question's entries, by the positions of their sources. */
@@ -110,6 +102,7 @@ final class LastValues {
     private final Combination combination;
     private final long askedAtBeat = beats;
     private long[][] pages = {};
+    private int[][] places = {};
 
     private OfQuestion(Question question) {
       this.key = question.key();
@@ -117,7 +110,7 @@ final class LastValues {
     }
 
     void keepGauge(int position, long instantUs, double lo, double hi) {
-      if (get(position, INSTANT) < instantUs) {
+      if (instantOf(position) < instantUs) {
         onValue(position);
         forget(position);
         set(position, instantUs, Double.doubleToRawLongBits(lo), Double.doubleToRawLongBits(hi));
@@ -131,23 +124,31 @@ final class LastValues {
      */
     void keepSeries(int position, InstantReports reports, int offset, int inPlaceOfGauge) {
       long instantUs = reports.instantUs();
-      if (get(position, INSTANT) < instantUs) {
-        onValue(position);
-        forget(position);
-        // Making way for this report must not decode the entry that it replaces.
-        set(position, NEVER, NEVER, NEVER);
-        Readings readings = reports.readingsOf(position);
-        boolean isHeld = hold(position, instantUs, readings);
-        set(position, instantUs, IN_REPORT, (long) offset << Integer.SIZE | inPlaceOfGauge);
-        if (!isHeld) {
-          decode(position, readings);
-        }
+      int before = placeOf(position);
+      if (instantOf(position, before) >= instantUs) {
+        return;
+      }
+      onValue(position);
+      // Making way for this report must not decode the values that it replaces.
+      if (before == NO_PLACE) {
+        clear(position);
+        sources[position].firstValueUs = Math.min(sources[position].firstValueUs, instantUs);
+      } else {
+        leave(position, before);
+      }
+      Readings readings = reports.readingsOf(position);
+      int place = inPlaceOfGauge << COUNT_SHIFT | (offset + 1) << OFFSET_SHIFT | IS_PLACE;
+      int shelf = hold(position, instantUs, readings);
+      if (shelf >= 0) {
+        setPlace(position, place | HeldReports.sideOf(shelf));
+      } else {
+        decode(position, instantUs, readings, place);
       }
     }
 
     /** Notes that a source has given values which are not kept. */
     void keepUnknown(int position, long instantUs) {
-      if (get(position, INSTANT) < instantUs) {
+      if (instantOf(position) < instantUs) {
         onValue(position);
         forget(position);
         set(position, instantUs, DECODED, 0);
@@ -165,10 +166,10 @@ final class LastValues {
           && (hasNoSeries
               || (instantUs <= source.firstValueUs
                   && askedAtBeat <= source.joinedAtBeat + BEATS_TO_ASK))
-          && get(position, INSTANT) == NEVER) {
+          && instantOf(position) == NEVER) {
         set(position, NOTHING_YET, NEVER, NEVER);
       }
-      long lastUs = get(position, INSTANT);
+      long lastUs = instantOf(position);
       if (!hasNoSeries && lastUs != NEVER && lastUs < instantUs) {
         LastValue last = lastUs == NOTHING_YET ? LastValue.NOTHING : ReportTeller.UNREAD;
         teller.onLack(position, source.id, key, last);
@@ -205,7 +206,35 @@ final class LastValues {
     }
 
     private boolean hasValue(int position) {
-      return get(position, INSTANT) > NOTHING_YET;
+      return instantOf(position) > NOTHING_YET;
+    }
+
+    private long instantOf(int position) {
+      return instantOf(position, placeOf(position));
+    }
+
+    private long instantOf(int position, int place) {
+      return place == NO_PLACE ? get(position, INSTANT) : held.instantUs(shelfOf(position, place));
+    }
+
+    private int placeOf(int position) {
+      int index = position / PLACES_PER_PAGE;
+      int[] page = index < places.length ? places[index] : null;
+      return page == null ? NO_PLACE : page[position % PLACES_PER_PAGE];
+    }
+
+    private void setPlace(int position, int place) {
+      int index = position / PLACES_PER_PAGE;
+      if (index >= places.length || places[index] == null) {
+        places = Arrays.copyOf(places, Math.max(places.length, index + 1));
+        places[index] = new int[PLACES_PER_PAGE];
+      }
+      places[index][position % PLACES_PER_PAGE] = place;
+    }
+
+    private void leave(int position, int place) {
+      held.removeEntry(shelfOf(position, place));
+      setPlace(position, NO_PLACE);
     }
 
     private long get(int position, int field) {
@@ -214,7 +243,7 @@ final class LastValues {
       return page == null ? NEVER : page[position % SOURCES_PER_PAGE * FIELDS + field];
     }
 
-    private void set(int position, long instantUs, long kind, long offsetAndCount) {
+    private void set(int position, long instantUs, long kind, long count) {
       int index = position / SOURCES_PER_PAGE;
       if (index >= pages.length) {
         pages = Arrays.copyOf(pages, index + 1);
@@ -228,7 +257,7 @@ final class LastValues {
       int entry = position % SOURCES_PER_PAGE * FIELDS;
       page[entry + INSTANT] = instantUs;
       page[entry + KIND] = kind;
-      page[entry + OFFSET_AND_COUNT] = offsetAndCount;
+      page[entry + COUNT] = count;
       if (instantUs > NOTHING_YET) {
         sources[position].firstValueUs = Math.min(sources[position].firstValueUs, instantUs);
       }
@@ -236,40 +265,35 @@ final class LastValues {
 
     /** Frees what an entry keeps. The entry must then be replaced. */
     private void forget(int position) {
-      long kind = get(position, KIND);
-      if (kind == IN_REPORT) {
-        Held held = sources[position].heldFor(get(position, INSTANT));
-        if (--held.entries == 0) {
-          release(held);
-        }
-      } else if (kind == DECODED) {
+      int place = placeOf(position);
+      if (place != NO_PLACE) {
+        leave(position, place);
+      } else if (get(position, KIND) == DECODED) {
         KeyedSummary values = sources[position].decoded.remove(this);
         sources[position].decodedValues -= values == null ? 0 : values.size();
       }
     }
 
     private void clear(int position) {
+      forget(position);
       if (get(position, INSTANT) != NEVER) {
-        forget(position);
         set(position, NEVER, NEVER, NEVER);
       }
     }
 
-    private void decode(int position, Readings readings) {
+    private void decode(int position, long instantUs, Readings readings, int place) {
       OfSource source = sources[position];
-      KeyedSummary values =
-          source.decodedValues < mostPerSource ? seriesIn(readings, position) : null;
+      KeyedSummary values = source.decodedValues < mostPerSource ? seriesIn(readings, place) : null;
       if (values != null && source.decodedValues + values.size() <= mostPerSource) {
         source.decoded.put(this, values);
         source.decodedValues += values.size();
       }
-      set(position, get(position, INSTANT), DECODED, get(position, OFFSET_AND_COUNT));
+      set(position, instantUs, DECODED, place >>> COUNT_SHIFT);
     }
 
-    private @Nullable KeyedSummary seriesIn(Readings readings, int position) {
-      long offsetAndCount = get(position, OFFSET_AND_COUNT);
+    private @Nullable KeyedSummary seriesIn(Readings readings, int place) {
       Rows rows = new Rows(new KeyTable());
-      if (!readings.read((int) (offsetAndCount >> Integer.SIZE), rows)) {
+      if (!readings.read(((place & ((1 << COUNT_SHIFT) - 1)) >> OFFSET_SHIFT) - 1, rows)) {
         return null;
       }
       rows.close(0);
@@ -285,19 +309,19 @@ final class LastValues {
 
     /** Takes an entry that has a value, and returns null if there was no room for its series. */
     private @Nullable LastValue read(int position) {
-      long instantUs = get(position, INSTANT);
+      int place = placeOf(position);
+      long instantUs = instantOf(position, place);
       long kind = get(position, KIND);
-      long last = get(position, OFFSET_AND_COUNT);
-      if (kind != IN_REPORT && kind != DECODED) {
+      long last = place == NO_PLACE ? get(position, COUNT) : place >>> COUNT_SHIFT;
+      if (place == NO_PLACE && kind != DECODED) {
         KeyedValue gauge =
             KeyedValue.of(Key.NONE, Double.longBitsToDouble(kind), Double.longBitsToDouble(last));
         return new LastValue(instantUs, 1, List.of(gauge));
       }
-      OfSource source = sources[position];
       KeyedSummary series =
-          kind == DECODED
-              ? source.decoded.get(this)
-              : seriesIn(source.heldFor(instantUs).readings, position);
+          place == NO_PLACE
+              ? sources[position].decoded.get(this)
+              : seriesIn(held.readings(shelfOf(position, place)), place);
       return series == null
           ? null
           : new LastValue(instantUs, Math.max(1, (int) last), counted(series, (int) last != 0));
@@ -307,6 +331,7 @@ final class LastValues {
   private final Long2ObjectMap<OfQuestion> byQuestion = new Long2ObjectOpenHashMap<>();
   private final ZoneBudget budget;
   private final ReportTeller teller = new ReportTeller(this::read);
+  private final HeldReports held = new HeldReports();
   private final BitSet resting = new BitSet();
 
   /** For so many more beats, a question that the layout lacks may be in a plan that is to come. */
@@ -321,7 +346,6 @@ final class LastValues {
   private OfSource[] sources = {};
 
   private int mostPerSource;
-  private long heldBytes;
   private long bytesBetweenBeats;
 
   LastValues(Assignment assignment, ZoneBudget budget) {
@@ -355,6 +379,7 @@ final class LastValues {
       }
     }
     sources = next;
+    held.resize(next.length);
     positions = nextPositions;
     mostPerSource = budget.cells() / Math.max(1, positions.size());
   }
@@ -374,8 +399,12 @@ final class LastValues {
       return;
     }
     LongSet asked = new LongOpenHashSet();
-    for (int number : layout.numbers()) {
-      asked.add(layout.question(number).key());
+    BitSet seen = new BitSet();
+    for (int number = 0; number < layout.size(); number++) {
+      if (layout.subject(number) != null && !seen.get(layout.questionNumber(number))) {
+        seen.set(layout.questionNumber(number));
+        asked.add(layout.question(number).key());
+      }
     }
     for (long key : byQuestion.keySet().toLongArray()) {
       if (!asked.contains(key)) {
@@ -467,9 +496,9 @@ final class LastValues {
   Map<Integer, SourceReport> takeUnread(BitSet lost, long instantUs) {
     Map<Integer, SourceReport> unread = new TreeMap<>();
     for (int position : lost.stream().filter(at -> at < sources.length).toArray()) {
-      SourceReport held = sources[position].betweenBeats;
-      if (held != null && held.report().instantUs() < instantUs) {
-        unread.put(position, held);
+      SourceReport between = sources[position].betweenBeats;
+      if (between != null && between.report().instantUs() < instantUs) {
+        unread.put(position, between);
         keepBetweenBeats(sources[position], null);
       }
     }
@@ -502,12 +531,12 @@ final class LastValues {
       }
     }
     for (int position = 0; position < Math.min(sources.length, reports.slots()); position++) {
-      SourceReport held = sources[position].betweenBeats;
+      SourceReport between = sources[position].betweenBeats;
       if (reports.isPresent(position)) {
         teller.onPresent(position);
       }
       if (reports.isPresent(position)
-          && (held == null || held.report().instantUs() < reports.instantUs())) {
+          && (between == null || between.report().instantUs() < reports.instantUs())) {
         keepBetweenBeats(sources[position], isBeat ? null : reports.report(position));
       }
     }
@@ -519,43 +548,41 @@ final class LastValues {
     source.betweenBeats = report;
     if (report != null) {
       boolean fits =
-          heldBytes + bytesBetweenBeats + report.expressions().footprint() <= budget.heldBytes();
+          held.bytes() + bytesBetweenBeats + report.expressions().footprint() <= budget.heldBytes();
       source.betweenBeats = fits ? report : report.withOnlyGauges();
       bytesBetweenBeats += source.betweenBeats.expressions().footprint();
     }
   }
 
-  /** Has one more entry point into a report, and returns false if the report cannot be held. */
-  private boolean hold(int position, long instantUs, Readings readings) {
-    Held held = sources[position].heldFor(instantUs);
-    if (held.instantUs != instantUs && heldBytes + readings.footprint() <= budget.heldBytes()) {
-      makeWay(position, held);
-      held.instantUs = instantUs;
-      held.readings = readings;
-      held.bytes = readings.footprint();
-      heldBytes += held.bytes;
+  /** Has one more place point into a report, and returns its shelf, or -1 if it cannot be held. */
+  private int hold(int position, long instantUs, Readings readings) {
+    int shelf = held.shelfFor(position, instantUs);
+    if (held.instantUs(shelf) != instantUs
+        && held.bytes() + readings.footprint() <= budget.heldBytes()) {
+      makeWay(position, shelf);
+      held.put(shelf, instantUs, readings);
     }
-    boolean isHeld = held.instantUs == instantUs && held.readings == readings;
-    held.entries += isHeld ? 1 : 0;
-    return isHeld;
+    if (held.instantUs(shelf) != instantUs || held.readings(shelf) != readings) {
+      return -1;
+    }
+    held.addEntry(shelf);
+    return shelf;
   }
 
-  private void makeWay(int position, Held held) {
-    if (held.entries > 0) {
-      for (OfQuestion question : byQuestion.values()) {
-        if (question.get(position, KIND) == IN_REPORT
-            && question.get(position, INSTANT) == held.instantUs) {
-          question.decode(position, held.readings);
-        }
+  private void makeWay(int position, int shelf) {
+    if (held.isEmpty(shelf)) {
+      return;
+    }
+    for (OfQuestion question : byQuestion.values()) {
+      int place = question.placeOf(position);
+      if (place != NO_PLACE && shelfOf(position, place) == shelf) {
+        question.decode(position, held.instantUs(shelf), held.readings(shelf), place);
+        question.leave(position, place);
       }
-      release(held);
     }
   }
 
-  private void release(Held held) {
-    heldBytes -= held.bytes;
-    held.instantUs = NEVER;
-    held.readings = Readings.NONE;
-    held.entries = 0;
+  private static int shelfOf(int position, int place) {
+    return HeldReports.shelfOf(position, place & 1);
   }
 }

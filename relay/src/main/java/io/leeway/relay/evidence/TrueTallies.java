@@ -171,6 +171,7 @@ public final class TrueTallies {
         mostCells = Math.max(mostCells, space.truth.values().cells() + budget.cells() / 8);
       }
     }
+    folder.keepPlainValues();
     return weight;
   }
 

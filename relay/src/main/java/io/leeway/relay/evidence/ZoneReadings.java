@@ -8,6 +8,8 @@ import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.PlainRows;
+import io.leeway.protocol.keyed.PlainSums;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.keyed.Rows;
@@ -39,12 +41,16 @@ final class ZoneReadings {
   /** Limits the work that one source causes: its values count once for each tally that has them. */
   static final int MAX_VALUES_PER_SOURCE = 20_000;
 
-  /* These are the fields of a slot: its state, how many more tallies may use it, where it is in its report, and how many values it has. */
+  /* These are the fields of a slot: its state, how many more tallies may use it, where it is in its report, how many values it has, and where those are kept. */
   private static final int STATE = 0;
   private static final int USES = 1;
   private static final int OFFSET = 2;
   private static final int SIZE = 3;
-  private static final int FIELDS = 4;
+  private static final int ROW = 4;
+  private static final int FIELDS = 5;
+
+  /** Stands for the row of a slot that is among the plain rows, under its own number. */
+  private static final int COMPACT = -1;
 
   /* These are the states of a slot that is not negative. A plain one is kept, and no tally is refused it. */
   private static final int LACKING = 0;
@@ -61,6 +67,7 @@ final class ZoneReadings {
       ZoneBudget budget) {}
 
   private final Rows kept = new Rows(new KeyTable());
+  private final PlainRows compact = new PlainRows();
   private final Rows passing = new Rows(kept.keys());
 
   /* The readings with values of the report that is being decoded, and how many values the tallies want of each. */
@@ -80,6 +87,12 @@ final class ZoneReadings {
   private boolean[] isDemandedOf = {};
   private @Nullable Inputs inputs;
 
+  /** How many rows are kept. The first is empty. */
+  private int keptRows;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the reads that preload from being left out.
+  private int preloaded;
+
   /** Returns why a reading has no values, or null if it has. */
   static @Nullable Unknown reasonOf(int reading) {
     return reading < 0 ? REASONS[~reading] : null;
@@ -98,6 +111,8 @@ final class ZoneReadings {
     inputs = next;
     slots = next.columns.slots();
     kept.clear(next.keys());
+    keptRows = 1;
+    compact.clear(slots.size());
     fields = IntArrays.grow(fields, FIELDS * slots.size());
     demanded.clear();
     fields[FIELDS * NO_SERIES + OFFSET] = Readings.NOWHERE;
@@ -136,6 +151,7 @@ final class ZoneReadings {
   void decodeAll(BitSet present) {
     int half = inputs().budget.values() / 2;
     long spent = 0;
+    preload(present);
     for (int source = present.nextSetBit(0); source >= 0; source = present.nextSetBit(source + 1)) {
       if (isDemandedOf[source]) {
         decode(source);
@@ -147,6 +163,15 @@ final class ZoneReadings {
     }
   }
 
+  private void preload(BitSet present) {
+    InstantReports reports = inputs().reports;
+    int read = 0;
+    for (int source = present.nextSetBit(0); source >= 0; source = present.nextSetBit(source + 1)) {
+      read += isDemandedOf[source] ? reports.readingsOf(source).preload() : 0;
+    }
+    preloaded = read;
+  }
+
   /** Returns a present source's reading of a column that has been demanded of it. */
   int find(int source, int column) {
     int slot = slots.of(source, column);
@@ -155,8 +180,8 @@ final class ZoneReadings {
   }
 
   /**
-   * Returns a source's reading if it is a plain row of {@link #kept} that need not be {@linkplain
-   * #spend spent}, and else -1.
+   * Returns a source's reading if it is plain and kept, and need not be {@linkplain #spend spent},
+   * and else -1.
    */
   int findPlain(int source, int column) {
     int slot = slots.of(source, column);
@@ -172,8 +197,14 @@ final class ZoneReadings {
     return fields[FIELDS * reading + OFFSET];
   }
 
-  Rows kept() {
-    return kept;
+  /** Adds a {@linkplain #findPlain plain} reading to sums that have room for its keys. */
+  void addTo(PlainSums sums, int reading) {
+    int row = fields[FIELDS * reading + ROW];
+    if (row == COMPACT) {
+      compact.addTo(sums, reading);
+    } else {
+      sums.add(kept, row);
+    }
   }
 
   boolean isKept(int reading) {
@@ -182,17 +213,21 @@ final class ZoneReadings {
 
   /** Returns the rows that have a reading's values until the next call. */
   Rows rowsOf(int source, int reading) {
-    if (isKept(reading)) {
+    if (!isKept(reading)) {
+      inputs().reports.readingsOf(source).read(offsetOf(reading), emptyPassing());
+    } else if (fields[FIELDS * reading + ROW] == COMPACT) {
+      passing.clear(kept.keys());
+      compact.addTo(passing, reading);
+    } else {
       return kept;
     }
-    inputs().reports.readingsOf(source).read(offsetOf(reading), emptyPassing());
     passing.close(0);
     return passing;
   }
 
   /** Returns which of {@linkplain #rowsOf its rows} a reading is. */
   int rowOf(int reading) {
-    return isKept(reading) ? reading : 0;
+    return isKept(reading) ? Math.max(0, fields[FIELDS * reading + ROW]) : 0;
   }
 
   private Inputs inputs() {
@@ -222,8 +257,8 @@ final class ZoneReadings {
     for (Extreme extreme : columns.extremes()) {
       demandOnce(source, extreme.column());
     }
-    Rows into = kept.cells() < inputs().budget.cells() && hasRoomForKeys() ? kept : emptyPassing();
-    if (!inputs().reports.readingsOf(source).read(into, new Filer(source, into))) {
+    boolean keeps = kept.cells() + compact.values() < inputs().budget.cells() && hasRoomForKeys();
+    if (!inputs().reports.readingsOf(source).read(emptyPassing(), new Filer(source, keeps))) {
       ofReport.clear();
       for (int column = 0; column < columns.all().size(); column++) {
         fields[FIELDS * slots.of(source, column) + STATE] = LACKING;
@@ -296,70 +331,76 @@ final class ZoneReadings {
   /** Puts the readings of one source's report in their slots. */
   private final class Filer implements ReadingsDecoder.Sink {
     private final int source;
-    private final SourceReport said;
-    private final Assignment.Enrolled enrolled;
+    private final InstantReports reports = inputs().reports;
     private final Columns columns = inputs().columns;
-    private final Rows into;
-    private @Nullable Column column;
+    private final boolean keeps;
+    private final boolean isAsEnrolled;
+    private int column;
     private int slot;
 
-    Filer(int source, Rows into) {
+    Filer(int source, boolean keeps) {
       this.source = source;
-      this.said = inputs().reports.report(source);
-      this.enrolled = inputs().reports.enrolled(source);
-      this.into = into;
+      this.keeps = keeps;
+      this.isAsEnrolled = reports.isAsEnrolled(source);
     }
 
     @Override
     public boolean begin(long expression) {
-      int index = columns.indexOf(expression);
-      if (index == Columns.NONE || !demanded.get(index)) {
+      column = columns.indexOf(expression);
+      if (column == Columns.NONE || !demanded.get(column)) {
         return false;
       }
-      column = columns.get(index);
-      slot = slots.of(source, index);
+      slot = slots.of(source, column);
       return slot != ReadingSlots.NONE && fields[FIELDS * slot + USES] > 0;
     }
 
     @Override
     public @Nullable KeyValidator testOfKeys() {
-      return requireNonNull(column).validator();
+      return columns.get(column).validator();
     }
 
     @Override
     public boolean accepts(Key key) {
-      return requireNonNull(testOfKeys()).accepts(key, said.member());
+      return requireNonNull(testOfKeys()).accepts(key, reports.report(source).member());
     }
 
     @Override
     public void end(@Nullable Unknown given, int offset, int size, boolean isPlain) {
-      Unknown reason =
-          given == Unknown.NOT_EVALUATED
-              ? inputs()
-                  .reports
-                  .readingsOf(source)
-                  .whyNotEvaluated(requireNonNull(column).encoded())
-              : given;
-      if (requireNonNull(column).namesLostGauge(enrolled)) {
-        // The agent would say that it has no such series, and so shrink a sum.
-        reason = Unknown.INPUT_FAILED;
-      } else if (!said.fingerprint().equals(enrolled.fingerprint())) {
-        // The series have the labels that the agent states, and the roster chose it by its own.
-        reason = Unknown.INVALID_KEY;
-      }
+      Unknown reason = given == null && isAsEnrolled ? null : reasonFor(given);
       int at = FIELDS * slot;
       if (reason != null) {
         fields[at + STATE] = ~reason.ordinal();
         return;
       }
-      fields[at + STATE] = into != kept ? ENCODED : isPlain ? PLAIN : KEPT;
+      fields[at + STATE] = !keeps ? ENCODED : isPlain ? PLAIN : KEPT;
       fields[at + OFFSET] = offset;
       fields[at + SIZE] = size;
       ofReport.add(slot);
       demands.add(size * fields[at + USES]);
-      if (into == kept) {
-        kept.close(slot);
+      if (keeps) {
+        fields[at + ROW] = isPlain && compact.put(slot, passing, size) ? COMPACT : keep();
       }
+    }
+
+    private int keep() {
+      passing.close(0);
+      kept.copy(passing, 0, keptRows);
+      passing.clear();
+      return keptRows++;
+    }
+
+    private @Nullable Unknown reasonFor(@Nullable Unknown given) {
+      Assignment.Enrolled enrolled = reports.enrolled(source);
+      if (columns.get(column).namesLostGauge(enrolled)) {
+        // The agent would say that it has no such series, and so shrink a sum.
+        return Unknown.INPUT_FAILED;
+      } else if (!reports.report(source).fingerprint().equals(enrolled.fingerprint())) {
+        // The series have the labels that the agent states, and the roster chose it by its own.
+        return Unknown.INVALID_KEY;
+      }
+      return given == Unknown.NOT_EVALUATED
+          ? reports.readingsOf(source).whyNotEvaluated(columns.get(column).encoded())
+          : given;
     }
   }
 }

@@ -8,7 +8,6 @@ import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.wire.Versions;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -106,15 +105,15 @@ public final class AgentExpressions {
   }
 
   /** The ids of the expressions in its last report. */
-  List<Long> held() {
+  long[] held() {
     return latest.expressions();
   }
 
   /** The same, given that report. One that was refused names them if it begins a dictionary. */
-  List<Long> heldAfter(Report report) {
+  long[] heldAfter(Report report) {
     EncodedReadings encoded = report.expressions();
     return latest == Readings.NO_ROOM && encoded != null && encoded.expressions().first() == 0
-        ? encoded.expressions().names()
+        ? ReadingsDecoder.idsOf(encoded.expressions().names())
         : held();
   }
 

@@ -93,11 +93,11 @@ public final class ExpressionOrderer {
   }
 
   private void order(
-      int source, Function<AgentExpressions, List<Long>> held, boolean hasNews, long nowUs) {
+      int source, Function<AgentExpressions, long[]> held, boolean hasNews, long nowUs) {
     RunningAgent agent = agents.apply(source);
     if (columns != null && agent != null && (hasNews || agent.expressions().mayBeOrdered(nowUs))) {
-      List<Long> ids = held.apply(agent.expressions());
-      if (settled[source] == ids && ids.size() == columns.countOrderedOf(source)) {
+      long[] ids = held.apply(agent.expressions());
+      if (settled[source] == ids && ids.length == columns.countOrderedOf(source)) {
         return;
       }
       List<Datagram> orders = ExpressionOrders.of(agent, ids, columns);

@@ -8,12 +8,11 @@ import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.relay.evidence.Columns;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 
 /** Works out the orders that take an agent from the expressions it has to those of the plan. */
 final class ExpressionOrders {
@@ -38,26 +37,23 @@ final class ExpressionOrders {
   }
 
   /** Each fits a datagram and stands alone. Drops come first, since they make room. */
-  static List<Datagram> of(RunningAgent agent, List<Long> held, Columns plan) {
+  static List<Datagram> of(RunningAgent agent, long[] held, Columns plan) {
     ExpressionOrders batch = new ExpressionOrders(agent, plan);
-    IntSet withheld = agent.expressions().withheldTokens();
-    int room = EncodedReadings.MAX_EXPRESSIONS - held.size();
-    if (withheld.isEmpty()
-        && held.size() == plan.countOrderedOf(agent.position())
-        && held.stream().mapToLong(id -> id).sum() == plan.fingerprintOf(agent.position())) {
+    int room = EncodedReadings.MAX_EXPRESSIONS - held.length;
+    if (agent.expressions().withheldTokens().isEmpty()
+        && held.length == plan.countOrderedOf(agent.position())
+        && sumOf(held) == plan.fingerprintOf(agent.position())) {
       return List.of();
     }
-    for (Long id : held) {
-      if (!plan.isOrderedOf(agent.position(), id) || withheld.contains(batch.tokenOf(id))) {
+    for (long id : held) {
+      if (!plan.isOrderedOf(agent.position(), id) || batch.isWithheld(id)) {
         batch.withRoomFor(Long.BYTES).dropped().add(id);
         room++;
       }
     }
-    Set<Long> ids = new HashSet<>(held);
+    LongSet ids = new LongOpenHashSet(held);
     for (EncodedExpression expression : plan.orderedOf(agent.position())) {
-      if (room > 0
-          && !ids.contains(expression.id())
-          && !withheld.contains(batch.tokenOf(expression.id()))) {
+      if (room > 0 && !ids.contains(expression.id()) && !batch.isWithheld(expression.id())) {
         room--;
         batch.add(expression);
       }
@@ -73,7 +69,7 @@ final class ExpressionOrders {
     ExpressionOrders batch = new ExpressionOrders(agent, plan);
     for (long id : new LinkedHashSet<>(ids)) {
       if (batch.tokenOf(id) != ExpressionOrder.TOKEN_OF_QUESTIONS
-          && !agent.expressions().withheldTokens().contains(batch.tokenOf(id))
+          && !batch.isWithheld(id)
           && plan.isOrderedOf(agent.position(), id)) {
         batch.add(plan.expressionOf(id));
       }
@@ -81,12 +77,27 @@ final class ExpressionOrders {
     return batch.datagrams();
   }
 
+  private static long sumOf(long[] ids) {
+    long sum = 0;
+    for (long id : ids) {
+      sum += id;
+    }
+    return sum;
+  }
+
+  private boolean isWithheld(long expression) {
+    IntSet withheld = agent.expressions().withheldTokens();
+    return !withheld.isEmpty() && withheld.contains(tokenOf(expression));
+  }
+
   private int tokenOf(long expression) {
     return plan.charges().tokenOf(agent.position(), expression);
   }
 
   private List<Datagram> datagrams() {
-    return Stream.<Datagram>concat(orders.stream(), pieces.stream()).toList();
+    List<Datagram> all = new ArrayList<>(orders);
+    all.addAll(pieces);
+    return all;
   }
 
   private void add(EncodedExpression expression) {

@@ -78,16 +78,19 @@ record PackedCells(FloatGrid grid, long first) {
     return packed != 0;
   }
 
-  /** Reads a cell, and returns false if it follows in the usual form. */
-  boolean read(WireReader in, Rows into, int cell) {
-    int low = in.octet();
-    if (low != 0) {
-      int packed = low | in.twoOctets() << Byte.SIZE;
+  /** Reads cells from one until another, and returns the first that follows in the usual form. */
+  int read(WireReader in, Rows into, int start, int end) {
+    int shift = FloatGrid.BITS_OF_A_DOUBLE - grid.bits();
+    for (int cell = start; cell < end; cell++) {
+      int packed = in.threeOctetsOrZero();
+      if (packed == 0) {
+        return cell;
+      }
       long point = first + (packed >> WIDTH_BITS);
-      into.setValid(
-          cell, grid.magnitudeAt(point), grid.magnitudeAt(point + (packed & WIDEST)), 1, 1);
+      double lo = Double.longBitsToDouble(point << shift);
+      into.setValid(cell, lo, Double.longBitsToDouble((point + (packed & WIDEST)) << shift), 1, 1);
     }
-    return low != 0;
+    return end;
   }
 
   /** Returns zero if the cell does not fit. A value that is a point of the grid does not. */

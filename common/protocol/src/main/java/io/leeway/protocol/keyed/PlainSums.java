@@ -15,6 +15,9 @@ public final class PlainSums {
   private static final int ERROR = 2;
   private static final int FIELDS = 3;
 
+  /** A double holds twice as many exactly, which allows for the rounding of the magnitude. */
+  private static final double EXACT_GRAINS = 0x1p52;
+
   private double[] sumsByKey = {};
   private int[] holdersByKey = {};
 
@@ -23,20 +26,58 @@ public final class PlainSums {
 
   private int size;
 
+  /* While all the ends are multiples of a grain, and sum to few enough grains, nothing is rounded. */
+  private double grain = Double.MAX_VALUE;
+  private double magnitude;
+
   /** Adds one server's row. All the rows of one sum must have the same table. */
   public void add(Rows rows, int row) {
-    if (holdersByKey.length < rows.keys().size()) {
-      grow(2 * rows.keys().size());
-    }
-    int count = size;
+    makeRoom(rows.keys());
     for (int cell = rows.start(row), end = rows.end(row); cell < end; cell++) {
-      int key = rows.key(cell);
-      keys[count] = key;
-      count += (holdersByKey[key]++ - 1) >>> (Integer.SIZE - 1);
-      int at = FIELDS * key;
-      sumsByKey[at + ERROR] += addTo(at + LO, rows.lo(cell)) + addTo(at + HI, rows.hi(cell));
+      add(rows.key(cell), rows.lo(cell), rows.hi(cell));
     }
-    size = count;
+  }
+
+  /** Makes room for the keys that a table has so far. */
+  public void makeRoom(KeyTable table) {
+    if (holdersByKey.length < table.size()) {
+      grow(2 * table.size());
+    }
+  }
+
+  void add(int key, double lo, double hi) {
+    grain = 0;
+    size = countHolder(key, size);
+    int at = FIELDS * key;
+    sumsByKey[at + ERROR] += addTo(at + LO, lo) + addTo(at + HI, hi);
+  }
+
+  /** Adds some cells of {@link PlainRows}, given the grain of their ends and their magnitude. */
+  void add(int[] cells, int start, int count, double ownGrain, double ownMagnitude) {
+    grain = ownGrain < grain ? ownGrain : grain;
+    magnitude += ownMagnitude;
+    int end = start + PlainRows.INTS_PER_CELL * count;
+    if (magnitude >= EXACT_GRAINS * grain) {
+      for (int at = start; at < end; at += PlainRows.INTS_PER_CELL) {
+        add(cells[at], Float.intBitsToFloat(cells[at + 1]), Float.intBitsToFloat(cells[at + 2]));
+      }
+      return;
+    }
+    double[] sums = sumsByKey;
+    int known = size;
+    for (int at = start; at < end; at += PlainRows.INTS_PER_CELL) {
+      int key = cells[at];
+      known = countHolder(key, known);
+      sums[FIELDS * key + LO] += Float.intBitsToFloat(cells[at + 1]);
+      sums[FIELDS * key + HI] += Float.intBitsToFloat(cells[at + 2]);
+    }
+    size = known;
+  }
+
+  /** Takes how many keys have values, and returns how many have with this one. */
+  private int countHolder(int key, int known) {
+    keys[known] = key;
+    return known + ((holdersByKey[key]++ - 1) >>> (Integer.SIZE - 1));
   }
 
   /** Makes the sums a row of some rows that have their table, and starts afresh. */
@@ -54,10 +95,13 @@ public final class PlainSums {
       forget(key);
     }
     size = 0;
+    clear();
     into.close(row);
   }
 
   public void clear() {
+    grain = Double.MAX_VALUE;
+    magnitude = 0;
     while (size > 0) {
       forget(keys[--size]);
     }

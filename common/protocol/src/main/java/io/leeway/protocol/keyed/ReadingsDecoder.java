@@ -19,6 +19,7 @@ public final class ReadingsDecoder {
   private static final Unknown[] REASONS = Unknown.values();
   private static final int BYTES_PER_EXPRESSION = 32;
   private static final char[] NO_ENDS = {};
+  private static final long[] NO_IDS = {};
   private static final Object NO_TEST = new Object();
 
   /** Takes a report's readings, one after another. */
@@ -54,8 +55,7 @@ public final class ReadingsDecoder {
     int bytesOfNames;
 
     /* The expressions of the last report that was asked for them, and the bytes that name them. */
-    List<Long> lastIds = List.of();
-    long[] unboxedIds = {};
+    long[] lastIds = NO_IDS;
     byte[] lastHeader = {0};
 
     Edition(int number) {
@@ -155,25 +155,34 @@ public final class ReadingsDecoder {
 
     /**
      * Returns the ids of the expressions that the agent has, or none if the report is malformed.
-     * Reports that have the same in a row give the same object.
+     * Reports that have the same in a row give the same array, which nobody may change.
      */
-    public List<Long> expressions() {
+    public long[] expressions() {
       try {
         return body.length() == 0
-            ? List.of()
+            ? NO_IDS
             : body.startsWith(edition.lastHeader)
                 ? edition.lastIds
                 : body.decode(this::readIdsOnly);
       } catch (MalformedMessageException e) {
-        return List.of();
+        return NO_IDS;
       }
+    }
+
+    /** {@linkplain Rows#preload() Preloads} the objects through which a reading must go. */
+    public int preload() {
+      return body.length()
+          + ends.length
+          + edition.lastHeader.length
+          + edition.lastIds.length
+          + edition.keys.preload();
     }
 
     /** Decodes every reading, and returns false if the report is malformed, so that none counts. */
     public boolean read(Rows into, Sink sink) {
-      List<Long> ids = expressions();
+      long[] ids = expressions();
       try {
-        return ids.isEmpty()
+        return ids.length == 0
             || body.decodeFrom(
                 edition.lastHeader.length,
                 in -> read(ids, new Reader(edition.keys, into, sink), in));
@@ -203,11 +212,11 @@ public final class ReadingsDecoder {
                   }));
     }
 
-    private boolean read(List<Long> ids, Reader reader, WireReader in) {
-      char[] found = ends == NO_ENDS ? new char[ids.size()] : ends;
+    private boolean read(long[] ids, Reader reader, WireReader in) {
+      char[] found = ends == NO_ENDS ? new char[ids.length] : ends;
       int start = 0;
       int repeats = 0;
-      for (int index = 0; index < ids.size(); index++) {
+      for (int index = 0; index < ids.length; index++) {
         if (repeats == 0) {
           int next = in.position();
           repeats = index > 0 && in.octet() == EncodedReadings.REPEATS ? in.index() : 0;
@@ -215,7 +224,7 @@ public final class ReadingsDecoder {
           start = repeats == 0 ? next : start;
         }
         int afterRepeats = in.position();
-        boolean isWanted = reader.sink.begin(edition.unboxedIds[index]);
+        boolean isWanted = reader.sink.begin(ids[index]);
         if (isWanted || ends == NO_ENDS) {
           in.moveTo(start);
           reader.read(isWanted, in);
@@ -228,10 +237,9 @@ public final class ReadingsDecoder {
       return true;
     }
 
-    private List<Long> readIdsOnly(WireReader in) {
+    private long[] readIdsOnly(WireReader in) {
       edition.lastIds =
-          List.copyOf(Dictionary.read(in, edition.expressions, EncodedReadings.MAX_EXPRESSIONS));
-      edition.unboxedIds = edition.lastIds.stream().mapToLong(id -> id).toArray();
+          idsOf(Dictionary.read(in, edition.expressions, EncodedReadings.MAX_EXPRESSIONS));
       edition.lastHeader = Arrays.copyOf(body.toArray(), in.position());
       in.skipRest();
       return edition.lastIds;
@@ -274,6 +282,9 @@ public final class ReadingsDecoder {
      * anything.
      */
     private @Nullable Unknown numberKeys(int first) {
+      if (first == into.nextCell()) {
+        return null;
+      }
       Object given = sink.testOfKeys();
       Object test = given == null ? NO_TEST : given;
       boolean areValid = true;
@@ -302,6 +313,12 @@ public final class ReadingsDecoder {
       }
       return size > ExpressionReading.MAX_KEYS || length > EncodedReadings.MAX_BYTES;
     }
+  }
+
+  public static long[] idsOf(List<Long> expressions) {
+    long[] ids = new long[expressions.size()];
+    Arrays.setAll(ids, expressions::get);
+    return ids;
   }
 
   /** Adds the cells that follow a state, under their names, and returns whether they are plain. */

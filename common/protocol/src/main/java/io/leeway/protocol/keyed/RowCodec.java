@@ -200,8 +200,9 @@ public final class RowCodec {
     int possibly = 1;
     boolean arePlain = true;
     for (int cell = start; cell < end; cell++) {
-      if (packed != null && packed.read(in, into, cell)) {
-        continue;
+      cell = packed == null ? cell : packed.read(in, into, cell, end);
+      if (cell == end) {
+        break;
       }
       long head = in.signed();
       int form = (int) head & FORM_MASK;

@@ -33,6 +33,10 @@ final class SpeltKeys {
     return numbers.length;
   }
 
+  int preload() {
+    return numbers.length + passed.length + (numberedIn.refersTo(null) ? 0 : 1);
+  }
+
   int footprint() {
     return footprint;
   }
@@ -87,7 +91,7 @@ final class SpeltKeys {
    */
   int numberPassed(Rows rows, int first, Object test) {
     int cell = first;
-    for (; cell < rows.nextCell() && passed[rows.key(cell)] == test; cell++) {
+    for (int end = rows.nextCell(); cell < end && passed[rows.key(cell)] == test; cell++) {
       rows.setKey(cell, numbers[rows.key(cell)]);
     }
     return cell;

@@ -19,6 +19,9 @@ final class PacketCipher {
   /** Nothing else that a source's key authenticates begins with this, so no tag is the AES key. */
   private static final byte[] PURPOSE = "packet cipher".getBytes(UTF_8);
 
+  /** To work in place, a cipher would allocate a copy of each packet, and then wipe it. */
+  private static final ThreadLocal<byte[]> COPY = ThreadLocal.withInitial(() -> new byte[0]);
+
   /** A cipher expands a key again only if it differs from the last one that it was given. */
   private record Keyed(SecretKey secret, SecretKey aesKey, Cipher cipher) {}
 
@@ -31,10 +34,20 @@ final class PacketCipher {
     Keyed keyed = keyedWith(secret);
     try {
       keyed.cipher.init(Cipher.ENCRYPT_MODE, keyed.aesKey, new IvParameterSpec(tag));
-      keyed.cipher.doFinal(bytes, from, to - from, bytes, from);
+      keyed.cipher.doFinal(copyOf(bytes, from, to), 0, to - from, bytes, from);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES refused a valid key", e);
     }
+  }
+
+  private static byte[] copyOf(byte[] bytes, int from, int to) {
+    byte[] copy = COPY.get();
+    if (copy.length < to - from) {
+      copy = new byte[to - from];
+      COPY.set(copy);
+    }
+    System.arraycopy(bytes, from, copy, 0, to - from);
+    return copy;
   }
 
   @SuppressWarnings("ReferenceEquality") // An equal secret only has its key derived again.

@@ -111,10 +111,20 @@ public final class WireReader {
     return bytes[take(1)] & 0xFF;
   }
 
-  /** Reads two octets as one number, the lower first. */
-  public int twoOctets() {
-    int at = take(2);
-    return (bytes[at] & 0xFF) | (bytes[at + 1] & 0xFF) << Byte.SIZE;
+  /** Reads three octets as one number, the lowest first, or only the first if that is zero. */
+  public int threeOctetsOrZero() {
+    int octets = limit - next < Long.BYTES ? lastOctets() : (int) (long) WORDS.get(bytes, next);
+    boolean isZero = (octets & 0xFF) == 0;
+    take(isZero ? 1 : 3);
+    return isZero ? 0 : octets & 0xFFFFFF;
+  }
+
+  private int lastOctets() {
+    int octets = 0;
+    for (int at = Math.min(limit, next + 3) - 1; at >= next; at--) {
+      octets = octets << Byte.SIZE | (bytes[at] & 0xFF);
+    }
+    return octets;
   }
 
   public boolean flag() {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -199,7 +200,7 @@ class ReadingsCodecTest {
     EncodedReadings bad = new EncodedReadings(0, good.expressions(), good.keys(), Bytes.of(body));
     Readings read = requireNonNull(new ReadingsDecoder().accept(bad));
 
-    assertThat(read.expressions()).containsAll(Decoded.of(read).keySet());
+    assertThat(LongStream.of(read.expressions())).containsAll(Decoded.of(read).keySet());
   }
 
   private static Report reportOf(EncodedReadings encoded) {
