@@ -3,7 +3,7 @@ package io.leeway.coordinator.answer;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
-import io.leeway.model.query.Tolerance;
+import io.leeway.model.query.Query;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
@@ -16,6 +16,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,17 +115,19 @@ public record Answer(
   }
 
   /**
-   * Returns the same answer, of which a late zone may have more members. Only a query that
-   * tolerates missing members may then be acted on, or be clear.
+   * Returns the same answer, of which a late zone may have more members. Each interval that
+   * those could move is open. Only a query that tolerates missing members may then be acted on, or be clear.
    *
    * @param mayGain whether the zone may have a member of the group with some labels
    */
-  public Answer withLateZone(Tolerance tolerance, Predicate<Map<String, String>> mayGain) {
+  public Answer withLateZone(Query asked, Predicate<Map<String, String>> mayGain) {
+    boolean isTolerant = !asked.tolerance().isNone();
     BiFunction<Map<String, String>, Result, Result> change =
         (labels, part) ->
-            part.coverage().isComplete() && mayGain.test(labels)
-                ? part.withLateZone(!tolerance.isNone())
-                : part;
+            part.coverage().missing().isAnyOfASilentZone() || !mayGain.test(labels)
+                ? part
+                : (part.coverage().isComplete() ? part.withLateZone(isTolerant) : part)
+                    .withUnknownMembers(asked.bound());
     UnaryOperator<Group> ofGroup =
         group -> new Group(group.labels(), change.apply(group.labels(), group.result()));
     List<Group> listed = groups.stream().map(ofGroup).toList();
@@ -137,17 +140,17 @@ public record Answer(
                         new UnlistedAlerts.Others(
                             some.labels(), change.apply(some.labels(), some.result())))
                 .toList());
-    return new Answer(
-        query,
-        revision,
-        timestampUs,
-        expiresUs,
-        claimsAllMembers() || !listed.equals(groups) || !rest.equals(unlisted)
-            ? result.withLateZone(!tolerance.isNone())
-            : result,
-        listed,
-        rest,
-        unheardZones);
+    boolean isAnyWidened =
+        claimsAllMembers()
+            || Stream.concat(
+                    Stream.concat(listed.stream(), rest.gone().stream()).map(Group::result),
+                    rest.others().stream().map(UnlistedAlerts.Others::result))
+                .anyMatch(part -> part.reason() == Reason.ZONE_SILENT && part.missing() == 0);
+    Result whole =
+        result.range() != null
+            ? change.apply(Map.of(), result)
+            : (isAnyWidened ? result.withLateZone(isTolerant) : result).noBetterThan(listed);
+    return new Answer(query, revision, timestampUs, expiresUs, whole, listed, rest, unheardZones);
   }
 
   /**

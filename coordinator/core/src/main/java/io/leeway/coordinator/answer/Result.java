@@ -315,12 +315,64 @@ public record Result(
         isTolerated ? coverage : coverage.notTolerated(),
         worse(reason, Reason.ZONE_SILENT),
         reported,
-        withinBound,
-        isTolerated ? actOn : null,
+        false,
+        isTolerated && actOn != null ? Basis.REPORTED : null,
         peak,
         bucket,
         ranking,
         isTolerated || alert() != AlertState.CLEAR ? alertDecision : AlertDecision.UNKNOWN,
+        late,
+        lastHeard);
+  }
+
+  /** Returns the same result of a whole answer, whose use is limited to that of its groups. */
+  Result noBetterThan(List<Answer.Group> groups) {
+    boolean isWithin = withinBound;
+    Basis basis = actOn;
+    for (Answer.Group group : groups) {
+      isWithin &= group.result().withinBound;
+      basis =
+          basis == null || group.result().actOn == null ? null : worse(basis, group.result().actOn);
+    }
+    return new Result(
+        status,
+        range,
+        allowedWidth,
+        coverage,
+        reason,
+        reported,
+        isWithin,
+        basis,
+        peak,
+        bucket,
+        ranking,
+        alertDecision,
+        late,
+        lastHeard);
+  }
+
+  /** Returns the same result with open ends. What it had of its known members is reported. */
+  Result withUnknownMembers(Bound bound) {
+    if (range == null) {
+      return this;
+    }
+    Range overKnown = reported == null && coverage.isWhole() ? range : reported;
+    List<Ranked> leaders =
+        ranking.stream().map(leader -> leader.unconfirmed(coverage.isComplete())).toList();
+    Result open = new Measurement(coverage, Range.ALL, overKnown, peak, leaders).label(bound);
+    return new Result(
+        Status.WIDENED,
+        Range.ALL,
+        allowedWidth,
+        coverage,
+        reason,
+        overKnown,
+        false,
+        actOn == null ? null : open.actOn,
+        peak,
+        null,
+        leaders,
+        alertDecision,
         late,
         lastHeard);
   }

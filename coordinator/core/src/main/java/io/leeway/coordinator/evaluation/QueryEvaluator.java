@@ -541,24 +541,22 @@ public final class QueryEvaluator {
           .alerts()
           .offer(
               answer.withLateZone(
-                  query.standing().query().tolerance(),
+                  query.standing().query(),
                   unheard.lateGroupsOf(query, context.catalog())));
     }
   }
 
-  /** The loss of one group's member is told at once, so the other groups cannot wait for a list. */
+  /** The loss of a member is told at once, so such an answer cannot wait for a list. */
   private AnswerBuilder.Draft withLateGroups(
       LiveQuery query, AnswerBuilder.Draft draft, UnheardZones unheard) {
     Answer answer = draft.answer();
-    if (answer.groups().isEmpty()
-        || !isConfirmed(query)
-        || !unheard.isAnyLateFor(query, context.catalog())) {
+    if (!isConfirmed(query) || !unheard.isAnyLateFor(query, context.catalog())) {
       return draft;
     }
     lackingLists.set(query.number());
     Answer widened =
         answer.withLateZone(
-            query.standing().query().tolerance(), unheard.lateGroupsOf(query, context.catalog()));
+            query.standing().query(), unheard.lateGroupsOf(query, context.catalog()));
     return new AnswerBuilder.Draft(widened, draft.settled(), draft.narrowable());
   }
 

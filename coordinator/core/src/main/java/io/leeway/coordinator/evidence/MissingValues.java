@@ -5,9 +5,12 @@ import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Matcher;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
@@ -59,6 +62,28 @@ final class MissingValues {
   /** Adds members that may have any number of series in place of the term's gauge. */
   void addSeries(Range range, int members) {
     membersByRange.merge(new Assumed(range, false, false), members, Integer::sum);
+  }
+
+  /**
+   * Adds any number of servers that have started in a zone which is not heard, unless the term
+   * names its members by their ids. Such a server's own limit may be above its metric's range.
+   */
+  void addUnknownServers(Roster roster, int knownMembers) {
+    for (Matcher test : term.term().selector().matchers()) {
+      List<String> ids = Member.isIdLabel(test.label()) ? test.namedValues() : List.of();
+      if (!ids.isEmpty() && ids.size() <= knownMembers && ids.stream().allMatch(test::accepts)) {
+        return;
+      }
+    }
+    List<Metric> metrics = term.declaredIn(roster);
+    List<Range> ranges =
+        metrics.stream().map(metric -> new Range(metric.min(), Range.ALL.hi())).toList();
+    Range each = term.reduction().contributionOf(term.assumedRange(metrics, ranges));
+    addSeries(
+        term.question().combination().adds()
+            ? new Range(each.lo() < 0 ? Range.ALL.lo() : 0, each.hi() > 0 ? Range.ALL.hi() : 0)
+            : each,
+        1);
   }
 
   /** Returns how many values a gauge's term has, if these are all its missing members. */

@@ -226,6 +226,10 @@ final class TermResults {
       throw new IllegalStateException(
           "the counted and the absent are not the members of " + term.term());
     }
+    if (absentZones == AbsentZones.SILENT
+        && (inSilentZones.count() > 0 || isAnyEnrolled(scope, otherZones))) {
+      values.addUnknownServers(roster, scope.members());
+    }
     if (pending.size() > 0) {
       parts.addAll(addRuns(term, pending, values));
     }
@@ -246,6 +250,11 @@ final class TermResults {
         overReported,
         values.countsWith(summary),
         lastReports().of(term, all));
+  }
+
+  private static boolean isAnyEnrolled(MemberSet scope, BitSet zones) {
+    return !zones.isEmpty()
+        && scope.slicesIn(zones).stream().anyMatch(slice -> !slice.zone().isOfUnenrolled());
   }
 
   /** Returns the last reports of the servers that would be a term's members but for maintenance. */

@@ -9,7 +9,6 @@ import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
-import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -53,7 +52,7 @@ class ForgedAnswersTest {
     Answer forged =
         nextAnswerTo("all")
             .withUnheardZones(List.of("a"))
-            .withLateZone(Tolerance.NONE, labels -> true);
+            .withLateZone(requireNonNull(scene.catalog().queries().get("all")).query(), labels -> true);
 
     assertThatThrownBy(() -> scene.check(forged)).hasMessageContaining("a, which was heard");
   }

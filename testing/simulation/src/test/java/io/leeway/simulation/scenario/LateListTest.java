@@ -14,6 +14,7 @@ import io.leeway.simulation.world.CoordinatorHost;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -30,8 +31,8 @@ class LateListTest {
         .noneMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 1);
   }
 
+  /** Bug 1612. */
   @Test
-  @ExpectedToFail("Bug 1612: an interval allows for only the known members of an unheard zone")
   void noIntervalLeavesItOut() {
     assertThat(answersAsItJoins("all", 800_000))
         .noneMatch(
@@ -110,6 +111,77 @@ class LateListTest {
         .isNotEmpty()
         .extracting(answer -> answer.result().alertDecision())
         .allMatch(decision -> decision.basis() == (isTolerant ? Basis.REPORTED : null));
+  }
+
+  /** Bug 5352. The known servers have 100 each, and the new ones 9,000 and 0. */
+  @ParameterizedTest
+  @CsvSource({
+    "sum(load), 18800",
+    "max(load), 9000",
+    "min(load), 0",
+    "avg(load), 1709.1",
+    "count(load), 11",
+    "'quantile(0.99, load)', 9000",
+    "sum(load) * 2 - max(load), 28600"
+  })
+  void anIntervalHoldsTheServersThatStartInAZoneThatIsCutOff(String expression, double truth) {
+    scene.put("q", expression + " within 1% tolerate 2 missing");
+
+    assertThat(answersBesideNewServers())
+        .isNotEmpty()
+        .allMatch(answer -> answer.range().lo() <= truth && truth <= answer.range().hi())
+        .allMatch(answer -> answer.result().actOn() == Basis.REPORTED);
+  }
+
+  @Test
+  void anAlertFiresOverAllOnlyIfNoNewServerCouldEndIt() {
+    scene.put("q", "sum(load) < 5000");
+    scene.put("high", "sum(load) > 500");
+
+    assertThat(answersBesideNewServers())
+        .isNotEmpty()
+        .allMatch(answer -> answer.result().alert() == AlertState.UNKNOWN);
+    assertThat(answersTo("high", scene.run(2 * BEAT_US)))
+        .isNotEmpty()
+        .extracting(answer -> answer.result().alertDecision())
+        .allMatch(decision -> decision.state() == AlertState.FIRING)
+        .allMatch(decision -> decision.basis() == Basis.ALL);
+  }
+
+  @Test
+  void theGroupOfOneServerKeepsItsOwnRangeInAZoneThatIsCutOff() {
+    scene.put("q", "sum by (id) (load) within 1%");
+
+    assertThat(answersBesideNewServers())
+        .flatExtracting(Answer::groups)
+        .isNotEmpty()
+        .extracting(group -> group.result().range())
+        .allMatch(range -> range == null || range.hi() <= 1_000);
+  }
+
+  @Test
+  void aLateZoneOpensASumThatHasNoMemberThereAndLeavesItUsable() {
+    scene.startRun("a3", "a", 1);
+    scene.startRun("a4", "a", 1);
+    scene.put("q", "sum(load{run='r1'}) within 1 tolerate 1 missing");
+    scene.run(3 * BEAT_US);
+    scene.source("a4").kill();
+
+    assertThat(answersAsItJoins("q", 1_400_000))
+        .filteredOn(answer -> answer.members() == 2)
+        .isNotEmpty()
+        .allMatch(answer -> answer.range().isOpen())
+        .allMatch(answer -> answer.result().actOn() == Basis.REPORTED);
+  }
+
+  private List<Answer> answersBesideNewServers() {
+    scene.run(3 * BEAT_US);
+    scene.impairUplink("b", Conditions.CUT);
+    scene.startWithLimit("b3", "b", 9_000, 9_000);
+    scene.startWithLimit("b4", "b", 9_000, 9_000);
+    scene.startWithLimit("b5", "b", 9_000, 0);
+    scene.run(5 * BEAT_US);
+    return answersTo("q", scene.run(3 * BEAT_US));
   }
 
   @Test
