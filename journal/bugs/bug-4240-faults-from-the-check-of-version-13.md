@@ -1,6 +1,6 @@
 # Bugs 4240 and 4242: faults that the check of version 13 left open
 
-[That check](../check-of-version-13.md) found them on real processes. Only 4240 has been traced in part, and has a test.
+[That check](../check-of-version-13.md) found them on real processes. One cause of 4240 has been traced and mended.
 
 | bug | what was seen | a guess at the cause |
 | --- | --- | --- |
@@ -13,9 +13,12 @@ The guess was wrong, at least for seed 30010. There the server was warming up at
 `PartialMerger` takes the sender's last reports afresh with each partial of an instant, so one that is sent after the withdrawal has none for that server. The server then goes by its profile, as if it had never had a report.
 If that lists no values of the label, the groups that are left stay usable and the others are not named.
 
-`WithdrawnReportTest` shows it, with a marked test. No interval is wrong there, and an alert on the same sum is not clear. Open pages were not tried.
+`WithdrawnReportTest` shows it. No interval is wrong there, and an alert on the same sum is not clear. Open pages were not tried.
 
-**Why it is not mended.** The owner would have to keep each zone's reports by instant, and tell its peers which go with which partial. Keeping the older report at the peers is not enough, since an instant's first partial can come after the withdrawal too.
+**Fix.** Every coordinator keeps each report that is withdrawn or replaced until three more beats have closed (`OutdatedReports`). A server that an instant lacks, and that has no value now but had one by then, counts as one whose report is on its way, and so may have had any group.
+That needs no new frame, and does not depend on whether the partial came before the withdrawal. The old value itself is not used, since a later one may have found no room.
+
+**Cost.** Such a beat's answer is not usable. The outdated reports take memory for three beats.
 
 **Not reproduced.** In seed 30011 the server died together with its relays, so it had no last report, and the coordinators differed for three beats. They may have had different profiles of it, since its zone's owner hears a new one first.
 The case of the server that was silent for one beat was not looked at.

@@ -78,12 +78,18 @@ final class KnownReports {
     Added before = term.lastAdded;
     Map<Origin, Sum> byPart = new LinkedHashMap<>();
     Map<Origin, Sum> earlier = before == null ? Map.of() : before.byPart();
+    boolean isAnyNew = false;
     for (Part part : parts) {
       Origin origin = originOf(part);
       Sum sum = earlier.get(origin);
-      byPart.put(origin, sum == null ? new Reader(term).read(part) : sum);
+      // A server stops being pending once its outdated report is forgotten.
+      if (sum == null || (sum.pending() > 0 && part.reason() != Reason.ZONE_SILENT)) {
+        sum = new Reader(term).read(part);
+        isAnyNew = true;
+      }
+      byPart.put(origin, sum);
     }
-    if (before == null || !earlier.keySet().equals(byPart.keySet())) {
+    if (before == null || isAnyNew || !earlier.keySet().equals(byPart.keySet())) {
       term.lastAdded = new Added(byPart, totalOf(term, byPart.values()));
     }
     return requireNonNull(term.lastAdded).total();
@@ -229,6 +235,9 @@ final class KnownReports {
         // A new server is not counted in any group while it warms up.
         boolean isNew = last != null && last.isNothing() && part.reason() == Reason.WARMING_UP;
         if (report == null ? part.awaited() : report.isPending()) {
+          pending++;
+        } else if (last == null
+            && store.outdated().mayHaveHad(zoneNumber, member.id(), question, instantUs)) {
           pending++;
         } else if (!isNew && !add(member, last)) {
           withoutReport.set(part.sources().get(place));

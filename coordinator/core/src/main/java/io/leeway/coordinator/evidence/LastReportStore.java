@@ -51,6 +51,7 @@ public final class LastReportStore {
   private final Map<Integer, Speaker> speakers = new HashMap<>();
   private final ReportPacer pacer = new ReportPacer();
   private final Map<String, Arrears> arrears = new TreeMap<>();
+  private final OutdatedReports outdated = new OutdatedReports();
   private Map<Integer, SilentZone> silent = Map.of();
   private long firstInstantUs = Long.MAX_VALUE;
 
@@ -132,6 +133,7 @@ public final class LastReportStore {
   }
 
   void onBeatClosed(long beatUs, IntPredicate owns) {
+    outdated.onBeatClosed();
     of(self).keySet().stream()
         .filter(zone -> !owns.test(zone))
         .forEach(zone -> publish(zone, LastReports.NONE));
@@ -200,6 +202,10 @@ public final class LastReportStore {
     return bySender.getOrDefault(sender, Map.of());
   }
 
+  OutdatedReports outdated() {
+    return outdated;
+  }
+
   Map<Integer, SilentZone> silentZones() {
     return silent;
   }
@@ -225,6 +231,7 @@ public final class LastReportStore {
   }
 
   private void put(String sender, int zone, LastReports reports) {
+    outdated.add(zone, of(sender, zone), reports);
     bySender.put(sender, with(of(sender), zone, reports.all().isEmpty() ? null : reports));
   }
 

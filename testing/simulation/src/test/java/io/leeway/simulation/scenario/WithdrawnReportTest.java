@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A restarted server misses a beat, and answers a faster query before the beat's other evidence is
@@ -53,10 +52,11 @@ class WithdrawnReportTest {
     fleet.runBeats(3);
   }
 
+  /** Bug 4240. */
   @Test
-  @ExpectedToFail("Bug 4240: a beat reads the last reports as they are at its latest partial")
   void aUsableSumListsTheGroupsThatItLacks() {
     assertThat(sums)
+        .isNotEmpty()
         .noneMatch(sum -> sum.result().actOn() != null && sum.groups().size() <= OWN_GROUPS);
   }
 
