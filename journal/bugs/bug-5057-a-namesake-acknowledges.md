@@ -14,6 +14,6 @@ At first it stopped at once, which left nobody when the replacement had been sto
 
 **Cost.** After a coordinator has moved, writes wait for witnesses until one of each zone has been told. If all the others are down, it acknowledges nothing until one returns or they are forgotten. If both relays of a zone move while a coordinator is dead, that zone's writes are pending until it is forgotten, as with new ids.
 
-**What is left.** A coordinator on another machine that takes over the old one's advertised name is taken for the same. Namesakes of all the coordinators [admit themselves](bug-6600-namesakes-of-all-admit-themselves.md).
+**What is left.** A coordinator on another machine that takes over the old one's advertised name is taken for the same. Namesakes of all the coordinators [admitted themselves](bug-6600-namesakes-of-all-admit-themselves.md).
 
 **Tests.** `PendingWritesTest.aCoordinatorThatStartsElsewhereDoesNotSpeakForOneThatIsCutOff`, its twin for a relay, and `WitnessesTest.aCoordinatorStopsOnceAnotherHasStartedUnderItsId`.

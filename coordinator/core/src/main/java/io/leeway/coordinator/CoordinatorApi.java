@@ -218,9 +218,13 @@ public final class CoordinatorApi {
   }
 
   private Outcome unknownToTheOthers() {
+    List<String> former = catalog().placement().formerProcesses();
+    String why =
+        former.isEmpty()
+            ? UNKNOWN_TO_THE_OTHERS
+            : UNKNOWN_TO_THE_OTHERS + ", with --force for " + String.join(" and ", former);
     return Outcome.failed(
-        Outcome.Kind.UNCERTAIN,
-        Objects.requireNonNullElse(health.problem(), UNKNOWN_TO_THE_OTHERS));
+        Outcome.Kind.UNCERTAIN, Objects.requireNonNullElse(health.problem(), why));
   }
 
   private void write(WriteKey key, Command command, Consumer<Outcome> done) {

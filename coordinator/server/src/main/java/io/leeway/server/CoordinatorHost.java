@@ -165,6 +165,9 @@ public final class CoordinatorHost implements AutoCloseable {
     alerting.start(
         coordinator.coordinatorApi(), runner, httpScheme + "://" + identity.httpAddress());
     closers.push(alerting::close);
+    StoppedProcesses stopped = new StoppedProcesses(identity, coordinator.coordinatorApi(), runner);
+    closers.push(stopped::close);
+    stopped.start();
     log.abandoned()
         .thenAcceptAsync(
             reason -> {

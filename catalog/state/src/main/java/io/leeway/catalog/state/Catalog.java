@@ -485,7 +485,7 @@ public final class Catalog {
         boolean isNew = listed == null || !listed.address().equals(announce.address());
         Outcome outcome = apply(announce, stampUs);
         if (isNew && outcome.kind() == Kind.DONE) {
-          placement.addNewcomer(announce.coordinator(), revision);
+          placement.addNewcomer(announce.coordinator(), listed, revision);
         }
         return outcome;
       }
@@ -564,7 +564,8 @@ public final class Catalog {
       pending.apply(news, revision);
       return Outcome.done(revision);
     } else if (command instanceof Command.Forget forget
-        && pending.isBeingForgotten(forget.coordinator())) {
+        && (placement.forgetProcess(forget.coordinator())
+            || pending.isBeingForgotten(forget.coordinator()))) {
       return Outcome.done(revision);
     } else if (command instanceof RecordRelays seen) {
       return knownRelays.record(seen, revision);

@@ -13,6 +13,15 @@ import io.leeway.protocol.wire.WireWriter;
 public record CoordinatorEntry(
     String id, String address, String httpAddress, boolean active, boolean draining, long seenAt) {
 
+  /** Returns what tells its process from another that has had its id. */
+  String nameOfProcess() {
+    return nameOfProcess(id, address);
+  }
+
+  public static String nameOfProcess(String id, String address) {
+    return id + "@" + address;
+  }
+
   CoordinatorEntry with(boolean nowActive, boolean nowDraining, long nowSeenAt) {
     return new CoordinatorEntry(id, address, httpAddress, nowActive, nowDraining, nowSeenAt);
   }

@@ -147,13 +147,9 @@ final class HoldRules {
       Command.Announce announce, @Nullable CoordinatorEntry old, long revision) {
     pending.stopForgetting(announce.coordinator());
     if (old != null && !old.address().equals(announce.address())) {
-      pending.stopForgetting(nameOfProcess(old.id(), announce.address()));
-      pending.onForgotten(nameOfProcess(old.id(), old.address()), revision);
+      pending.stopForgetting(CoordinatorEntry.nameOfProcess(old.id(), announce.address()));
+      pending.onForgotten(old.nameOfProcess(), revision);
     }
-  }
-
-  private static String nameOfProcess(String coordinator, String address) {
-    return coordinator + "@" + address;
   }
 
   /**

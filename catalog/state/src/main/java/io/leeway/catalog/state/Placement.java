@@ -1,5 +1,7 @@
 package io.leeway.catalog.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.AsOwner.Tenure;
 import io.leeway.catalog.state.Command.Activate;
 import io.leeway.catalog.state.Command.Adopt;
@@ -65,9 +67,29 @@ public final class Placement {
     return coordinators.containsKey(id) && !newcomers.includes(id);
   }
 
-  void addNewcomer(String id, long revision) {
+  /** Takes a coordinator that has just been listed, and the entry that it has replaced. */
+  void addNewcomer(String id, @Nullable CoordinatorEntry replaced, long revision) {
     newcomers.add(id, revision);
+    if (replaced != null) {
+      newcomers.remove(requireNonNull(coordinators.get(id)).nameOfProcess());
+      newcomers.add(replaced.nameOfProcess(), revision);
+    }
     newcomers.admitIfAlone(coordinators.keySet());
+  }
+
+  /** Returns the names of the replaced processes that may still be answering by themselves. */
+  public List<String> formerProcesses() {
+    return newcomers.formerProcesses(coordinators.keySet());
+  }
+
+  /** Returns whether the name was that of a replaced process for which newcomers waited. */
+  boolean forgetProcess(String name) {
+    boolean wasAwaited = formerProcesses().contains(name);
+    if (wasAwaited) {
+      newcomers.remove(name);
+      newcomers.admitIfAlone(coordinators.keySet());
+    }
+    return wasAwaited;
   }
 
   /** By coordinator, for those that have declared it, whether or not they are active. */

@@ -133,6 +133,13 @@ public final class Failover {
   private void yieldTo(CoordinatorEntry namesake, long nowUs) {
     // Only a current copy can show that the namesake has gone.
     replacedAtUs = health.mayWrite() ? Math.min(replacedAtUs, nowUs) : nowUs;
+    String name = CoordinatorEntry.nameOfProcess(self, announcement.address());
+    if (proposalsInFlight == 0
+        && nowUs >= proposeAtUs
+        && replica.catalog().placement().formerProcesses().contains(name)) {
+      // This process has fallen silent, so its namesake need not wait for it.
+      propose(new Command.Forget(name, /* force= */ true), () -> {});
+    }
     if (hasStopped || nowUs - replacedAtUs < LivenessTimes.NAMESAKE_US) {
       return;
     } else if (namesake.active()) {

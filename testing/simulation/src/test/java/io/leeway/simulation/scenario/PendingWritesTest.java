@@ -340,8 +340,8 @@ class PendingWritesTest {
     assertThat(outcomeAt(inside, "key", tighten("a"), SECOND_US)).isEqualTo(Kind.DONE);
   }
 
+  /** Bug 6600. */
   @Test
-  @ExpectedToFail("Bug 6600: newcomers are admitted once no other id is listed")
   void namesakesOfAllTheCoordinatorsAcknowledgeNothingWhileThoseAnswer() {
     List<CoordinatorHost> earlier = List.copyOf(scene.world.coordinators());
     scene.world.log().impair((host, way) -> earlier.contains(host), Conditions.CUT);
@@ -354,10 +354,33 @@ class PendingWritesTest {
     namesakes.forEach(Host::start);
     scene.run(8 * SECOND_US);
 
-    if (outcomeAt(namesakes.get(0), "key", tighten("a"), 3 * SECOND_US) == Kind.DONE) {
-      scene.run(5 * BEAT_US);
-      assertThat(scene.read(inside, "a").mayBeActedOn()).isFalse();
+    CoordinatorHost first = namesakes.get(0);
+    for (CoordinatorHost old : earlier) {
+      assertThat(outcomeAt(first, "key", tighten("a"), 3 * SECOND_US)).isEqualTo(Kind.UNCERTAIN);
+      old.kill();
+      String name = old.config().id() + "@" + old.config().address();
+      assertThat(outcomeAt(first, name, new Command.Forget(name, true), 3 * SECOND_US))
+          .isEqualTo(Kind.DONE);
     }
+    assertThat(outcomeAt(first, "key", tighten("a"), 3 * SECOND_US)).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void coordinatorsThatReadOfTheirNamesakesLetThoseAcknowledge() {
+    List<CoordinatorHost> earlier = List.copyOf(scene.world.coordinators());
+    Runnable heal = scene.world.log().impair((host, way) -> earlier.contains(host), Conditions.CUT);
+    List<CoordinatorHost> namesakes =
+        earlier.stream().map(one -> scene.world.addNamesakeOf(one, host -> new Deaf())).toList();
+    scene
+        .world
+        .network()
+        .impair((from, to) -> namesakes.contains(from) != namesakes.contains(to), Conditions.CUT);
+    namesakes.forEach(Host::start);
+    scene.run(3 * SECOND_US);
+    heal.run();
+    scene.run(3 * SECOND_US);
+
+    assertThat(outcomeAt(namesakes.get(0), "key", tighten("a"), SECOND_US)).isEqualTo(Kind.DONE);
   }
 
   @Test
