@@ -22,6 +22,9 @@ import java.util.stream.IntStream;
  * Tells the witnesses that are connected here which revision to require. Each is told a current one
  * when it connects. After that it is told of a write only while a coordinator is late with it, or a
  * cut would often leave it requiring a revision that its own region lacks.
+ *
+ * <p>A witness must first reply to a trial, which requires nothing. One that can receive and not
+ * send would otherwise stop its region's answers, though its word could acknowledge no write.
  */
 final class RelayRequirements {
   /** Of the zones of which any one would do, so many are tried at first. */
@@ -30,10 +33,18 @@ final class RelayRequirements {
   /** With the longest ids, the word of this many relays still fits one entry of the log. */
   private static final int MOST_RECORDED = 150;
 
+  /** Every copy has this revision, so a trial requires it. */
+  private static final long OF_A_TRIAL = 0;
+
   /** What one link has carried in one history of the catalog. */
   static final class Told {
     private final HistoryId history;
     private boolean hasCurrent;
+
+    /** The revision that was wanted when the last trial was sent, and when the last replied was. */
+    private long tried;
+
+    private long passed;
     private long sent;
     private long taken;
 
@@ -85,6 +96,7 @@ final class RelayRequirements {
   void onTaken(RelayConnection relay, Requirement reply) {
     Told told = toldTo(relay);
     if (told.history.equals(new HistoryId(reply.foundedAtMs(), reply.losses()))) {
+      told.passed = reply.revision() == OF_A_TRIAL ? told.tried : told.passed;
       told.taken = Math.max(told.taken, Math.min(reply.revision(), told.sent));
       reviewAtUs = Long.MIN_VALUE;
     }
@@ -169,9 +181,16 @@ final class RelayRequirements {
       if (catalog.pending().wouldHelp(zone, id, told.taken)) {
         taken.add(new Acknowledge.Required(zone, id, told.taken));
       }
-      if (told.sent < revision && catalog.pending().wouldHelp(zone, id, revision)) {
-        told.sent = revision;
-        send(relay, revision, /* isCurrent= */ false);
+      long allowed = Math.min(revision, told.passed);
+      if (told.sent < allowed && catalog.pending().wouldHelp(zone, id, allowed)) {
+        told.sent = allowed;
+        send(relay, allowed, /* isCurrent= */ false);
+      }
+      if (told.tried == told.passed
+          && told.passed < revision
+          && catalog.pending().wouldHelp(zone, id, revision)) {
+        told.tried = revision;
+        send(relay, OF_A_TRIAL, /* isCurrent= */ false);
       }
     }
   }

@@ -42,7 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sites a and b are a region, which is cut off from the catalog and from c and d. */
 class CutRegionTest {
@@ -78,8 +77,8 @@ class CutRegionTest {
     assertThat(hosts).allMatch(CoordinatorHost::isHealthy);
   }
 
+  /** Bug 6003. */
   @Test
-  @ExpectedToFail("Bug 6003: relays require a revision that no coordinator inside can fetch")
   void anEditAtTheStartOfAOneWayCutStopsNoOtherQuery() {
     CoordinatorHost local = hosts.stream().filter(it -> it != scene.ownerOf("a")).findAny().get();
     CoordinatorHost outside = scene.ownerOf("a");
