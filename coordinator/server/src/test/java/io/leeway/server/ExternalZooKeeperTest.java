@@ -28,6 +28,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.ZKUtil;
+import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooDefs.Perms;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
@@ -88,10 +89,8 @@ class ExternalZooKeeperTest {
     }
   }
 
+  /** Bug 6063. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 6063: the catalog is proved by a write that is no entry",
-      withExceptions = AssertionError.class)
   void aZooKeeperThatRefusesEntriesIsNotHealthy() throws Exception {
     ServerCnxnFactory stock = startStock(dir.resolve("stock"));
     String address = "127.0.0.1:" + stock.getLocalPort();
@@ -108,6 +107,11 @@ class ExternalZooKeeperTest {
       }
 
       assertThat(http.get("/v1/status").json().path("healthy").asBoolean()).isFalse();
+
+      operator.setACL("/leeway/log", ZooDefs.Ids.OPEN_ACL_UNSAFE, -1);
+      Cluster.await(
+          () -> http.send("PUT", "/v1/queries/r", "{\"query\":\"max(load) > 1\"}").status(),
+          status -> status == 200);
     } finally {
       stock.shutdown();
     }

@@ -64,7 +64,10 @@ final class MemberCheck {
     CompletableFuture<Boolean> serving =
         session
             .send(Request.confirmation(session.lastIndex()))
-            .handle((index, failure) -> failure == null)
+            .thenCombine(
+                session.send(Request.wouldTakeEntry(session.lastIndex(), 0)),
+                (index, takesEntries) -> takesEntries)
+            .exceptionally(failure -> false)
             .completeOnTimeout(false, SURVEY_WAIT_US, TimeUnit.MICROSECONDS);
     return maybeReadCertificate(nowUs).thenCompose(read -> serving).thenApply(this::health);
   }

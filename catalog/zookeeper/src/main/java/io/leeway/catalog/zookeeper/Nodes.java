@@ -30,6 +30,7 @@ final class Nodes {
   static final String SNAPSHOT = ROOT + "/snapshot";
   static final String ROLLED_BACK = ROOT + "/rolled-back";
   static final String CLEARED = ROOT + "/cleared";
+  static final String NEVER_MADE = ROOT + "/never-made";
   static final List<String> FIXED = List.of(ROOT, SNAPSHOT, LOG);
   static final int ANY_VERSION = -1;
 

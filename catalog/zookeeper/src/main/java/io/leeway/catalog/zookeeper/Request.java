@@ -129,6 +129,34 @@ interface Request<T> {
             null);
   }
 
+  /**
+   * Finds out whether an entry of some length would be taken, and makes none. It is sent together
+   * with a check that always fails, and ZooKeeper reports the first failure.
+   */
+  static Request<Boolean> wouldTakeEntry(long knownIndex, int length) {
+    String prefix = Volume.of(knownIndex + 1).entryPrefix();
+    return (session, reply) ->
+        session.multi(
+            List.of(
+                Op.create(
+                    prefix,
+                    new byte[length],
+                    InheritingClient.aclOf(session),
+                    CreateMode.PERSISTENT_SEQUENTIAL),
+                Op.check(Nodes.NEVER_MADE, Nodes.ANY_VERSION)),
+            (code, at, context, results) -> {
+              boolean isRefused = isRefusal(Code.get(code));
+              boolean isKnown = isRefused || code == Code.NONODE.intValue();
+              settle(reply, isKnown ? Code.OK.intValue() : code, prefix, !isRefused);
+            },
+            null);
+  }
+
+  /** Returns whether ZooKeeper's own rules forbid a write, so that no retry can succeed. */
+  static boolean isRefusal(Code code) {
+    return code == Code.NOAUTH || code == Code.QUOTAEXCEEDED;
+  }
+
   static Request<Stat> write(String path, byte[] data, int version) {
     return (session, reply) ->
         session.setData(

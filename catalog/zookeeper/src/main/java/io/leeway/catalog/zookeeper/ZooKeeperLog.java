@@ -71,9 +71,13 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
 
   private volatile @Nullable Clearance clearance;
 
+  /** The length of an entry that the catalog has refused and would refuse again, or null. */
+  private volatile @Nullable Integer refusedLength;
+
   // The rest belongs to the log's thread.
   private final Confirmations confirmations = new Confirmations(this::maybeCurrent);
   private @Nullable LogReader reader;
+  private boolean isTryingAnEntry;
 
   /**
    * Prepares a log. Nothing is contacted until {@link #start}.
@@ -158,6 +162,9 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
 
   @Override
   public @Nullable String whyUnconfirmed() {
+    if (refusedLength != null) {
+      return "the catalog's ZooKeeper refuses new nodes: check its quota and its ACLs";
+    }
     Clearance required = clearance;
     return required == null ? null : required.problem();
   }
@@ -257,13 +264,36 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
       Volume volume = Volume.of(historyCheck.deliveredIndex() + 1);
       ensemble
           .call(Request.create(volume.entryPrefix(), entry, CreateMode.PERSISTENT_SEQUENTIAL))
-          .whenComplete((path, failure) -> onAppended(volume, failure));
+          .whenComplete((path, failure) -> onAppended(volume, entry.length, failure));
     }
   }
 
   @Override
   public void confirm(long token) {
-    loop.execute(() -> confirmations.request(token));
+    loop.execute(
+        () -> {
+          confirmations.request(token);
+          maybeTryAnEntry();
+        });
+  }
+
+  private void maybeTryAnEntry() {
+    Integer length = refusedLength;
+    if (length == null || isTryingAnEntry) {
+      return;
+    }
+    isTryingAnEntry = true;
+    ensemble
+        .call(Request.wouldTakeEntry(historyCheck.deliveredIndex(), length))
+        .whenCompleteAsync(
+            (isTaken, failure) -> {
+              isTryingAnEntry = false;
+              if (failure == null && isTaken) {
+                refusedLength = null;
+                maybeCurrent();
+              }
+            },
+            loop);
   }
 
   @Override
@@ -297,12 +327,15 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     loop.shutdownNow();
   }
 
-  private void onAppended(Volume volume, @Nullable Throwable failure) {
+  private void onAppended(Volume volume, int length, @Nullable Throwable failure) {
     appendPermits.release();
     if (failure instanceof KeeperException.NoNodeException && volume.number() > 0) {
       begin(volume);
     } else if (failure != null && !(failure instanceof KeeperException.OperationTimeoutException)) {
       LOG.warn("The catalog refused an entry: {}", failure.getMessage());
+      if (failure instanceof KeeperException refusal && Request.isRefusal(refusal.code())) {
+        refusedLength = length;
+      }
     }
   }
 
@@ -321,7 +354,8 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   }
 
   private void maybeCurrent() {
-    if (awaitsClearance()) {
+    // A catalog that takes no eviction is as good as down, so the rules for an outage must apply.
+    if (awaitsClearance() || refusedLength != null) {
       return;
     }
     LogReader started = Objects.requireNonNull(reader);
