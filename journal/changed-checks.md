@@ -899,3 +899,14 @@ The exception for a count of none is the manual's rule.
 
 Two tests in `ReportedSeriesTest` demanded that a healthy rate and slope over 80 s have the exact width of 500 ppm, which was [bug 6701](bugs/bug-6701-a-share-of-good-requests-is-never-clear.md).
 They now demand the narrower widths that round trips prove, to two decimals, since those depend on when the round trips were. Their checks that each report holds the truth are as they were.
+## Awaiting a second reader: intervals beside an unheard zone
+
+[Bug 5352](bugs/bug-5352-clear-beside-a-silent-zone.md#the-interval) opens the end that new servers could move. These checks demanded a finite end there, which was the bug.
+
+| check | before | now |
+| --- | --- | --- |
+| the audit's `the_missing_cost_their_own_range` | A sum exceeds `reported` by just the ranges of its missing. | The same, unless it names an unheard zone that it selects. If it misses members there, its upper end must be open and its lower end kept. If not, it may be open. `heard_zones_are_not_blamed` holds it to the zones that it names. |
+| `SeriesOfAGaugeTest.aSilentZoneOfGaugesCostsOnlyTheirRanges` | 150 to 250 | 150 to infinity, under a new name |
+| `UncheckedRangeTest` and `OutlierTest` | They read the answer's upper end. | Beside an unheard zone they read the most that is assumed of any missing member. One test needed that, and those that expect an open end would otherwise pass whatever was assumed. |
+
+`OwnRanges` is unchanged, since it tests what is assumed of each member. `WhoCounts` still excuses `members` for an unheard zone, and no invariant yet demands the open end: `LateListTest` does.

@@ -835,7 +835,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [4162](bug-4162-a-backlog-of-dead-connections.md) | A busy coordinator could accept no new link, for good. |
 | [4201](bug-4201-unread-exporter-widens-gauges.md) | An exporter that had never answered widened the queries of plain gauges. |
 | [4202](bug-4202-server-in-doubt-is-no-member.md) | A server in doubt can be missing and yet no member. |
-| [4240](bug-4240-faults-from-the-check-of-version-13.md) | A tolerance covered a group's last server for a few beats. The entry has 4242 too. *Open.* |
+| [4240](bug-4240-faults-from-the-check-of-version-13.md) | A tolerance covered a group's last server for a few beats. One cause is mended. The rest, and 4242, are *open*. |
 | [5461](bug-5461-two-histories-are-spliced.md) | After a rollback, two coordinators spliced histories and disagreed for good. |
 | [5459](bug-5459-a-dropped-entry-showed-nothing.md) | A coordinator gave up the only copy of writes, once the old catalog had been compacted. |
 | [5454](bug-5454-witnesses-were-not-believed.md) | Old disks were served if they were from before a restore, or at a new address. The entry has 5457 too. |
@@ -889,7 +889,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5353](bug-5353-slips-that-hid-in-a-doubt.md) | A short pause, or a slew by ntpd, gave wrong bounded rates. The entry has 5361, and 6301, which is *open*. |
 | [5358](bug-5358-a-delayed-order.md) | One delayed order ended an agent's readiness for a beat. |
 | [5359](bug-5359-an-old-agent-and-a-list.md) | An agent of version 11 was said to be warming up on a list that it could not compile. |
-| [5352](bug-5352-clear-beside-a-silent-zone.md) | An alert was clear on `all` while a cut-off zone had new servers. Its interval is still *open*. |
+| [5352](bug-5352-clear-beside-a-silent-zone.md) | An alert was clear on `all` while a cut-off zone had new servers. Its interval left them out too. |
 | [5356](bug-5356-a-range-before-all-disks.md) | The coordinator that restarted first, without its folder, assumed a broken range. |
 | [5554](bug-5554-a-deploy-of-an-otlp-sender.md) | A restarted OTLP application left its server missing for five minutes. |
 | [5157](bug-5157-an-upgrade-forgot-a-sender.md) | Upgrading an agent of 295e4b20d ended the page of a StatsD sender that had died at fault. |
@@ -947,14 +947,14 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5602](bug-5602-transitions-that-never-happened.md) | The history listed transitions that never happened. |
 | [5605](bug-5605-a-window-looked-whole.md) | The console showed a window as whole, and as having no servers. The entry has 5606 too. |
 | [5607](bug-5607-small-untruths-of-the-console.md) | Small untruths of the console. The entry has 5610 to 5615 too. |
-| [6600](bug-6600-namesakes-of-all-admit-themselves.md) | Namesakes of all the coordinators acknowledge writes while the old ones answer without them. *Open.* |
+| [6600](bug-6600-namesakes-of-all-admit-themselves.md) | Namesakes of all the coordinators acknowledge writes while the old ones answer without them. |
 | [6601](bug-6601-a-spare-waiver-ends-a-later-wait.md) | A spare `skip-witnesses` file stayed, and ended a later wait on old disks. |
 | [6700](bug-6700-a-left-out-metric-was-unknown.md) | A failed flag made a metric unknown for good, though `keep` or `drop` left it out. |
 | [6701](bug-6701-a-share-of-good-requests-is-never-clear.md) | An alert on 99.9% of good requests is unknown for good, though nothing fails. *Open.* |
 | [5652](bug-5652-a-fleet-window-does-not-page-in-a-cut.md) | A rule of the whole fleet on a window, by region, does not page inside a cut. *Open.* |
 | [5265](bug-5265-a-long-ratio-names-no-server.md) | The page of a long ratio names no server. *Open.* |
-| [6003](bug-6003-an-edit-in-a-one-way-cut.md) | One edit at the start of a one-way cut stops the region's answers until it heals. *Open.* |
-| [6063](bug-6063-a-zookeeper-that-refuses-entries.md) | An own ZooKeeper that refuses entries is called healthy. *Open.* |
+| [6003](bug-6003-an-edit-in-a-one-way-cut.md) | One edit at the start of a one-way cut stops the region's answers until it heals. |
+| [6063](bug-6063-a-zookeeper-that-refuses-entries.md) | An own ZooKeeper that refuses entries is called healthy. |
 | [6064](bug-6064-a-lost-revision-stays-in-the-history.md) | After an own ZooKeeper has lost writes, one revision names two expressions in the history. *Open.* |
 | [6067](bug-6067-a-full-disk-makes-an-upgrade-a-loss.md) | One full disk of two turns the seconds of an upgrade into lost steps. *Open.* |
 | [5108 and 5156](bug-5108-restored-steps.md) | After a restore, a slow disk hid steps for good, and a window was bounded across the outage. |

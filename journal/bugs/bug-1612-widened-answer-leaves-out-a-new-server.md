@@ -1,6 +1,6 @@
 # Bug 1612: a widened answer leaves out a server that has just started
 
-**An assumption,** which [the guarantees](../../docs/guarantees.md#what-no-design-can-see) now state. While a zone is silent or late, a widened answer's interval allows for only the servers that are known there, and not for one that has just started. The answer names the zone in `unheard_zones`. Give a server work only once its agent is ready, or list it in the inventory first.
+**Mended** with [bug 5352](bug-5352-clear-beside-a-silent-zone.md#the-interval). The rest of this entry tells why it was first left as an assumption.
 
 Found by the bench. The cause and the fix are those of [bug 1611](bug-1611-late-list-is-not-awaited.md).
 
@@ -18,4 +18,4 @@ But in `testing/audit/run --seed 1 --only drills`, 182 of 2,531 sums broke `the_
 **The bench's judge** had been eased for this bug, and excused a new server wherever an answer's unnamed missing might have covered its site. It now excuses only the zones that a widened answer names
 (`ZoneSites`, `LivingJudgeTest.aNewServerMayBeLeftOutOnlyIfItsZoneIsNamedAsUnheard`). A second reader saw that this had dropped the demand that the rest of the site be missing, and restored it with its `UnnamedZonesTest`. The run of seed 44012 cannot be judged again, since its answers named no zones.
 
-**Test.** `LateListTest.aWidenedAnswerThatLacksItNamesItsZone`. `noIntervalLeavesItOut` is expected to fail.
+**Test.** `LateListTest.aWidenedAnswerThatLacksItNamesItsZone`. `noIntervalLeavesItOut` shows the mend.

@@ -12,4 +12,18 @@ Doubting every alert whose selector the zone's pins allow was dropped. Few label
 
 **Test.** `LateListTest.noAlertIsClearOverAllWhileAZoneOfItsMembersIsCutOff`.
 
-**Still open.** The interval leaves the new servers out, as in [bug 1612](bug-1612-widened-answer-leaves-out-a-new-server.md), and `LateListTest.noIntervalLeavesItOut` is expected to fail. No third attempt was made. `Result.withUnreadInputs` already opens an answer's ends as it is delivered, and keeps its `reported` and its use. The same could be done for an unheard zone, with new rules for `OwnRanges`, `Usable` and the audit's `the_missing_cost_their_own_range`.
+## The interval
+
+It still left the new servers out, as in [bug 1612](bug-1612-widened-answer-leaves-out-a-new-server.md), and an alert on a low sum could fire. Two earlier attempts opened both ends of finished answers. They lost a sum's lower end at each failover,
+did not reach a zone that has no relay, and could not tell which firings were still certain.
+
+**Fix.** The term is opened, and not the answer. Once evidence is due, a term that has members in an uncovered zone gains any number of servers, each from its metric's minimum upwards (`MissingValues.addUnknownServers`). A server's own limit can be above the
+declared maximum, so that end is open. Interval arithmetic does the rest: `sum(load) > 500` still fires on `all`, `sum(load) < 5000` is unknown, and `act_on` falls back to `reported`. A term that names its members by their ids gains none.
+An answer that has no member in a zone which is only late has both ends opened afterwards, and keeps what it had as `reported` (`Result.withUnknownMembers`). A beat at which every zone is heard does no new work.
+
+**What is assumed.** Once a zone is known to have no relay, it is taken to gain no first member of a query. Such a query stays bounded, and its firings stand while the zone is late too. Otherwise one dead site would stop every query that its pins do not rule out.
+
+**Cost.** While a zone of its members is silent, a sum, a mean, a `max` or a quantile has no upper end, and no `within_bound`. An alert with no tolerance that new servers could end, such as one on a mean, is unknown.
+A first version answered each such query again at every late partial, which `LatePartialsTest` caught. [Three checks changed](../changed-checks.md).
+
+**Tests.** In `LateListTest`, `noIntervalLeavesItOut`, `anIntervalHoldsTheServersThatStartInAZoneThatIsCutOff`, `anAlertFiresOverAllOnlyIfNoNewServerCouldEndIt` and `aLateZoneOpensASumThatHasNoMemberThereAndLeavesItUsable`.

@@ -48,7 +48,8 @@ def silent_outliers_stay_open(record):
 
 
 def the_missing_cost_their_own_range(record):
-    """And no more: a sum exceeds `reported` by just their ranges. `widened_is_true` has no less."""
+    """And no more: a sum exceeds `reported` by just their ranges. `widened_is_true` has no less.
+    Only an unheard zone, which may have new servers, opens it, and one with members must."""
     for r in results(record, "widened"):
         metric = r.query["metric"]
         is_plain = r.query["kind"] == "sum" and r.named and r.names_all and not r.is_unconfirmed
@@ -57,7 +58,29 @@ def the_missing_cost_their_own_range(record):
                 rounding = len(r.named) * r.truth.metrics[metric]["resolution"]
                 extra = _width(r.said) - _width(r.said["reported"])
                 is_narrow = extra <= _width_of_the_missing(r) + rounding
-                yield is_narrow or _misses_a_forgotten_zone(record, r), r.evidence
+                if _misses_an_unheard_zone(r):
+                    yield _allows_for_new_servers(record, r), r.evidence
+                else:
+                    is_open = bool(r.selected_unheard_zones) and math.isinf(_width(r.said))
+                    yield is_narrow or is_open, r.evidence
+
+
+def _misses_an_unheard_zone(r: Result) -> bool:
+    """A sum that selects its servers by their ids can gain none."""
+    sites = {r.truth.labels[id]["site"] for id in r.named & r.truth.labels.keys()}
+    is_of_ids = any(matcher[0] in ("id", "instance") for matcher in r.where)
+    return not is_of_ids and not sites.isdisjoint(r.selected_unheard_zones)
+
+
+def _allows_for_new_servers(record: Record, r: Result) -> bool:
+    """Its upper end is open. The lower one stays, unless a server may be below zero."""
+    may_fall = r.truth.metrics[r.query["metric"]]["min"] < 0 or math.isinf(_width_of_the_missing(r))
+    keeps_lower_end = r.said["lo"] >= r.said["reported"]["lo"] - 1e-9 * abs(r.said["lo"])
+    return r.said["hi"] == math.inf and (
+        (math.isfinite(r.said["lo"]) and keeps_lower_end)
+        or may_fall
+        or _misses_a_forgotten_zone(record, r)
+    )
 
 
 def _misses_a_forgotten_zone(record: Record, r: Result) -> bool:

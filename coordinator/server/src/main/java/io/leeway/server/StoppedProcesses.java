@@ -20,8 +20,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Forgets the replaced coordinators that have certainly stopped, because their addresses are this
- * machine's and are free. A refused connection would prove nothing, since a firewall can refuse.
- * It ends once its own coordinator is established.
+ * machine's and are free. A refused connection would prove nothing, since a firewall can refuse. It
+ * ends once its own coordinator is established.
  */
 final class StoppedProcesses implements AutoCloseable {
   private static final long GAP_MS = 200;

@@ -13,8 +13,8 @@ import java.util.TreeMap;
  * newcomer's writes, so it acknowledges none.
  *
  * <p>The same holds of a process whose id has been taken at another address. It is kept here too,
- * by its {@linkplain CoordinatorEntry#nameOfProcess name}, until an established coordinator has read
- * of its replacement or an operator has forgotten it.
+ * by its {@linkplain CoordinatorEntry#nameOfProcess name}, until an established coordinator has
+ * read of its replacement or an operator has forgotten it.
  */
 public final class Newcomers {
   /** By id, the revision that listed it. */

@@ -115,8 +115,9 @@ public record Answer(
   }
 
   /**
-   * Returns the same answer, of which a late zone may have more members. Each interval that
-   * those could move is open. Only a query that tolerates missing members may then be acted on, or be clear.
+   * Returns the same answer, of which a late zone may have more members. Each interval that those
+   * could move is open. Only a query that tolerates missing members may then be acted on, or be
+   * clear.
    *
    * @param mayGain whether the zone may have a member of the group with some labels
    */

@@ -541,8 +541,7 @@ public final class QueryEvaluator {
           .alerts()
           .offer(
               answer.withLateZone(
-                  query.standing().query(),
-                  unheard.lateGroupsOf(query, context.catalog())));
+                  query.standing().query(), unheard.lateGroupsOf(query, context.catalog())));
     }
   }
 
@@ -553,7 +552,10 @@ public final class QueryEvaluator {
     if (!isConfirmed(query) || !unheard.isAnyLateFor(query, context.catalog())) {
       return draft;
     }
-    lackingLists.set(query.number());
+    // Only groups that were whole can be made bounded by a list, so only those are tried again.
+    if (!answer.groups().isEmpty()) {
+      lackingLists.set(query.number());
+    }
     Answer widened =
         answer.withLateZone(
             query.standing().query(), unheard.lateGroupsOf(query, context.catalog()));

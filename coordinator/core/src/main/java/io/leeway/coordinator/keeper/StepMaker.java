@@ -67,7 +67,8 @@ public final class StepMaker {
     }
     // An answer gives the whole line for a group that may have no value.
     Range certain = knowsMembers && !mayHaveLateZone(result) ? range : Range.ALL;
-    Range reported = result.reported() == null && result.coverage().isWhole() ? range : result.reported();
+    Range reported =
+        result.reported() == null && result.coverage().isWhole() ? range : result.reported();
     return new Value(
         certain.equals(Range.ALL) ? Truth.UNKNOWN : Truth.TRUE,
         certain,

@@ -52,7 +52,8 @@ class ForgedAnswersTest {
     Answer forged =
         nextAnswerTo("all")
             .withUnheardZones(List.of("a"))
-            .withLateZone(requireNonNull(scene.catalog().queries().get("all")).query(), labels -> true);
+            .withLateZone(
+                requireNonNull(scene.catalog().queries().get("all")).query(), labels -> true);
 
     assertThatThrownBy(() -> scene.check(forged)).hasMessageContaining("a, which was heard");
   }

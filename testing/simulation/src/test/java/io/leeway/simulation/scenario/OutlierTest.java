@@ -477,9 +477,8 @@ class OutlierTest {
   private List<Double> upperEnds(String query, int beats) {
     List<Double> ends =
         answersTo(query, scene.run(beats * BEAT_US)).stream()
-            .map(Answer::range)
-            .filter(range -> range != null && !range.equals(Range.ALL))
-            .map(Range::hi)
+            .filter(answer -> answer.range() != null && !answer.range().equals(Range.ALL))
+            .map(ScenarioCluster::highestOfKnownServers)
             .toList();
     assertThat(ends).isNotEmpty();
     return ends;

@@ -105,6 +105,22 @@ final class ScenarioCluster {
     return world.addCoordinator(CLOCK_ERROR_US, Allocator.PRICED, host -> new DeafListener());
   }
 
+  /**
+   * Returns an answer's upper end. Beside an unheard zone that is open for new servers, so the most
+   * that is assumed of any missing member stands in.
+   */
+  static double highestOfKnownServers(Answer answer) {
+    double highest = requireNonNull(answer.range()).hi();
+    return answer.unheardZones().isEmpty()
+        ? highest
+        : answer.result().coverage().missing().parts().stream()
+            .flatMap(
+                part -> IntStream.range(0, part.sources().size()).mapToObj(part.assumed()::rangeOf))
+            .mapToDouble(range -> range.hi())
+            .max()
+            .orElse(highest);
+  }
+
   SourceHost source(String id) {
     return requireNonNull(sources.get(id));
   }

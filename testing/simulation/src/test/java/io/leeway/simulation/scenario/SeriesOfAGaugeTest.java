@@ -188,7 +188,7 @@ class SeriesOfAGaugeTest {
   }
 
   @Test
-  void aSilentZoneOfGaugesCostsOnlyTheirRanges() {
+  void aSilentZoneOfGaugesOpensOnlyTheEndThatANewServerCouldMove() {
     showSeries();
     putSum();
     fleet.runBeats(3);
@@ -196,7 +196,7 @@ class SeriesOfAGaugeTest {
     fleet.runBeats(4);
 
     assertThat(fleet.latest("q").reason()).isEqualTo(Reason.ZONE_SILENT);
-    assertThat(fleet.latest("q").range()).isEqualTo(new Range(150, 250));
+    assertThat(fleet.latest("q").range()).isEqualTo(new Range(150, Double.POSITIVE_INFINITY));
   }
 
   @Test

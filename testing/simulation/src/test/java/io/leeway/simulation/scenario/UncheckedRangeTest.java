@@ -1,7 +1,6 @@
 package io.leeway.simulation.scenario;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.FeedConfig;
@@ -344,6 +343,6 @@ class UncheckedRangeTest {
   }
 
   private double highestOf(String query) {
-    return requireNonNull(scene.read(scene.ownerOf("a"), query).range()).hi();
+    return ScenarioCluster.highestOfKnownServers(scene.read(scene.ownerOf("a"), query));
   }
 }
