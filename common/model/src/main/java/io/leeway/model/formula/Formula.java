@@ -23,6 +23,7 @@ public sealed interface Formula
         Arithmetic,
         Join,
         Tie,
+        Proportion,
         SetOperation {
 
   /**

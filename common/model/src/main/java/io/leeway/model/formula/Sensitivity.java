@@ -122,6 +122,8 @@ public final class Sensitivity {
       share(leaders.operand(), allowed);
     } else if (formula instanceof Tie tie) {
       share(tie.comparison(), allowed);
+    } else if (formula instanceof Proportion proportion) {
+      share(proportion.comparison(), allowed);
     } else if (formula instanceof MathFunction function) {
       Vector operand = resultOf(function.operand());
       allowed.replaceAll((group, width) -> width / function.slopeAt(sizeOf(operand, group)));

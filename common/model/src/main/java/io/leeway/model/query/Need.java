@@ -7,7 +7,7 @@ public enum Need {
 
   /** The query says what the lack of series means, as with {@code or vector(0)}. */
   OPTIONAL,
-  /** The query does not name the term, which only settles {@link Ties}. */
+  /** The query does not name the term, which only settles {@link Ties} and near ones. */
   WITNESS,
 
   /** The term is no part of the formula. It counts the members whose windows are partial. */

@@ -161,7 +161,7 @@ final class QueryParser {
     try {
       boolean isOnEachServer = Splitter.isAlertOnEachServer(syntax, schema);
       threshold =
-          isOnEachServer || schema.manner().isOfSteps() || !Ties.witnessesOf(syntax).isEmpty()
+          isOnEachServer || schema.manner().isOfSteps() || Ties.isClose(syntax)
               ? null
               : Constants.thresholdOf(syntax);
       expression =

@@ -225,15 +225,24 @@ final class Splitter {
     Formula right = formula(infix.right(), need);
     if (infix.operands().stream().noneMatch(Shapes::isScalar) && !isPlain(infix, left, right)) {
       return join(infix, left, right);
-    } else if (operator.kind() == Operator.Kind.FILTER && Shapes.isScalar(infix.left())) {
-      // The result is the value of the series, on whichever side they are.
-      return withTies(infix, new Arithmetic(operator.mirrored(), right, left));
     }
-    return withTies(infix, new Arithmetic(operator, left, right));
+    return withTies(infix, between(infix, left, right));
+  }
+
+  /** The result of a filter is the value of the series, on whichever side they are. */
+  static Arithmetic between(Infix infix, Formula left, Formula right) {
+    Operator operator = infix.operator();
+    return operator.kind() == Operator.Kind.FILTER && Shapes.isScalar(infix.left())
+        ? new Arithmetic(operator.mirrored(), right, left)
+        : new Arithmetic(operator, left, right);
   }
 
   private Formula withTies(Infix infix, Arithmetic plain) {
     try {
+      Ties.Near near = Ties.nearOf(infix);
+      if (near != null) {
+        return Proportions.of(infix, plain, near, sum -> terms.add(sum, Need.WITNESS));
+      }
       List<Formula> witnesses =
           Ties.witnessesOf(infix).stream().map(sum -> terms.add(sum, Need.WITNESS)).toList();
       return witnesses.isEmpty() ? plain : new Tie(plain, witnesses);

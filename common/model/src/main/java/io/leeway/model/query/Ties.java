@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Finds the comparisons of sums of rates whose two sides can stay exactly equal, as those of {@code
  * sum(failed) / sum(all) >= 1} do in an outage. No interval of a rate is a single number, so
  * intervals cannot decide these. A <i>witness</i> is a sum that is exactly zero only in such a tie.
+ *
+ * <p>It also finds those whose sides are then closer than a rate is known, as those of {@code
+ * sum(good) / sum(all) < 0.999} are in good health.
  */
 final class Ties {
   private static final List<String> RATES = List.of("rate", "irate", "increase", "delta");
@@ -28,6 +31,16 @@ final class Ties {
 
   /** An equality compares these labels as numbers, which a regular expression does not. */
   private static final List<String> NUMERIC_LABELS = List.of("le", "quantile");
+
+  /** A slew and a slow exporter may put two rates in doubt by about this share. */
+  private static final double DOUBT = 0x1p-8;
+
+  /**
+   * Says how to take one of two sums in units of the other.
+   *
+   * @param excess is the other sum, or else what that has more than the unit
+   */
+  record Near(Reduce unit, Reduce excess, boolean isDifference) {}
 
   /** An exact number, since rounding would make nearly equal sides equal. */
   private record Fraction(BigDecimal above, BigDecimal below) {
@@ -52,6 +65,10 @@ final class Ties {
       };
     }
 
+    int signum() {
+      return above.signum() * below.signum();
+    }
+
     boolean isSameAs(Fraction other) {
       Fraction gap = apply(Operator.SUBTRACT, other);
       return gap.above.signum() == 0 && gap.below.signum() != 0;
@@ -73,10 +90,55 @@ final class Ties {
         : List.of();
   }
 
+  /** Returns null unless a comparison turns close to a proportion in which its sums may stay. */
+  static @Nullable Near nearOf(Syntax syntax) {
+    return syntax instanceof Infix infix && infix.operator().isComparison()
+        ? new Ties(infix).near()
+        : null;
+  }
+
+  /** Returns whether a comparison needs more than the intervals of its two sides. */
+  static boolean isClose(Syntax syntax) {
+    return nearOf(syntax) != null || !witnessesOf(syntax).isEmpty();
+  }
+
+  private boolean isOfTwoSums() {
+    return sums.stream().map(Reduce::toString).distinct().count() == 2
+        && sums.stream().map(Reduce::by).distinct().count() == 1
+        && comparison.parts().allMatch(this::pairsNamesakes);
+  }
+
+  private @Nullable Near near() {
+    if (!isOfTwoSums() || !Proportions.decide(comparison)) {
+      return null;
+    }
+    Reduce first = sums.get(0);
+    List<Reduce> seconds = sums.stream().filter(sum -> !isFirst(sum)).toList();
+    if (seconds.size() > 1 && signAt(0, 1) * signAt(DOUBT, 1) < 0) {
+      return new Near(seconds.get(0), first, /* isDifference= */ false);
+    } else if (sums.size() - seconds.size() > 1 && signAt(1, 0) * signAt(1, DOUBT) < 0) {
+      return new Near(first, seconds.get(0), /* isDifference= */ false);
+    }
+    int even = signAt(1, 1);
+    Reduce difference =
+        even * signAt(1 - DOUBT, 1) < 0 || even * signAt(1 + DOUBT, 1) < 0
+            ? differenceOf(first, seconds.get(0))
+            : null;
+    return difference == null
+        ? null
+        : new Near(seconds.get(0), difference, /* isDifference= */ true);
+  }
+
+  /** Returns the sign of the left side less the right, or 0 if that is undefined. */
+  private int signAt(double first, double second) {
+    ToDoubleFunction<Syntax> ofSum = sum -> isFirst(sum) ? first : second;
+    return valueOf(comparison.left(), ofSum)
+        .apply(Operator.SUBTRACT, valueOf(comparison.right(), ofSum))
+        .signum();
+  }
+
   private List<Reduce> witnesses() {
-    if (sums.stream().map(Reduce::toString).distinct().count() != 2
-        || sums.stream().map(Reduce::by).distinct().count() != 1
-        || !comparison.parts().allMatch(this::pairsNamesakes)) {
+    if (!isOfTwoSums()) {
       return List.of();
     }
     Reduce first = sums.get(0);
@@ -134,7 +196,7 @@ final class Ties {
     }
   }
 
-  private static boolean isSumOfRates(Syntax part) {
+  static boolean isSumOfRates(Syntax part) {
     return part instanceof Reduce sum
         && sum.aggregate() == Aggregate.SUM
         && sum.by().mode() == LabelChoice.Mode.ONLY

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +33,7 @@ class WindowValueTest {
   private static final Fold.ForReaders FOLDER = new Fold.ForReaders(TOLERANCE);
   private static final Labels GROUP = Labels.of(labelsOf("a"));
 
-  private static final Map<Lookup.Function, Lookup.Window> WINDOWS = new TreeMap<>();
+  private static final Map<Lookup.Function, Lookup.Window> WINDOWS = new ConcurrentHashMap<>();
 
   @ParameterizedTest
   @EnumSource
