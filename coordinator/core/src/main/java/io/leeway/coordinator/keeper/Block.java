@@ -5,10 +5,12 @@ import io.leeway.coordinator.step.Folder;
 import io.leeway.coordinator.step.Step;
 import io.leeway.coordinator.step.Window;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +21,13 @@ final class Block {
   /** A month of minutes then takes about as much memory in its folds as in its open blocks. */
   static final int SIZE = 256;
 
-  /** Some of its places, and how their steps are folded. */
-  private record Selection(Folder<?> folder, BitSet places) {}
+  /**
+   * Some of its places, and how their steps are folded.
+   *
+   * @param spoilt by group, those of the places at which it is left out, because of a partner
+   */
+  private record Selection(
+      Folder<?> folder, BitSet places, Map<SortedMap<String, String>, BitSet> spoilt) {}
 
   /** The fold of a selection, and how many of its steps were at hand for that. */
   private record Sum(Object value, int steps) {}
@@ -34,6 +41,7 @@ final class Block {
   private @Nullable Step @Nullable [] steps;
   private final Map<String, BitSet> toCompare = new HashMap<>(0);
   private final long[] turnouts = new long[SIZE];
+  private final GroupTurnouts groupTurnouts = new GroupTurnouts(turnouts);
   private Map<Selection, Sum> folds = Map.of();
 
   /** Whether it must be read again, to be folded in another way or stored for longer. */
@@ -81,6 +89,9 @@ final class Block {
     Step merged = old == null || isFirst ? step : old.merge(step);
     steps[place] = merged;
     turnouts[place] = Turnout.of(merged);
+    if (sequence.isOfAShare()) {
+      groupTurnouts.set(place, merged);
+    }
     had.set(place);
     return isFirst || !merged.equals(old);
   }
@@ -115,6 +126,10 @@ final class Block {
   void close() {
     steps = null;
     isRead = false;
+  }
+
+  boolean hasMixedSteps() {
+    return Arrays.stream(turnouts).anyMatch(turnout -> turnout == Turnout.MIXED);
   }
 
   boolean hasHadAny() {
@@ -239,12 +254,17 @@ final class Block {
     return all;
   }
 
-  private static Selection selectionOf(Window<?> window, @Nullable Presence[] presences) {
+  private Selection selectionOf(Window<?> window, @Nullable Presence[] presences) {
     BitSet places = new BitSet(SIZE);
     for (int place = 0; place < SIZE; place++) {
       places.set(place, presences[place] == Presence.STEP);
     }
-    return new Selection(window.folder(), places);
+    Map<SortedMap<String, String>, BitSet> spoilt = new HashMap<>(0);
+    for (Block partner : sequence.partnersBeside(this, window)) {
+      groupTurnouts.addSpoiltBy(
+          partner.groupTurnouts, (int) (first - partner.first), places, spoilt);
+    }
+    return new Selection(window.folder(), places, spoilt);
   }
 
   private static int count(@Nullable Presence[] presences, int from, Presence kind) {
@@ -273,7 +293,7 @@ final class Block {
     for (int place = places.nextSetBit(0); place >= 0; place = places.nextSetBit(place + 1)) {
       Step step = get(place);
       if (step != null && !StepCodec.isGap(step)) {
-        found.add(step);
+        found.add(GroupTurnouts.without(selection.spoilt, place, step));
       }
     }
     return new Sum(selection.folder.fold(found), found.size());

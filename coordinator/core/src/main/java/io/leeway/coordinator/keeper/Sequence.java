@@ -127,6 +127,10 @@ final class Sequence {
       window.partners().forEach(other -> present.computeIfAbsent(other, all::get));
     }
     if (!present.equals(partners)) {
+      if (!isOfAShare()) {
+        blocks.values().stream().filter(Block::hasMixedSteps).forEach(Block::readAgain);
+        isReviewDue = true;
+      }
       partners = present;
       forgetOwnFolds(Long.MIN_VALUE, Long.MAX_VALUE);
     }
@@ -137,6 +141,23 @@ final class Sequence {
     for (StepKey other : window.partners()) {
       Sequence partner = partners.get(other);
       found.add(partner == null ? (number, turnout) -> Presence.UNLOADED : partner.asPartner());
+    }
+    return found;
+  }
+
+  boolean isOfAShare() {
+    return !partners.isEmpty();
+  }
+
+  /** Returns the blocks of a window's partners that have some of the times of one of its own. */
+  List<Block> partnersBeside(Block own, Window<?> window) {
+    List<Block> found = new ArrayList<>(0);
+    for (StepKey other : window.partners()) {
+      Sequence partner = partners.get(other);
+      if (partner != null) {
+        found.addAll(
+            partner.blocks.subMap(partner.startOf(own.first), own.first + Block.SIZE).values());
+      }
     }
     return found;
   }

@@ -44,8 +44,11 @@ public record StepCost(double memoryBytes, double diskBytes, double valuesPerSec
     double openSteps = Math.min(blocks - 1, ends) * Block.SIZE;
     // A step and a fold each cost about as much as a group before they have any.
     double values = groups + 1;
+    boolean isOfAShare = windows.stream().anyMatch(one -> !one.partners().isEmpty());
+    double turnoutBytes =
+        isOfAShare && groups > 1 ? blocks * groups * GroupTurnouts.BYTES_PER_GROUP : 0;
     return new StepCost(
-        values * (blocks * folders * BYTES_PER_FOLDED_GROUP + openSteps * BYTES_PER_OPEN_VALUE),
+        turnoutBytes + values * (blocks * folders * BYTES_PER_FOLDED_GROUP + openSteps * BYTES_PER_OPEN_VALUE),
         groups * BYTES_PER_STORED_VALUE * days * StepTimes.DAY_US / stepUs,
         groups * ENDS_PER_VALUE * 1e6 / stepUs);
   }

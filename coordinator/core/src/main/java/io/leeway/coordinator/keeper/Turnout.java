@@ -16,11 +16,11 @@ final class Turnout {
   /** No group of the step is usable. */
   private static final long USELESS = -2;
 
-  /** Its groups have different members. */
-  private static final long MIXED = -3;
+  /** Its groups are not all alike, and {@link GroupTurnouts} has each. */
+  static final long MIXED = -3;
 
   /** Two answers for a large fleet may differ by a few late reports. */
-  private static final int MEMBERS_PER_LATE_REPORT = 2_000;
+  static final int MEMBERS_PER_LATE_REPORT = 2_000;
 
   private Turnout() {}
 
@@ -36,6 +36,7 @@ final class Turnout {
       Step.Value value = group.value();
       isAnyUsable |= value.isUsable();
       areAlike &= value.members() == first.members() && value.missing() == first.missing();
+      areAlike &= value.isUsable();
     }
     if (!isAnyUsable) {
       return USELESS;

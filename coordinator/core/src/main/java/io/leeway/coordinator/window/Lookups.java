@@ -37,7 +37,10 @@ public final class Lookups {
         new StepKey(span.source(), span.stepUs()),
         span.lengthUs(),
         span.offsetUs(),
-        new Fold.ForReaders(span.tolerance()));
+        new Fold.ForReaders(span.tolerance()),
+        span.partners().stream().map(id -> new StepKey(id, span.stepUs())).toList(),
+        Long.MIN_VALUE,
+        Long.MAX_VALUE);
   }
 
   /** Returns the steps that must be kept folded for one stretch of a query's window. */

@@ -456,8 +456,46 @@ class KeeperTest {
     }
   }
 
+  /** The blocks of those steps have been closed, and read again after a restart. */
   @Test
-  @ExpectedToFail("Bug 6253: the steps of a share's sides are compared whole, and not by group")
+  void aGroupsUnevenStepsStayOutOfALongShareAndTheOtherGroupKeepsThem() {
+    StepKey other = new StepKey("y", STEP_US);
+    Window<List<Long>> unusable = unusableOf(KEY, other, "0");
+    Window<List<Long>> ofSecond = unusableOf(KEY, other, "1");
+    Window<List<Long>> ofPartner = unusableOf(other, KEY, "0");
+    Keepers all = new Keepers(1, unusable, ofSecond, ofPartner);
+    all.making = Set.of(KEY, other);
+    all.groups = 2;
+    all.run(300);
+    all.lackingFirstGroup = other;
+    all.run(2);
+    all.lackingFirstGroup = null;
+    all.firstGroupLacksOneIn = KEY;
+    all.run(1);
+    all.firstGroupLacksOneIn = null;
+    for (int round = 0; round < 2; round++) {
+      all.run(300);
+
+      assertThat(all.node(0).read(unusable).value()).hasSize(3);
+      assertThat(all.node(0).read(ofPartner).value()).hasSize(3);
+      assertThat(all.node(0).read(ofSecond).value()).isEmpty();
+      all.node(0).start();
+    }
+  }
+
+  private static Window<List<Long>> unusableOf(StepKey key, StepKey partner, String group) {
+    return new Window<>(
+        key,
+        1_000 * STEP_US,
+        0,
+        new Keepers.Unusable(group),
+        List.of(partner),
+        Long.MIN_VALUE,
+        Long.MAX_VALUE);
+  }
+
+  /** Bug 6253. */
+  @Test
   void aGroupsStepThatOneSideCannotUseIsLeftOutOfTheOther() {
     StepKey other = new StepKey("y", STEP_US);
     Keepers all = new Keepers(1, sideOf(KEY, other), sideOf(other, KEY));

@@ -49,6 +49,23 @@ final class Keepers {
     }
   }
 
+  /** Lists a 1 for each step at which a group is not usable. */
+  record Unusable(String group) implements Folder<List<Long>> {
+    @Override
+    public List<Long> fold(List<Step> steps) {
+      return steps.stream()
+          .flatMap(step -> step.groups().stream())
+          .filter(one -> group.equals(one.labels().get("g")) && !one.value().isUsable())
+          .map(one -> 1L)
+          .toList();
+    }
+
+    @Override
+    public List<Long> combine(List<List<Long>> runs) {
+      return runs.stream().flatMap(List::stream).toList();
+    }
+  }
+
   /** One coordinator, with its disk. */
   final class Node implements Keeper.Front {
     final String id;
@@ -200,6 +217,9 @@ final class Keepers {
   /** The key whose first group lacks more members than are tolerated. */
   @Nullable StepKey lackingFirstGroup;
 
+  /** The key whose first group lacks one member, which is tolerated. */
+  @Nullable StepKey firstGroupLacksOneIn;
+
   /** How many of a step's 20 members are missing, by its key. */
   Map<StepKey, Integer> missing = Map.of();
 
@@ -272,13 +292,16 @@ final class Keepers {
         new Step.Value(
             Truth.TRUE, range, Truth.TRUE, range, 20, missing.getOrDefault(key, 0), true, false);
     Step.Value unusable = new Step.Value(Truth.TRUE, range, Truth.TRUE, range, 20, 9, false, false);
+    Step.Value lackingOne = new Step.Value(Truth.TRUE, range, Truth.TRUE, range, 20, 1, true, false);
+    Step.Value usable = key.equals(firstGroupLacksOneIn) ? lackingOne : value;
+    Step.Value first = key.equals(lackingFirstGroup) ? unusable : usable;
     List<Step.Group> all =
         IntStream.range(0, groups)
             .mapToObj(
                 group ->
                     new Step.Group(
                         new TreeMap<>(Map.of("g", "" + group)),
-                        group == 0 && key.equals(lackingFirstGroup) ? unusable : value))
+                        group == 0 ? first : value))
             .toList();
     Step step = new Step(all, Step.Value.ABSENT);
     home.tell(
