@@ -99,11 +99,22 @@ final class StepArchive {
       for (Shelf shelf : briefAndLasting) {
         shelf.sync();
       }
-      mark.write(ByteBuffer.allocate(Long.BYTES).putLong(atUs).array());
+      writeMark(atUs);
     } catch (IOException e) {
       Files.deleteIfExists(mark.path());
       throw e;
     }
+  }
+
+  /** Stores a mark if there is none. No step may be from that time or later. */
+  void replaceErasedMark(long atUs) throws IOException {
+    if (!Files.exists(mark.path())) {
+      writeMark(atUs);
+    }
+  }
+
+  private void writeMark(long atUs) throws IOException {
+    mark.write(ByteBuffer.allocate(Long.BYTES).putLong(atUs).array());
   }
 
   /** Reads one shelf. */

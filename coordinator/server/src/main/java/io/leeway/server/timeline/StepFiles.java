@@ -60,6 +60,9 @@ final class StepFiles implements StepDisk, StepBackup {
   private final Deque<Batch> unwritten = new ArrayDeque<>();
   private long markUs = NO_MARK;
 
+  /** Every step that it has been given is from before this time. */
+  private long givenUntilUs = Long.MIN_VALUE;
+
   /** Starts its threads. The folder is made when it is first needed. */
   StepFiles(
       Path folder,
@@ -89,7 +92,7 @@ final class StepFiles implements StepDisk, StepBackup {
     }
     if (waitingBytes.get() > MAX_WAITING_BYTES) {
       troubles.note(Troubles.Kind.STEPS_DROPPED, "");
-      droppedUntilUs = Math.max(nowUs, Math.max(endOf(brief), endOf(lasting)));
+      droppedUntilUs = endOf(batch);
       return;
     }
     waitingBytes.addAndGet(batch.bytes);
@@ -97,6 +100,7 @@ final class StepFiles implements StepDisk, StepBackup {
         () -> {
           unwritten.add(batch);
           markUs = mark;
+          givenUntilUs = Math.max(givenUntilUs, endOf(batch));
           flush();
         });
   }
@@ -139,7 +143,7 @@ final class StepFiles implements StepDisk, StepBackup {
 
   /** Writes what is waiting, unless that takes long. */
   void close() {
-    CompletableFuture.runAsync(this::flush, worker)
+    CompletableFuture.runAsync(this::flushForTheLastTime, worker)
         .thenRunAsync(this::closeArchive, tidier)
         .completeOnTimeout(null, PATIENCE_MS / 2, MILLISECONDS)
         .join();
@@ -233,6 +237,22 @@ final class StepFiles implements StepDisk, StepBackup {
     }
   }
 
+  /**
+   * A disk that has failed has no mark. It is given one that is after all its steps, so that it can
+   * still vouch for the time in which its coordinator is down.
+   */
+  private void flushForTheLastTime() {
+    flush();
+    StepArchive open = archive;
+    try {
+      if (open != null && markUs != NO_MARK) {
+        open.replaceErasedMark(Math.max(markUs, Math.max(givenUntilUs, droppedUntilUs)));
+      }
+    } catch (IOException e) {
+      noteFailure(e);
+    }
+  }
+
   private void tidy() {
     run(this::flush);
     try {
@@ -267,6 +287,10 @@ final class StepFiles implements StepDisk, StepBackup {
 
   private static long bytesOf(List<StepRecord> records) {
     return records.stream().mapToLong(record -> BYTES_PER_RECORD + record.body().length).sum();
+  }
+
+  private static long endOf(Batch batch) {
+    return Math.max(batch.nowUs, Math.max(endOf(batch.brief), endOf(batch.lasting)));
   }
 
   private static long endOf(List<StepRecord> records) {

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StepFilesTest {
   private static final long HOUR_US = StepTimes.DAY_US / 24;
@@ -89,7 +88,6 @@ class StepFilesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 6067: a disk that fails at a stop cannot say when its coordinator stopped")
   void aDiskThatFailedUntilTheStopStillVouchesForTheTimeAfterIt() throws IOException {
     files.write(List.of(), List.of(record("a", 1)), 2, clock.wallUs());
     files.whenTidied().join();
@@ -104,6 +102,7 @@ class StepFilesTest {
     files = newFiles();
 
     assertThat(requireNonNull(read("a")).markUs()).isNotEqualTo(StepDisk.NO_MARK);
+    assertThat(requireNonNull(read("a")).markUs()).isEqualTo(clock.wallUs());
   }
 
   @Test
