@@ -12,9 +12,11 @@ import io.leeway.coordinator.answer.Condition;
 import io.leeway.coordinator.answer.Coverage;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.Value;
 import io.leeway.model.formula.Truth;
+import io.leeway.model.formula.WindowGaps;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Query;
@@ -163,6 +165,8 @@ final class AlertDecider {
         && !lacksItsOwnServer(query, value)
         && hasLostAZone(coverage.missing(), silence)) {
       return AlertHistory.Verdict.PAUSED;
+    } else if (condition.overTolerated() == Truth.UNKNOWN && lacksMostSteps(value.result())) {
+      return AlertHistory.Verdict.PAUSED;
     }
     boolean lacksEvidence =
         isInDoubt
@@ -230,6 +234,14 @@ final class AlertDecider {
         .flatMap(MissingMembers.Part::ids)
         .forEach(excused::add);
     return silence.asLastReported(Excused.of(excused)).of(value.labels()) == Truth.TRUE;
+  }
+
+  /** A window that lacks most of its steps shows no more than a beat that lacks most members. */
+  private static boolean lacksMostSteps(Result result) {
+    WindowGaps gaps = result.coverage().gaps();
+    return gaps.leaveDoubt()
+        && result.reported() == null
+        && 2 * gaps.missingUs() > gaps.lengthUs() - gaps.earlyUs();
   }
 
   private static boolean hasPage(@Nullable Page row) {

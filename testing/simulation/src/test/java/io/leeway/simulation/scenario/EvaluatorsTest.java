@@ -24,7 +24,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Coordinators that answer their queries of series on further threads. */
 class EvaluatorsTest {
@@ -92,7 +91,6 @@ class EvaluatorsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 6763: a window that has lost all its steps starts its wait again")
   void aWaitPausesWhileAShortWindowHasLostAllItsSteps() {
     cluster.put("short", "max_over_time(sum(sessions)[4s:2s]) > -1 for 60s allow partial windows");
     cluster.put("long", "max_over_time(sum(sessions)[12s:2s]) > -1 for 60s allow partial windows");
