@@ -10,6 +10,7 @@ import io.leeway.model.formula.Labels;
 import io.leeway.protocol.time.CatalogTimes;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,9 @@ public final class Firings {
 
   /** Those that are new or excuse fewer, whoever saw that. A later date alone is no news. */
   private final Map<Key, Firing> news = new LinkedHashMap<>();
+
+  /** The number that each firing's page has been given here, unless that is 0. */
+  private final Map<Key, Integer> writtenNumbers = new HashMap<>(0);
 
   private long sentBytes;
   private long confirmedUs = Long.MIN_VALUE;
@@ -121,10 +125,14 @@ public final class Firings {
     return byQuery.getOrDefault(query, Collections.emptySortedMap()).get(group);
   }
 
-  /** Returns a row that is to be written, with the number under which it has been sent. */
+  /** Returns a row that is to be written, with the number under which it is or would be sent. */
   Page numberedAsSent(String query, Page row) {
     Firing firing = of(query, row.labels());
-    int number = firing != null && firing.isSent() ? firing.page().number() : 0;
+    StandingQuery alert = firing == null ? null : catalog.get().queries().get(query);
+    int number = 0;
+    if (firing != null && alert != null) {
+      number = firing.isSent() ? firing.page().number() : numberFor(firing, alert);
+    }
     return row.stored(row.version(), row.excused(), number);
   }
 
@@ -202,12 +210,22 @@ public final class Firings {
 
   private void send(Firing firing, StandingQuery alert) {
     Page page = firing.page();
-    Page row = catalog.get().pages().rowOf(alert.id(), page.group());
-    int number =
-        row.isSent()
-            ? row.number()
-            : catalog.get().pages().ends().nextNumber(alert, page, 0, latestTimeUs.getAsLong());
-    add(firing.sentAs(page.stored(page.version(), page.excused(), number)));
+    add(firing.sentAs(page.stored(page.version(), page.excused(), numberFor(firing, alert))));
+  }
+
+  /** The number never falls, since a write that has it may be on its way. */
+  private int numberFor(Firing firing, StandingQuery alert) {
+    Pages pages = catalog.get().pages();
+    Page row = pages.rowOf(alert.id(), firing.page().group());
+    if (row.isSent()) {
+      return row.number();
+    }
+    int least = writtenNumbers.getOrDefault(keyOf(firing), 0);
+    int number = pages.ends().nextNumber(alert, firing.page(), least, latestTimeUs.getAsLong());
+    if (number > 0) {
+      writtenNumbers.put(keyOf(firing), number);
+    }
+    return number;
   }
 
   /** Returns the group's firing with this one in it, or null if the catalog has all of both. */
@@ -269,6 +287,7 @@ public final class Firings {
         });
     ownChanges.remove(keyOf(firing));
     news.remove(keyOf(firing));
+    writtenNumbers.remove(keyOf(firing));
   }
 
   private static List<Firing> take(Map<Key, Firing> untold) {

@@ -77,9 +77,6 @@ class PagesWithoutRowsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 6360: a write that was made before its page was sent lacks the number",
-      withExceptions = AssertionError.class)
   void aPageKeepsItsNumberThoughItsFirstWriteCommitsLate() {
     CoordinatorApi api = beginToPostAnEnd();
     Runnable restore = fleet.world.log().impair((host, way) -> way == Way.READING, Conditions.CUT);
@@ -92,6 +89,29 @@ class PagesWithoutRowsTest {
     fleet.runBeats(10);
 
     assertThat(fleet.activePages("hot")).extracting(Page::number).containsExactly(sent);
+  }
+
+  /** Bug 4421. The row has the first failure, and cannot be told that the condition holds again. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", " for 30s"})
+  void aPageIsKeptFromItsLastFailureThoughItHeldOnlyDuringAnOutage(String wait) {
+    beginOutageWith("heat > 80" + wait + " keep_firing_for 18s").run();
+    show(99);
+    fleet.runBeats(25);
+    assertThat(fleet.activePages("hot")).hasSize(1);
+    show(50);
+    fleet.runBeats(2);
+    Runnable restore = cutTheCatalog();
+    show(99);
+    fleet.runBeats(12);
+    show(50);
+    fleet.runBeats(1);
+
+    restore.run();
+    fleet.runBeats(8);
+    assertThat(fleet.activePages("hot")).hasSize(1);
+    fleet.runBeats(10);
+    assertThat(fleet.activePages("hot")).isEmpty();
   }
 
   @Test
