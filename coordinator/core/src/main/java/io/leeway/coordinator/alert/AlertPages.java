@@ -79,6 +79,9 @@ final class AlertPages {
   /** When each row that is closing was first seen here, by its version. */
   private final Map<Long, Long> closingSinceUs = new HashMap<>();
 
+  /** When the condition of each page last held, if the alert has a "keep_firing_for". */
+  private final Map<Labels, Long> heldAtUs = new HashMap<>(0);
+
   private final ForgottenSenders senders;
   private final Successors successors;
   private final @Nullable LastHolders lastHolders;
@@ -175,6 +178,9 @@ final class AlertPages {
     }
     if (!closingSinceUs.isEmpty()) {
       closingSinceUs.keySet().retainAll(rows.stream().map(Page::version).collect(toSet()));
+    }
+    if (!heldAtUs.isEmpty()) {
+      heldAtUs.keySet().retainAll(catalog.pages().of(query.id()).keySet());
     }
     firings.dropCovered(query.id());
     rememberUnlisted(query, answer, catalog, sightings);
@@ -476,6 +482,7 @@ final class AlertPages {
       }
       long knownUs = closingSinceUs.getOrDefault(row.version(), Long.MAX_VALUE);
       Page next = PageRules.next(row, seen, knownUs, requireNonNull(query.query().alert()));
+      next = keptFromItsLastFailure(row, next, seen);
       next = seen.fires() ? next : next.counted(answer.members());
       if (!seen.fires()) {
         if (!next.equals(row) && !lacksRoom(row)) {
@@ -492,6 +499,24 @@ final class AlertPages {
       } else if (!labelled(row, query, catalog).equals(row)) {
         writes.put(row.labels(), labelled(row, query, catalog));
       }
+    }
+
+    /** The condition may have held since a row began to close, while no write was taken. */
+    private Page keptFromItsLastFailure(Page row, Page next, Sighting seen) {
+      if (!row.isActive() || requireNonNull(query.query().alert()).keepUs() == 0) {
+        return next;
+      } else if (seen.finding().holds() == Truth.TRUE) {
+        heldAtUs.put(row.labels(), seen.instantUs());
+      }
+      long beatUs = catalog.settings().timetable().beatUs();
+      Long heldUs = heldAtUs.get(row.labels());
+      return heldUs != null
+              && row.phase() == Page.Phase.CLOSING
+              && next.phase() != Page.Phase.OPEN
+              && row.atUs() <= heldUs
+              && heldUs < seen.instantUs()
+          ? row.moved(Page.Phase.CLOSING, Math.min(heldUs + beatUs, seen.instantUs()))
+          : next;
     }
 
     private void rememberFailure(Page row, Sighting seen) {
