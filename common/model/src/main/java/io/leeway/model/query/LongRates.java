@@ -117,12 +117,10 @@ final class LongRates {
       return null;
     }
     int column = sum.column();
-    Series whole =
-        new Series(column, recent.metric(), recent.selector(), steps.window(), Duration.ZERO);
     Syntax last =
         new Syntax.Subquery(
             column,
-            sum.with(sum.by(), new Apply(column, "rate", List.of(whole))),
+            over(steps.window(), sum, recent),
             steps.tests(),
             steps.step().multipliedBy(STEPS_OF_AGENTS),
             steps.step(),
@@ -130,6 +128,32 @@ final class LongRates {
             "",
             /* isInFull= */ false);
     return new Apply(column, Lookup.Function.LAST.toString(), List.of(last));
+  }
+
+  /** Writes each mean over the steps of a sum of rates as the same rate on the agents. */
+  static Syntax asOnAgents(Syntax syntax) {
+    return syntax.rewritten(
+        part ->
+            part instanceof Apply call
+                    && (call.function().equals(Lookup.Function.AVG.toString())
+                        || call.function().equals(Lookup.Function.AVG_OR_ZERO.toString()))
+                    && call.operands().get(0) instanceof Syntax.Subquery steps
+                    && steps.offset().isZero()
+                    && steps.tests().matchers().isEmpty()
+                    && steps.inner() instanceof Reduce sum
+                    && addsServersUp(sum)
+                    && Shapes.isCallOf(sum.operand(), "rate")
+                    && sum.operand().operands().get(0) instanceof Series recent
+                    && recent.offset().isZero()
+                ? over(steps.window(), sum, recent)
+                : part);
+  }
+
+  /** Returns a sum of the rates of some series, with another window and no offset. */
+  private static Reduce over(Duration window, Reduce sum, Series series) {
+    Series other =
+        new Series(sum.column(), series.metric(), series.selector(), window, Duration.ZERO);
+    return sum.with(sum.by(), new Apply(sum.column(), "rate", List.of(other)));
   }
 
   private static boolean isNumber(Syntax syntax) {
@@ -186,11 +210,10 @@ final class LongRates {
   private static Syntax asWindow(Reduce sum, Apply call, Series series, Duration step) {
     int column = sum.column();
     Duration span = step.multipliedBy(STEPS_OF_A_RATE);
-    Series recent = new Series(column, series.metric(), series.selector(), span, Duration.ZERO);
     Syntax steps =
         new Syntax.Subquery(
             column,
-            sum.with(sum.by(), new Apply(column, "rate", List.of(recent))),
+            over(span, sum, series),
             new Selector(List.of()),
             series.window(),
             step,

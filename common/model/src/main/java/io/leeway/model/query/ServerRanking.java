@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The query that ranks the servers behind an alert, the worst first. */
@@ -89,7 +90,7 @@ public final class ServerRanking {
 
   private static Optional<String> textOf(Query alert) {
     Expression expression = alert.expression();
-    if (!expression.formula().labels().isEmpty()
+    if (!byOf(alert).containsAll(expression.labelsOfSeries())
         || expression.syntax().parts().anyMatch(ServerRanking::isHistogramQuantile)) {
       return Optional.empty();
     }
@@ -143,7 +144,7 @@ public final class ServerRanking {
       return atFault.map(culprits -> listing(Aggregate.MAX, culprits));
     }
     List<Matcher> inGroup =
-        alert.expression().by().stream()
+        byOf(alert).stream()
             .map(name -> new Matcher(name, Matcher.Operator.EQUALS, group.getOrDefault(name, "")))
             .toList();
     return of(alert)
@@ -340,11 +341,22 @@ public final class ServerRanking {
   private static Optional<Cause> causeOf(Query alert) {
     Threshold threshold = requireNonNull(alert.alert()).threshold();
     Expression expression = alert.expression();
-    // The servers behind a window are those of its past.
-    return expression.lookups().isEmpty()
-        ? causeIn(
-            expression.syntax(), threshold == null || threshold.isUpward(), expression.schema())
-        : Optional.empty();
+    boolean isUpward = threshold == null || threshold.isUpward();
+    if (expression.lookups().isEmpty()) {
+      return causeIn(expression.syntax(), isUpward, expression.schema());
+    }
+    // The servers behind a window are those of its past, which only a long rate's agents know.
+    Syntax onAgents = LongRates.asOnAgents(expression.syntax());
+    return Subqueries.areIn(onAgents)
+        ? Optional.empty()
+        : causeIn(onAgents, isUpward, expression.schema())
+            .filter(cause -> Set.copyOf(cause.reduce().by().labels()).equals(Set.copyOf(byOf(alert))));
+  }
+
+  /** Returns the labels of the alert's groups. A window over answers divides no members. */
+  private static List<String> byOf(Query alert) {
+    Expression expression = alert.expression();
+    return expression.lookups().isEmpty() ? expression.by() : expression.labelsOfSeries();
   }
 
   private static Optional<Cause> causeIn(Syntax part, boolean isUpward, Schema schema) {
@@ -383,7 +395,7 @@ public final class ServerRanking {
   /** Makes one value of a server's series, since one server could otherwise fill a list. */
   private static String ofEachServer(Aggregate aggregate, String series, Query alert) {
     String by =
-        Stream.concat(Stream.of(Schema.INSTANCE), alert.expression().by().stream().map(Texts::name))
+        Stream.concat(Stream.of(Schema.INSTANCE), byOf(alert).stream().map(Texts::name))
             .collect(joining(", "));
     return alert.expression().isOfGauges()
         ? series
@@ -391,7 +403,7 @@ public final class ServerRanking {
   }
 
   private static String groupingOf(Query alert) {
-    String by = String.join(", ", alert.expression().by().stream().map(Texts::name).toList());
+    String by = String.join(", ", byOf(alert).stream().map(Texts::name).toList());
     return by.isEmpty() ? "" : " by (" + by + ")";
   }
 

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServerRankingTest {
   @ParameterizedTest
@@ -36,12 +35,28 @@ class ServerRankingTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 5265: no server is ranked by its part in a window over answers")
   void aLongRatioHasARanking() {
     String ratio =
         "avg_over_time(sum(rate(bad[2m]))[1h:1m]) / avg_over_time(sum(rate(all[2m]))[1h:1m])";
 
     assertThat(ServerRanking.of(Query.parse(ratio + " > 0.1"))).isPresent();
+  }
+
+  /** Bug 5265. The last two minutes alone could name the innocent. */
+  @Test
+  void aLongRatioIsRankedAsItsAgentsOwnWindowsWouldBe() {
+    for (String by : List.of("", " by (site)")) {
+      String plain = "sum(rate(bad[1h]))_ / sum(rate(all[1h]))_ > 0.1".replace("_", by);
+      String windows =
+          plain.replaceAll(
+              "(sum\\(rate\\(\\w+)\\[1h]\\)\\)( by \\(site\\))?",
+              "avg_or_zero_over_time($1[2m]))$2[1h:1m])");
+
+      assertThat(ServerRanking.of(Query.parse(windows)).orElseThrow())
+          .hasToString(ServerRanking.of(Query.parse(plain)).orElseThrow().toString());
+    }
+    assertThat(ServerRanking.of(Query.parse("max_over_time(sum(rate(bad[2m]))[1h:]) > 1")))
+        .isEmpty();
   }
 
   /** Bug 5266. */
