@@ -910,3 +910,8 @@ They now demand the narrower widths that round trips prove, to two decimals, sin
 | `UncheckedRangeTest` and `OutlierTest` | They read the answer's upper end. | Beside an unheard zone they read the most that is assumed of any missing member. One test needed that, and those that expect an open end would otherwise pass whatever was assumed. |
 
 `OwnRanges` is unchanged, since it tests what is assumed of each member. `WhoCounts` still excuses `members` for an unheard zone, and no invariant yet demands the open end: `LateListTest` does.
+
+## Awaiting a second reader: who tells of a window's missing server
+
+The test of [bug 6252](bugs/bug-6252-a-window-overlooks-a-living-server.md), which had never passed, demanded that the alert's own answer be unknown or name the server. The bug was the lack of `LeewayAlertUnknown`, which the simulation does not send.
+`WindowPagesTest.anAlertThatIsClearWithoutALivingServerSaysSo` now demands that the alert stay clear, as a plain one does, and that the sender be given the server's name. `OwnAlertsTest.aClearWindowThatLongLacksOneLivingServerIsAnAlert` demands the page.

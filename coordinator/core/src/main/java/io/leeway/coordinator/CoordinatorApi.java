@@ -12,6 +12,7 @@ import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.RecordRead;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.catalog.state.StepSources;
 import io.leeway.catalog.state.WriteKey;
 import io.leeway.coordinator.ClusterOverview.CoordinatorStatus;
 import io.leeway.coordinator.ClusterOverview.ZoneState;
@@ -437,7 +438,23 @@ public final class CoordinatorApi {
     return latestAnswers.asShown(latestOfWhatIsRead(query));
   }
 
-  /** The same, as if there were no inputs that have never been read. Pages go by this one. */
+  /**
+   * Returns the hidden queries whose steps a query needs, as far as this coordinator answers them.
+   * Only their answers say which servers its windows lack.
+   */
+  public List<StandingQuery> subqueriesOf(StandingQuery reader) {
+    return catalog().stepSources().spansReadBy(reader.id()).stream()
+        .filter(span -> !span.isSpare() && answers(span.source()))
+        .map(StepSources.Span::source)
+        .distinct()
+        .flatMap(source -> Stream.ofNullable(catalog().queryOrQuestion(source)))
+        .toList();
+  }
+
+  /**
+   * The same as {@link #latest}, as if there were no inputs that have never been read. Pages go by
+   * this one.
+   */
   public Answer latestOfWhatIsRead(StandingQuery query) {
     return latestAnswers.serve(query, wallClock.read().time());
   }

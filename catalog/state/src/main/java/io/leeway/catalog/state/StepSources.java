@@ -152,6 +152,11 @@ public final class StepSources {
     return spans;
   }
 
+  /** Returns what a registered query's windows read. */
+  public List<Span> spansReadBy(String reader) {
+    return spansByReader.getOrDefault(reader, List.of());
+  }
+
   void onRedated() {
     spans = null;
   }

@@ -14,7 +14,9 @@ final class Proportions {
 
   private Proportions() {}
 
-  /** Returns whether a comparison is the same if all its sums are multiplied by a positive number. */
+  /**
+   * Returns whether a comparison is the same if all its sums are multiplied by a positive number.
+   */
   static boolean decide(Infix comparison) {
     double left = degreeOf(comparison.left());
     double right = degreeOf(comparison.right());

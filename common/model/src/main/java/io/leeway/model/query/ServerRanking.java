@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.StringJoiner;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 
 /** The query that ranks the servers behind an alert, the worst first. */
@@ -350,7 +350,8 @@ public final class ServerRanking {
     return Subqueries.areIn(onAgents)
         ? Optional.empty()
         : causeIn(onAgents, isUpward, expression.schema())
-            .filter(cause -> Set.copyOf(cause.reduce().by().labels()).equals(Set.copyOf(byOf(alert))));
+            .filter(
+                cause -> Set.copyOf(cause.reduce().by().labels()).equals(Set.copyOf(byOf(alert))));
   }
 
   /** Returns the labels of the alert's groups. A window over answers divides no members. */

@@ -48,7 +48,9 @@ public record StepCost(double memoryBytes, double diskBytes, double valuesPerSec
     double turnoutBytes =
         isOfAShare && groups > 1 ? blocks * groups * GroupTurnouts.BYTES_PER_GROUP : 0;
     return new StepCost(
-        turnoutBytes + values * (blocks * folders * BYTES_PER_FOLDED_GROUP + openSteps * BYTES_PER_OPEN_VALUE),
+        turnoutBytes
+            + values
+                * (blocks * folders * BYTES_PER_FOLDED_GROUP + openSteps * BYTES_PER_OPEN_VALUE),
         groups * BYTES_PER_STORED_VALUE * days * StepTimes.DAY_US / stepUs,
         groups * ENDS_PER_VALUE * 1e6 / stepUs);
   }

@@ -292,7 +292,8 @@ final class Keepers {
         new Step.Value(
             Truth.TRUE, range, Truth.TRUE, range, 20, missing.getOrDefault(key, 0), true, false);
     Step.Value unusable = new Step.Value(Truth.TRUE, range, Truth.TRUE, range, 20, 9, false, false);
-    Step.Value lackingOne = new Step.Value(Truth.TRUE, range, Truth.TRUE, range, 20, 1, true, false);
+    Step.Value lackingOne =
+        new Step.Value(Truth.TRUE, range, Truth.TRUE, range, 20, 1, true, false);
     Step.Value usable = key.equals(firstGroupLacksOneIn) ? lackingOne : value;
     Step.Value first = key.equals(lackingFirstGroup) ? unusable : usable;
     List<Step.Group> all =
@@ -300,8 +301,7 @@ final class Keepers {
             .mapToObj(
                 group ->
                     new Step.Group(
-                        new TreeMap<>(Map.of("g", "" + group)),
-                        group == 0 ? first : value))
+                        new TreeMap<>(Map.of("g", "" + group)), group == 0 ? first : value))
             .toList();
     Step step = new Step(all, Step.Value.ABSENT);
     home.tell(

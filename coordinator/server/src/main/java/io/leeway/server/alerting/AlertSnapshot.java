@@ -15,6 +15,7 @@ import io.leeway.model.profile.RestingHolders;
 import io.leeway.model.roster.Roster;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param pagingElsewhere the ids of the other alerts that have active pages
  * @param isShared whether there are other alerts at all
  * @param rankings the queries that {@link ServerRankings} has registered, by their own ids
+ * @param subqueries those of the calm alerts, wherever these are answered, that lack living servers
  * @param unheardZones the names of the zones of which the last beat had no digest
  * @param resting for each alert that lacks data, its terms' holders that are in maintenance
  * @param firingInRegion null unless it {@linkplain CoordinatorApi#answersForItsRegion answers for
@@ -54,6 +56,7 @@ public record AlertSnapshot(
     Set<String> pagingElsewhere,
     boolean isShared,
     Map<String, Entry> rankings,
+    List<Subquery> subqueries,
     List<PageEnds.End> ends,
     Roster roster,
     Set<String> unheardZones,
@@ -74,11 +77,20 @@ public record AlertSnapshot(
     }
   }
 
+  /**
+   * A hidden query of an alert's window.
+   *
+   * @param alert has the hidden query's answer, and no pages
+   * @param reachUs how far back the hidden query's own windows look
+   */
+  public record Subquery(Entry alert, long reachUs) {}
+
   public static AlertSnapshot take(CoordinatorApi api) {
     Catalog catalog = api.catalog();
     Map<String, Entry> alerts = new HashMap<>();
     Map<String, Entry> rankings = new HashMap<>();
     Set<String> pagingElsewhere = new HashSet<>();
+    List<Subquery> subqueries = new ArrayList<>(0);
     boolean isShared = false;
     for (StandingQuery query : catalog.alertsAndRankings()) {
       if (query.query().alert() != null && !api.answers(query.id())) {
@@ -92,6 +104,13 @@ public record AlertSnapshot(
       } else {
         rankings.put(query.id(), new Entry(query, api.latestOfWhatIsRead(query), List.of()));
       }
+      if (query.query().alert() != null
+          && !query.query().expression().lookups().isEmpty()
+          && !query.query().tolerance().isNone()
+          && !pagingElsewhere.contains(query.id())
+          && isCalm(alerts.get(query.id()))) {
+        addSubqueries(query, api, subqueries);
+      }
     }
     return new AlertSnapshot(
         api.id(),
@@ -103,6 +122,7 @@ public record AlertSnapshot(
         pagingElsewhere,
         isShared,
         rankings,
+        subqueries,
         catalog.pages().ends().all(),
         catalog.rosters().latest(),
         api.unheardZones(),
@@ -119,6 +139,22 @@ public record AlertSnapshot(
     Answer read = api.latestOfWhatIsRead(alert);
     boolean isCalm = pages.isEmpty() && read.result().alert() == AlertState.CLEAR;
     return new Entry(alert, isCalm ? api.latest(alert) : read, pages);
+  }
+
+  /** It takes null for an alert that is answered elsewhere. */
+  private static boolean isCalm(@Nullable Entry alert) {
+    return alert == null || alert.answer().result().alert() == AlertState.CLEAR;
+  }
+
+  private static void addSubqueries(StandingQuery alert, CoordinatorApi api, List<Subquery> all) {
+    for (StandingQuery hidden : api.subqueriesOf(alert)) {
+      Answer answer = api.latestOfWhatIsRead(hidden);
+      if (!answer.result().coverage().missing().living().isEmpty()) {
+        all.add(
+            new Subquery(
+                new Entry(alert, answer, List.of()), hidden.query().expression().reachUs()));
+      }
+    }
   }
 
   private static List<Entry> withStoredFirings(Collection<Entry> alerts, CoordinatorApi api) {

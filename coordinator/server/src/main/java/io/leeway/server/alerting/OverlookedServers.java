@@ -29,6 +29,11 @@ final class OverlookedServers {
     boolean hasEndedBy(Instant now) {
       return seenAt.plus(Undecided.CAUSE_MEMORY).isBefore(now);
     }
+
+    /** Returns the later one, or the longer if both are of one snapshot. */
+    Spell orLonger(Spell later) {
+      return seenAt.equals(later.seenAt) && since.isBefore(later.since) ? this : later;
+    }
   }
 
   /** A server, as all the alerts lack it that wait equally long for it. */
@@ -56,23 +61,30 @@ final class OverlookedServers {
         byAlert.remove(alert.query().id());
         continue;
       }
-      Instant earliest = null;
-      for (MissingMembers.Part part : result.coverage().missing().living()) {
-        if (part.areUnread() ? !part.mayHaveAll() : result.alert() != AlertState.CLEAR) {
-          continue;
-        }
-        long graceUs = part.areUnread() ? 0 : graceUsOf(query);
-        long waitUs = part.areUnread() ? 0 : graceUs + requireNonNull(query.alert()).forUs();
-        Instant since =
-            byPart
-                .computeIfAbsent(
-                    List.of(part.zone().number(), part.sources(), waitUs),
-                    first -> note(part, waitUs, now))
-                .plus(graceUs, ChronoUnit.MICROS);
-        earliest = earliest == null ? since : earlier(earliest, since);
+      follow(alert, query.expression().reachUs(), result.alert() == AlertState.CLEAR, now, byPart);
+    }
+    for (AlertSnapshot.Subquery subquery : snapshot.subqueries()) {
+      follow(subquery.alert(), subquery.reachUs(), /* isClear= */ true, now, byPart);
+    }
+  }
+
+  private void follow(
+      Entry alert, long reachUs, boolean isClear, Instant now, Map<List<Object>, Instant> byPart) {
+    long forUs = requireNonNull(alert.query().query().alert()).forUs();
+    for (MissingMembers.Part part : alert.answer().result().coverage().missing().living()) {
+      if (part.areUnread() ? !part.mayHaveAll() : !isClear) {
+        continue;
       }
-      if (earliest != null && !earliest.isAfter(now)) {
-        byAlert.put(alert.query().id(), new Spell(earliest, now));
+      long graceUs = part.areUnread() ? 0 : graceUsOf(reachUs);
+      long waitUs = part.areUnread() ? 0 : graceUs + forUs;
+      Instant since =
+          byPart
+              .computeIfAbsent(
+                  List.of(part.zone().number(), part.sources(), waitUs),
+                  first -> note(part, waitUs, now))
+              .plus(graceUs, ChronoUnit.MICROS);
+      if (!since.isAfter(now)) {
+        byAlert.merge(alert.query().id(), new Spell(since, now), Spell::orLonger);
       }
     }
   }
@@ -83,9 +95,9 @@ final class OverlookedServers {
     return spell == null ? Duration.ZERO : Duration.between(spell.since(), spell.seenAt());
   }
 
-  /** Returns for how long a healthy server may give a query no value. */
-  private static long graceUsOf(Query query) {
-    return WINDOWS_OF_A_DEPLOY * query.expression().reachUs() + AnswerTimes.LASTING_FAILURE_US;
+  /** Returns for how long a healthy server may give no value to windows of some length. */
+  private static long graceUsOf(long reachUs) {
+    return WINDOWS_OF_A_DEPLOY * reachUs + AnswerTimes.LASTING_FAILURE_US;
   }
 
   /** Returns when the longest of its servers' spells began. */

@@ -159,9 +159,16 @@ final class OwnAlerts {
     Instant now = snapshot.now();
     Map<String, Undecided> next = new HashMap<>();
     Map<Reason, List<Entry>> overdue = new EnumMap<>(Reason.class);
+    Set<String> overlooking = new HashSet<>();
+    for (AlertSnapshot.Subquery subquery : snapshot.subqueries()) {
+      Entry alert = subquery.alert();
+      if (hasLongLackedAnExporter(alert) && overlooking.add(alert.query().id())) {
+        overdue.computeIfAbsent(Reason.VALUE_UNKNOWN, first -> new ArrayList<>()).add(alert);
+      }
+    }
     for (Entry alert : snapshot.alerts().values()) {
       boolean lacksExporter = hasLongLackedAnExporter(alert);
-      if (lacksExporter) {
+      if (lacksExporter && !overlooking.contains(alert.query().id())) {
         overdue.computeIfAbsent(Reason.VALUE_UNKNOWN, first -> new ArrayList<>()).add(alert);
       }
       Set<Reason> causes = Undecided.causesIn(alert);

@@ -138,6 +138,7 @@ class ActiveAlertsTest {
         false,
         Map.of(),
         List.of(),
+        List.of(),
         Roster.EMPTY,
         Set.of(),
         List.of(),

@@ -878,6 +878,7 @@ class MirrorTest {
         isAnswered ? Set.of() : Set.of("Hot"),
         isShared || !isAnswered,
         Map.of(),
+        List.of(),
         ends,
         Roster.EMPTY,
         Set.of(),

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OwnAlertsTest {
   private static final Query QUERY = Query.parse("max(rate(m[5m])) > 1 for 2m");
@@ -44,6 +45,7 @@ class OwnAlertsTest {
   private OwnAlerts ownAlerts =
       new OwnAlerts(new AlertMessages(Map.of(), () -> ""), Duration.ofMinutes(1));
   private List<RestingHolders> resting = List.of();
+  private List<AlertSnapshot.Subquery> subqueries = List.of();
   private Roster roster = Roster.EMPTY;
   private Set<String> unheardZones = Set.of(SILENT.zone().name());
   private boolean isCutOff;
@@ -333,6 +335,28 @@ class OwnAlertsTest {
         .allMatch(labels -> "value_unknown".equals(labels.get("reason")));
   }
 
+  /** Bug 6252. A large cluster may answer the alert and its hidden query at different places. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClearWindowThatLongLacksOneLivingServerIsAnAlert(boolean isAnsweredHere) {
+    Query rule = Query.parse("max_over_time(sum(rate(m[30s]))[1h:]) > 5 tolerate 1 missing");
+    StandingQuery query = new StandingQuery("window", rule, 1, 0, "");
+    Result clear = Snapshots.result(new AlertDecision(AlertState.CLEAR, Basis.REPORTED), List.of());
+    Map<String, AlertSnapshot.Entry> alerts =
+        isAnsweredHere ? Map.of("window", Snapshots.entry(query, clear, List.of())) : Map.of();
+    Result step = unknownWithout(zoneOf("web"), Reason.VALUE_UNKNOWN);
+    subqueries =
+        List.of(new AlertSnapshot.Subquery(Snapshots.entry(query, step, List.of()), 30_000_000));
+
+    assertThat(raisedWhile(alerts, 175)).isEmpty();
+    assertThat(raisedWhile(alerts, 10))
+        .singleElement()
+        .matches(labels -> "value_unknown".equals(labels.get("reason")));
+    subqueries = List.of();
+    raisedWhile(alerts, 20);
+    assertThat(raisedWhile(alerts, 1)).isEmpty();
+  }
+
   private static Zone zoneOf(String server) {
     return Roster.EMPTY
         .withZone(1, 0, "ams", List.of(new Member(server, new TreeMap<>())), Map.of())
@@ -408,6 +432,7 @@ class OwnAlertsTest {
               Set.of(),
               false,
               Map.of(),
+              subqueries,
               List.of(),
               roster,
               unheardZones,

@@ -97,6 +97,7 @@ class PageFactsTest {
         false,
         rankings,
         List.of(),
+        List.of(),
         Roster.EMPTY,
         Set.of(),
         List.of(),

@@ -268,6 +268,7 @@ final class ScriptedCluster {
               Set.of(),
               false,
               Map.of(),
+              List.of(),
               replica.catalog().pages().ends().all().stream()
                   .filter(end -> end.query().equals(ID))
                   .toList(),

@@ -107,6 +107,7 @@ class ServerRankingsTest {
         false,
         Map.of(ranking.id(), Snapshots.entry(ranking, result(null, leaders, missing), List.of())),
         List.of(),
+        List.of(),
         Roster.EMPTY.withZone(
             1, 0, "ams", List.of(new Member("a", new TreeMap<>(Map.of("pool", "web"))))),
         Set.of(),

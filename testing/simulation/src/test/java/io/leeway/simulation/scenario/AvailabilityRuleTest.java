@@ -2,18 +2,18 @@ package io.leeway.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.model.query.Need;
+import io.leeway.model.query.Query;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.Map;
-import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.Scrape;
-import io.leeway.model.query.Need;
-import io.leeway.model.query.Query;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Alerts on 99.9% of requests or more, which is closer than a rate is known (bug 6701). */
 class AvailabilityRuleTest {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
+import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
@@ -13,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An alert on a window over answers is clear, and ends its page, only as a plain one would. */
 class WindowPagesTest {
@@ -143,7 +143,6 @@ class WindowPagesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 6252: steps do not say which living server they lack")
   void anAlertThatIsClearWithoutALivingServerSaysSo() {
     showAll(1);
     fleet.put("q", "max_over_time(max(load)[20s:2s]) > 100" + AS_RULE);
@@ -151,9 +150,12 @@ class WindowPagesTest {
     fleet.stopShowing(servers.get(0));
     fleet.runBeats(100);
 
-    assertThat(fleet.latest("q").result())
-        .matches(
-            result -> result.alert() != AlertState.CLEAR || result.missingSources().contains("s0"));
+    CoordinatorApi api = fleet.world.coordinators().get(0).coordinatorApi();
+    assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
+    assertThat(api.subqueriesOf(api.catalog().queries().get("q")))
+        .singleElement()
+        .extracting(hidden -> List.copyOf(api.latest(hidden).result().missingSources()))
+        .isEqualTo(List.of("s0"));
   }
 
   private void crashTheRelayAndTheCoordinator() {
