@@ -88,11 +88,14 @@ public final class RecordedRuns {
    * @param soundUntilUs any later time is a wrong clock's, and shows nothing
    */
   public long endedAtUs(RunId run, long soundUntilUs) {
-    return Stream.of(run, RunId.anyOf(run.source()), new RunId(run.source(), ALL_BEFORE_GOODBYE))
-        .mapToLong(one -> endedAtUs.getOrDefault(one, Long.MIN_VALUE))
-        .filter(atUs -> atUs <= soundUntilUs)
-        .max()
-        .orElse(Long.MIN_VALUE);
+    long latestUs = Long.MIN_VALUE;
+    for (long number : new long[] {run.number(), RunId.UNKNOWN, ALL_BEFORE_GOODBYE}) {
+      Long atUs = endedAtUs.get(new RunId(run.source(), number));
+      if (atUs != null && atUs <= soundUntilUs) {
+        latestUs = Math.max(latestUs, atUs);
+      }
+    }
+    return latestUs;
   }
 
   /** Returns when a source last said goodbye or was retired by a time, or the least long. */

@@ -110,7 +110,8 @@ public record UndescribedRuns(
 
   /** Returns the same list without some of the runs that it names. */
   public UndescribedRuns besides(Predicate<UndescribedRun> gone) {
-    return naming(named.stream().filter(gone.negate()).toList());
+    List<UndescribedRun> left = new ArrayList<>(named);
+    return left.removeIf(gone) ? naming(List.copyOf(left)) : this;
   }
 
   /** Returns the same list, beside which the zone's last one stays in force. */

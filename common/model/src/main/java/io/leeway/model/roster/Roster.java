@@ -1,5 +1,6 @@
 package io.leeway.model.roster;
 
+import java.util.function.Predicate;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Pick;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * searches it.
  */
 public final class Roster {
-  public static final Roster EMPTY = new Roster(0, List.of(), new Zone[0]);
+  public static final Roster EMPTY = new Roster(0, List.of(), ZoneList.EMPTY);
   public static final int MAX_SOURCES = 4_000_000;
   public static final int MAX_ZONES = 50_000;
   public static final int MAX_METRICS = 256;
@@ -44,8 +45,9 @@ public final class Roster {
   private final long version;
   private long revision;
   private final List<Metric> metrics;
-  private final Zone[] byNumber;
-  private final List<Zone> zones;
+  private final ZoneList zones;
+  private ExcludingZones excluding = new ExcludingZones();
+  private SharedNames names = new SharedNames();
 
   /** Built on demand, like a zone's indexes, so only for the coordinator's thread. */
   private final Map<String, BitSet> zonesExcludingByMetric = new HashMap<>();
@@ -53,21 +55,17 @@ public final class Roster {
   /** Built on demand, and only for the coordinator's thread. */
   private final Map<String, Set<String>> valuesByLabel = new HashMap<>();
 
-  /** Built on demand. Two threads that race build equal sets. */
-  private volatile @Nullable Set<String> labelNames;
-
-  private volatile @Nullable CommonNames commonNames;
+  /* These are built on demand. Two threads that race build equal ones. */
   private volatile @Nullable List<Zone> zonesWithMaintenance;
-
+  private volatile @Nullable List<Zone> zonesOfUnenrolled;
   private volatile int sources = -1;
   private int @Nullable [] sizes;
 
-  Roster(long version, List<Metric> metrics, Zone[] byNumber) {
+  Roster(long version, List<Metric> metrics, ZoneList zones) {
     this.version = version;
     this.revision = version;
     this.metrics = metrics;
-    this.byNumber = byNumber;
-    this.zones = Collections.unmodifiableList(Arrays.asList(byNumber));
+    this.zones = zones;
   }
 
   public long version() {
@@ -91,8 +89,18 @@ public final class Roster {
   public List<Zone> zonesWithMaintenance() {
     List<Zone> found = zonesWithMaintenance;
     if (found == null) {
-      found = zones.stream().filter(zone -> !zone.maintenance().isEmpty()).toList();
+      found = zones.stream().filter(Roster::hasMaintenance).toList();
       zonesWithMaintenance = found;
+    }
+    return found;
+  }
+
+  /** Returns the zones that hold the sources which are expected and not enrolled. */
+  public List<Zone> zonesOfUnenrolled() {
+    List<Zone> found = zonesOfUnenrolled;
+    if (found == null) {
+      found = zones.stream().filter(Zone::isOfUnenrolled).toList();
+      zonesOfUnenrolled = found;
     }
     return found;
   }
@@ -126,25 +134,19 @@ public final class Roster {
 
   /** The names of the labels that any source has. The caller must not change the set. */
   public Set<String> labelNames() {
-    Set<String> names = labelNames;
-    if (names == null) {
-      names =
+    Set<String> found = names.labels;
+ if (found == null) { found =
           onEveryCore()
               .filter(zone -> zone.size() > 0)
               .flatMap(zone -> zone.labelNames().stream())
               .collect(Collectors.toSet());
-      labelNames = names;
-    }
-    return names;
+      names.labels = found; } return found;
   }
 
   public CommonNames commonNames() {
-    CommonNames names = commonNames;
-    if (names == null) {
-      names = CommonNames.ofAll(onEveryCore().map(Zone::commonNames).toList().stream());
-      commonNames = names;
-    }
-    return names;
+    CommonNames found = names.common;
+ if (found == null) { found = CommonNames.ofAll(onEveryCore().map(Zone::commonNames).toList().stream());
+      names.common = found; } return found;
   }
 
   /** Negative if there is no such metric. */
@@ -174,7 +176,7 @@ public final class Roster {
 
   /** Null if the zone was opened after this version. */
   public @Nullable Zone zone(int number) {
-    return number < byNumber.length ? byNumber[number] : null;
+    return number < zones.size() ? zones.get(number) : null;
   }
 
   /** The zone as it is here: empty, if it was opened after this version. */
@@ -218,13 +220,13 @@ public final class Roster {
     } else {
       changed.set(index, metric);
     }
-    return new Roster(newVersion, List.copyOf(changed), byNumber);
+    return new Roster(newVersion, List.copyOf(changed), zones);
   }
 
   public Roster withoutMetric(long newVersion, String name) {
     List<Metric> changed =
         metrics.stream().map(metric -> metric.name().equals(name) ? DELETED : metric).toList();
-    return new Roster(newVersion, changed, byNumber);
+    return new Roster(newVersion, changed, zones);
   }
 
   /** Replaces a zone, or adds one whose number is the next. Nobody in it is in maintenance. */
@@ -249,51 +251,45 @@ public final class Roster {
 
   /** Replaces some zones, and adds those whose numbers are the next. */
   public Roster withZones(long newVersion, List<Zone> others) {
-    int count =
-        others.stream().mapToInt(zone -> zone.number() + 1).reduce(byNumber.length, Math::max);
-    Zone[] changed = Arrays.copyOf(byNumber, count);
-    others.forEach(zone -> changed[zone.number()] = zone);
-    Roster next = new Roster(newVersion, metrics, changed);
-    if (others.stream().allMatch(zone -> versionOf(zone).sharesNamesWith(zone))) {
-      next.labelNames = labelNames;
-      next.commonNames = commonNames;
+    Roster next = new Roster(newVersion, metrics, zones.with(others));
+    int count = sources();
+ boolean hasSameNames = true;
+    for (Zone zone : others) {
+      Zone before = versionOf(zone);
+      hasSameNames &= before.sharesNamesWith(zone);
+      count += zone.size() - before.size(); }
+ next.sources = count;
+    // EMPTY is shared by all threads, so it hands on nothing that changes.
+    if (!zones.isEmpty()) {
+      next.excluding = excluding;
+      next.names = hasSameNames ? names : next.names;
     }
-    List<Zone> resting = zonesWithMaintenance;
-    if (resting != null) {
-      next.zonesWithMaintenance =
-          Stream.concat(
-                  resting.stream(), others.stream().filter(zone -> !zone.maintenance().isEmpty()))
-              .filter(zone -> changed[zone.number()] == zone)
-              .distinct()
-              .sorted(Comparator.comparingInt(Zone::number))
-              .toList();
-    }
-    next.sources =
-        sources() + others.stream().mapToInt(zone -> zone.size() - versionOf(zone).size()).sum();
-    zonesExcludingByMetric.forEach(
-        (metric, known) -> {
-          BitSet numbers = (BitSet) known.clone();
-          others.forEach(zone -> numbers.set(zone.number(), excludesAny(zone, metric)));
-          next.zonesExcludingByMetric.put(metric, numbers);
-        });
+    next.zonesWithMaintenance = next.renewed(zonesWithMaintenance(), others, Roster::hasMaintenance);
+    next.zonesOfUnenrolled = next.renewed(zonesOfUnenrolled(), others, Zone::isOfUnenrolled);
     return next;
+  }
+
+  /** Returns the zones that pass a test, given those that did before some were replaced. */
+  private List<Zone> renewed(List<Zone> passed, List<Zone> others, Predicate<Zone> test) {
+    if (passed.isEmpty() && others.stream().noneMatch(test)) {
+      return passed;
+    }
+    return Stream.concat(passed.stream(), others.stream().filter(test))
+        .filter(zone -> zones.get(zone.number()) == zone)
+        .distinct()
+        .sorted(Comparator.comparingInt(Zone::number))
+        .toList();
+  }
+
+  private static boolean hasMaintenance(Zone zone) {
+    return !zone.maintenance().isEmpty();
   }
 
   /**
    * The numbers, rising, of the zones that are not the same version in both, or are in only one.
    */
   public int[] zonesUnlike(Roster other) {
-    IntList unlike = new IntArrayList();
-    int inBoth = Math.min(byNumber.length, other.byNumber.length);
-    for (int number = 0; number < inBoth; number++) {
-      if (byNumber[number] != other.byNumber[number]) {
-        unlike.add(number);
-      }
-    }
-    for (int number = inBoth; number < Math.max(byNumber.length, other.byNumber.length); number++) {
-      unlike.add(number);
-    }
-    return unlike.toIntArray();
+    return zones.unlike(other.zones);
   }
 
   /** The numbers of the zones in which some source does not count for a metric. */
@@ -305,7 +301,7 @@ public final class Roster {
     if (zonesExcludingByMetric.size() > METRICS_KEPT) {
       zonesExcludingByMetric.clear();
     }
-    return zonesExcludingByMetric.computeIfAbsent(metric, this::findZonesExcluding);
+    return zonesExcludingByMetric.computeIfAbsent(metric, first -> excluding.in(this, first));
   }
 
   /**
@@ -316,16 +312,5 @@ public final class Roster {
     return sources() < SOURCES_FOR_ONE_CORE ? zones.stream() : zones.parallelStream();
   }
 
-  private static boolean excludesAny(Zone zone, String metric) {
-    return zone.countingFor(metric).cardinality() < zone.size();
-  }
-
-  private BitSet findZonesExcluding(String metric) {
-    BitSet numbers = new BitSet();
-    onEveryCore()
-        .filter(zone -> excludesAny(zone, metric))
-        .toList()
-        .forEach(zone -> numbers.set(zone.number()));
-    return numbers;
-  }
+  
 }

@@ -24,7 +24,7 @@ public final class RosterCodec {
       zones[number] = Zone.read(in, members);
       WireReader.require(zones[number].number() == number, "a zone is out of place");
     }
-    return new Roster(version, metrics, zones);
+    return new Roster(version, metrics, ZoneList.EMPTY.with(List.of(zones)));
   }
 
   /** Writes only the zones that differ from those of an earlier version. */
@@ -50,6 +50,6 @@ public final class RosterCodec {
         zones.set(zone.number(), zone);
       }
     }
-    return new Roster(version, metrics, zones.toArray(Zone[]::new));
+    return new Roster(version, metrics, ZoneList.EMPTY.with(zones));
   }
 }

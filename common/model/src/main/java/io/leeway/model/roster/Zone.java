@@ -69,6 +69,12 @@ public final class Zone {
   /** So many members are searched for one that has the same names as a server that has changed. */
   private static final int PEERS_TRIED = 32;
 
+  /** In a zone with up to so many slots, an id is first looked for by its hash. */
+  private static final int SLOTS_SCANNED = 1_024;
+
+  /** An earlier version's index of a label, and all that has changed since. */
+  private record OldIndex(Map<String, Positions> byValue, List<SlotChange> changes) {}
+
   private record AssumedRanges(List<Range> byPosition, @Nullable Range common) {}
 
   /** The groups that are in use. They are held weakly, since clients can select any number. */
@@ -95,6 +101,9 @@ public final class Zone {
   /** The occupied slots, in the order of their members' ids. */
   private final int[] slotsById;
 
+  /** By slot, the hash of its member's id. To fetch the ids themselves would miss the cache. */
+  private final int[] hashes;
+
   private final BitSet occupied = new BitSet();
 
   /** For each member that is in maintenance, by id: the instant from which it counts again. */
@@ -106,6 +115,9 @@ public final class Zone {
   private final Map<String, BitSet> countingByMetric = new HashMap<>();
   private final Map<String, Map<String, Positions>> byLabel = new HashMap<>();
 
+  /** Most versions are never searched, so an index follows the changes only when it is needed. */
+  private final Map<String, OldIndex> oldByLabel = new HashMap<>();
+
   /** All versions of the zone share one. */
   private Groups groups = new Groups();
 
@@ -114,8 +126,7 @@ public final class Zone {
 
   private final Map<Metric, AssumedRanges> assumedRanges = new WeakHashMap<>();
 
-  private @Nullable Set<String> labelNames;
-  private @Nullable CommonNames commonNames;
+  private SharedNames names = new SharedNames();
   private @Nullable ZoneBytes bytes;
   private @Nullable Boolean hasLimits;
 
@@ -139,13 +150,14 @@ public final class Zone {
         maintenanceUntilUs);
   }
 
-  private Zone(
-      int number,
-      String name,
-      long version,
-      @Nullable Member[] bySlot,
-      int[] slotsById,
+  private Zone(int number, String name, long version, @Nullable Member[] bySlot, int[] slotsById,
       Map<String, Long> maintenanceUntilUs) {
+    this(number, name, version, bySlot, slotsById, hashesOf(bySlot), maintenanceUntilUs);
+  }
+
+  private Zone(int number, String name, long version, @Nullable Member[] bySlot, int[] slotsById,
+      int[] hashes, Map<String, Long> maintenanceUntilUs) {
+    this.hashes = hashes;
     this.number = number;
     this.name = name;
     this.isOfUnenrolled = name.startsWith(NOT_ENROLLED);
@@ -162,6 +174,15 @@ public final class Zone {
       }
     }
     this.firstExpiryUs = maintenance.values().stream().reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  private static int[] hashesOf(@Nullable Member[] bySlot) {
+    int[] hashes = new int[bySlot.length];
+    for (int slot = 0; slot < bySlot.length; slot++) {
+      Member member = bySlot[slot];
+      hashes[slot] = member == null ? 0 : member.id().hashCode();
+    }
+    return hashes;
   }
 
   /**
@@ -207,7 +228,10 @@ public final class Zone {
       SortedMap<String, @Nullable Member> changes,
       BitSet held,
       Map<String, Long> maintenanceUntilUs) {
-    List<@Nullable Member> slots = new ArrayList<>(Arrays.asList(bySlot));
+    // Arrays of one type are copied without a look at each member.
+    @Nullable Member[] slots = Arrays.copyOf(bySlot, slots() + changes.size());
+    int[] nextHashes = Arrays.copyOf(hashes, slots.length);
+    int used = slots();
     IntList order = new IntArrayList(size() + changes.size());
     BitSet taken = occupied();
     taken.or(held);
@@ -221,11 +245,11 @@ public final class Zone {
       if (change.getValue() != null) {
         taken.set(slot);
         order.add(slot);
+        used = Math.max(used, slot + 1);
       }
-      if (slot < slots.size()) {
-        slots.set(slot, change.getValue());
-      } else if (change.getValue() != null) {
-        slots.add(slot, change.getValue());
+      if (slot < used) {
+        slots[slot] = change.getValue();
+        nextHashes[slot] = change.getValue() == null ? 0 : change.getKey().hashCode();
       }
     }
     order.addElements(order.size(), slotsById, copied, size() - copied);
@@ -234,8 +258,7 @@ public final class Zone {
             number,
             name,
             nextVersion,
-            slots.toArray(Member[]::new),
-            order.toIntArray(),
+            Arrays.copyOf(slots, used), order.toIntArray(), Arrays.copyOf(nextHashes, used),
             maintenanceUntilUs);
     handOverTo(next);
     return next;
@@ -295,21 +318,40 @@ public final class Zone {
                   counting.set(change.position(), change.joins() && change.countsFor(metric)));
           next.countingByMetric.put(metric, counting);
         });
-    if (changes.size() <= size() / SHARE_THAT_IS_FEW) {
-      byLabel.forEach((label, known) -> next.byLabel.put(label, indexAfter(known, label, changes)));
-      next.byLabel.remove(ABSENT_LABEL);
-    }
+    oldByLabel.forEach(
+        (label, old) -> {
+          List<SlotChange> all = new ArrayList<>(old.changes());
+          all.addAll(changes);
+          next.inherit(label, new OldIndex(old.byValue(), all));
+        });
+    byLabel.forEach((label, known) -> next.inherit(label, new OldIndex(known, changes)));
     BitSet staying = occupied();
     changes.forEach(change -> staying.clear(change.position()));
-    if (changes.stream()
-        .allMatch(
-            change ->
-                staying.stream()
-                    .limit(PEERS_TRIED)
-                    .anyMatch(peer -> member(peer).hasSameNamesAs(change.member())))) {
-      next.labelNames = labelNames;
-      next.commonNames = commonNames;
+    if (changes.stream().allMatch(change -> hasSameNamesAsAny(change.member(), staying))) {
+      next.names = names;
     }
+  }
+
+  private void inherit(String label, OldIndex old) {
+    if (!label.equals(ABSENT_LABEL) && old.changes().size() <= size() / SHARE_THAT_IS_FEW) {
+      oldByLabel.put(label, old);
+    }
+  }
+
+  private boolean hasSameNamesAsAny(Member changed, BitSet peers) {
+    int peer = peers.nextSetBit(0);
+    for (int left = PEERS_TRIED; left > 0 && peer >= 0; left--) {
+      if (member(peer).hasSameNamesAs(changed)) {
+        return true;
+      }
+      peer = peers.nextSetBit(peer + 1);
+    }
+    return false;
+  }
+
+  private Map<String, Positions> findIndex(String label) {
+    OldIndex old = oldByLabel.remove(label);
+    return old == null ? index(label) : indexAfter(old.byValue(), label, old.changes());
   }
 
   private static Map<String, Positions> indexAfter(
@@ -327,8 +369,7 @@ public final class Zone {
   }
 
   /** Returns whether another version is known to have the same names of labels and metrics. */
-  synchronized boolean sharesNamesWith(Zone other) {
-    return labelNames != null && labelNames == other.labelNames;
+  boolean sharesNamesWith(Zone other) { return names == other.names;
   }
 
   /** Returns the members, without those that have the same names as the one before. */
@@ -418,14 +459,16 @@ public final class Zone {
     if (other == this) {
       return unlike;
     }
-    for (int position = 0; position < Math.max(slots(), other.slots()); position++) {
+    for (int position = Math.max(slots(), other.slots()) - 1; position >= 0; position--) {
       if (!Objects.equals(occupant(position), other.occupant(position))) {
         unlike.set(position);
       }
     }
-    BitSet resting = inMaintenance();
-    resting.xor(other.inMaintenance());
-    unlike.or(resting);
+    if (!maintenance.isEmpty() || !other.maintenance.isEmpty()) {
+      BitSet resting = inMaintenance();
+      resting.xor(other.inMaintenance());
+      unlike.or(resting);
+    }
     return unlike;
   }
 
@@ -521,11 +564,24 @@ public final class Zone {
 
   /** Negative if the source is not here. */
   public int positionOf(String id) {
+    if (hashes.length <= SLOTS_SCANNED) {
+      int hash = id.hashCode();
+      int slot = 0;
+      while (slot < hashes.length && hashes[slot] != hash) {
+        slot++;
+      }
+      if (slot == hashes.length) {
+        return -1;
+      }
+      Member first = bySlot[slot];
+      if (first != null && first.id().equals(id)) {
+        return slot;
+      }
+    }
     int rank = rankOf(id);
     return rank < 0 ? -1 : slotsById[rank];
   }
 
-  /** Finds an id in {@link #slotsById}, and answers as {@link Arrays#binarySearch} does. */
   /** Shows the ids of some members in their order, for as long as the visitor returns true. */
   public void visitIds(Positions members, Predicate<String> visitor) {
     if (members.size() <= size() / SHARE_THAT_IS_FEW / SHARE_THAT_IS_FEW + 1) {
@@ -546,6 +602,7 @@ public final class Zone {
     }
   }
 
+  /** Finds an id in {@link #slotsById}, and answers as {@link Arrays#binarySearch} does. */
   private int rankOf(String id) {
     int low = 0;
     int high = size() - 1;
@@ -568,25 +625,29 @@ public final class Zone {
     Map<String, Positions> known = byLabel.get(label);
     return known != null
         ? known
-        : byLabel.computeIfAbsent(labelNames().contains(label) ? label : ABSENT_LABEL, this::index);
+        : byLabel.computeIfAbsent(labelNames().contains(label) ? label : ABSENT_LABEL, this::findIndex);
   }
 
   /** The names of the labels that any of its members has. The caller must not change the set. */
-  public synchronized Set<String> labelNames() {
-    if (labelNames == null) {
-      labelNames = new HashSet<>(Set.of(Schema.ID, Schema.INSTANCE));
+  public Set<String> labelNames() {
+    Set<String> found = names.labels;
+    if (found == null) {
+      found = new HashSet<>(Set.of(Schema.ID, Schema.INSTANCE));
       for (Member member : unlikeTheLast().toList()) {
-        labelNames.addAll(member.labels().keySet());
+        found.addAll(member.labels().keySet());
       }
+      names.labels = found;
     }
-    return labelNames;
+    return found;
   }
 
-  public synchronized CommonNames commonNames() {
-    if (commonNames == null) {
-      commonNames = CommonNames.ofAll(unlikeTheLast().map(CommonNames::of));
+  public CommonNames commonNames() {
+    CommonNames found = names.common;
+    if (found == null) {
+      found = CommonNames.ofAll(unlikeTheLast().map(CommonNames::of));
+      names.common = found;
     }
-    return commonNames;
+    return found;
   }
 
   /** Selectors that pick the same slots share one list of them, which is then quick to compare. */
