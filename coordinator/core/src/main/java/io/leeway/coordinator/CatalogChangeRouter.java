@@ -18,8 +18,10 @@ import io.leeway.coordinator.cluster.Failover;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.zone.RelayManager;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Clock;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** Brings the coordinator's parts up to date with each change of the catalog. */
 record CatalogChangeRouter(
@@ -53,7 +55,7 @@ record CatalogChangeRouter(
     if (command instanceof PageChange.Write write) {
       write.rows().forEach(row -> sharing.answered().onPageWritten(row.query()));
     } else if (mayChangePlacement(command)) {
-      syncPlacement();
+      followPlacement(command);
     }
     if (command instanceof Announce announce) {
       failover.onAnnounced(announce.coordinator(), clock.monotonicUs());
@@ -65,7 +67,8 @@ record CatalogChangeRouter(
       relayManager.onRecorded(runs);
     } else if (command instanceof FleetChange.RestoreZone restore) {
       relayManager.onRestored(restore);
-    } else if (command instanceof FleetChange.RestoreSources || command instanceof Command.Enrol) {
+    } else if (command instanceof FleetChange.RestoreSources
+        || (command instanceof Command.Enrol enrol && !enrol.members().isEmpty())) {
       relayManager.onRecordsReplaced();
     }
   }
@@ -75,7 +78,39 @@ record CatalogChangeRouter(
     relayManager.onRecordsReplaced();
     Iterator<Runnable> steps = queries.onReplaced();
     syncPlacement();
+    sharing.answered().onAnyChange();
     return steps;
+  }
+
+  /**
+   * Commands about one zone come by the thousand, and must not each have all zones placed again.
+   */
+  private void followPlacement(Command command) {
+    String zone = onlyZoneOf(command);
+    if (zone != null) {
+      relayManager.onZoneChanged(zone);
+      sharing.answered().onPlacementChanged();
+    } else {
+      syncPlacement();
+      if (!(command instanceof Command.Measure || command instanceof Command.Move)) {
+        sharing.answered().onAnyChange();
+      }
+    }
+  }
+
+  /** Returns the name of the one zone that a command is about, or null if there is no such zone. */
+  private @Nullable String onlyZoneOf(Command command) {
+    Zone numbered = null;
+    if (command instanceof Command.Enrol enrol && enrol.members().isEmpty()) {
+      return enrol.zone();
+    } else if (command instanceof FleetChange.PinZone pin) {
+      return pin.zone();
+    } else if (command instanceof Command.Adopt adopt) {
+      numbered = replica.catalog().rosters().latest().zone(adopt.zone());
+    } else if (command instanceof Command.Avoid avoid) {
+      numbered = replica.catalog().rosters().latest().zone(avoid.zone());
+    }
+    return numbered == null ? null : numbered.name();
   }
 
   private void syncPlacement() {

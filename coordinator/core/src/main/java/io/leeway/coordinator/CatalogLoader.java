@@ -37,6 +37,10 @@ final class CatalogLoader implements CatalogLog.Listener {
   }
 
   boolean isLoading() {
+    if (!steps.hasNext()) {
+      // A stream's iterator that has ended is slow to say so, and keeps its snapshot's ids.
+      steps = Collections.emptyIterator();
+    }
     return steps.hasNext() || !fromLog.isEmpty();
   }
 

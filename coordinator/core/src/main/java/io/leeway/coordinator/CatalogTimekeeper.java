@@ -30,16 +30,20 @@ final class CatalogTimekeeper {
   private static final int MAX_WINDOWS_MOVED = 4_000;
 
   private static final int MOST_TURNS = 4;
+  private static final int FEW_COORDINATORS = 3;
   private static final int PROPOSALS_PER_SECOND = 10;
 
   private final TokenBucket proposals;
   private final String self;
   private final CatalogReplica replica;
   private final Health health;
-  private long awaitedRevision;
+  private long settledRevision;
+
   private boolean proposing;
   private boolean wasFrozen;
-  private long turnAtUs = Long.MAX_VALUE;
+
+  /** When it began to wait for its turn. */
+  private long waitingSinceUs = Long.MAX_VALUE;
 
   CatalogTimekeeper(String self, CatalogReplica replica, Health health, long nowUs) {
     this.proposals = new TokenBucket(PROPOSALS_PER_SECOND, PROPOSALS_PER_SECOND, nowUs);
@@ -63,18 +67,12 @@ final class CatalogTimekeeper {
     noteFrozen(health.mayWrite() && isFrozen(catalog, nowUs) && !mayTurnBack(catalog));
     TimeChange change = proposing || !speaksForCluster() ? null : findNeeded(catalog, nowUs);
     if (change == null) {
-      turnAtUs = Long.MAX_VALUE;
+      waitingSinceUs = Long.MAX_VALUE;
       return Long.MAX_VALUE;
     }
-    boolean isOvertaken =
-        change instanceof TimeChange.SettleRoster
-            && catalog.rosters().isSettledUpTo(awaitedRevision);
-    if (turnAtUs == Long.MAX_VALUE || isOvertaken) {
-      awaitedRevision = catalog.revision();
-      turnAtUs =
-          now.monotonicUs()
-              + CatalogTimes.SETTLING_TURN_US * Math.min(MOST_TURNS, countAhead(catalog));
-    }
+    waitingSinceUs = Math.min(waitingSinceUs, now.monotonicUs());
+    long turnAtUs =
+        change instanceof TimeChange.SettleRoster ? turnToSettleUs(catalog, now) : turnUs(catalog);
     if (now.monotonicUs() < turnAtUs) {
       return turnAtUs;
     } else if (!proposals.tryTake(now.monotonicUs())) {
@@ -83,6 +81,31 @@ final class CatalogTimekeeper {
     proposing = true;
     replica.submit("", change, outcome -> proposing = false);
     return Long.MAX_VALUE;
+  }
+
+  private long turnUs(Catalog catalog) {
+    return waitingSinceUs
+        + CatalogTimes.SETTLING_TURN_US * Math.min(MOST_TURNS, countAhead(catalog));
+  }
+
+  /**
+   * While changes can still join a beat's roster, no two coordinators share a turn. A busy cluster
+   * would otherwise have most of them propose every settling.
+   */
+  private long turnToSettleUs(Catalog catalog, TimeFix now) {
+    long revision = catalog.rosters().settledRevision(catalog.revision());
+    if (revision != settledRevision) {
+      settledRevision = revision;
+      waitingSinceUs = now.monotonicUs();
+    }
+    int further = Math.max(0, catalog.placement().coordinators().size() - FEW_COORDINATORS);
+    long leisurelyUs =
+        waitingSinceUs
+            + CatalogTimes.SETTLING_GAP_US * further
+            + CatalogTimes.SETTLING_TURN_US * countAhead(catalog);
+    long closesAtUs =
+        now.monotonicAfter(catalog.rosters().unsettledFromUs() - CatalogTimes.ROSTER_NOTICE_US);
+    return Math.min(leisurelyUs, Math.max(turnUs(catalog), closesAtUs));
   }
 
   private long countAhead(Catalog catalog) {

@@ -45,6 +45,9 @@ public final class CatalogReplica implements CatalogLog.Listener {
    */
   private static final int PATIENT_ENTRIES_PER_SECOND = 4;
 
+  /** A larger cluster has this many between its coordinators, but each has at least one. */
+  private static final int PATIENT_ENTRIES_OF_ALL = 8;
+
   private static final int PATIENT_ENTRIES_IN_A_BURST = 20;
   private static final int PATIENT_BYTES = 8 * 1024;
 
@@ -99,6 +102,9 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private long ticket;
   private int urgentInFlight;
   private long appendAgainAtUs;
+
+  /** The last beat for whose sake patient writes have gone without a turn. */
+  private long calledBeatUs;
 
   /** Since when entries have been appended without any sign of a quorum. */
   private long unansweredSinceUs = Long.MAX_VALUE;
@@ -295,7 +301,9 @@ public final class CatalogReplica implements CatalogLog.Listener {
   }
 
   private long pollWrites(long nowUs, long stampUs) {
-    if (!inFlight.isEmpty() && nowUs < appendAgainAtUs) {
+    if (inFlight.isEmpty() && urgent.isEmpty() && waiting.isEmpty()) {
+      return Long.MAX_VALUE;
+    } else if (!inFlight.isEmpty() && nowUs < appendAgainAtUs) {
       return appendAgainAtUs;
     }
     if (inFlight.stream().anyMatch(write -> write.deadlineUs() <= nowUs)) {
@@ -309,8 +317,9 @@ public final class CatalogReplica implements CatalogLog.Listener {
       }
     }
     if (inFlight.isEmpty()) {
-      if (mayAllWait() && !patientEntries.tryTake(nowUs)) {
-        return nowUs + 1_000_000 / PATIENT_ENTRIES_PER_SECOND;
+      long waitUs = mayAllWait() ? takeTurnOrWaitUs(nowUs, stampUs) : 0;
+      if (waitUs > 0) {
+        return nowUs + waitUs;
       }
       fillBatch();
     }
@@ -325,11 +334,36 @@ public final class CatalogReplica implements CatalogLog.Listener {
     return appendAgainAtUs;
   }
 
+  /**
+   * Returns zero if patient writes may go now. They always may once just before the time from which
+   * a change of the roster would miss the next beat, so waiting seldom costs a server a beat.
+   */
+  private long takeTurnOrWaitUs(long nowUs, long stampUs) {
+    long beatUs = catalog.settings().timetable().beatAfter(stampUs + CatalogTimes.ROSTER_NOTICE_US);
+    long untilCallUs =
+        beatUs == calledBeatUs
+            ? Long.MAX_VALUE
+            : beatUs - CatalogTimes.ROSTER_NOTICE_US - CatalogTimes.LAST_CALL_US - stampUs;
+    if (untilCallUs <= 0) {
+      calledBeatUs = beatUs;
+      return 0;
+    }
+    int coordinators = catalog.placement().coordinators().size();
+    int shares = coordinators * PATIENT_ENTRIES_PER_SECOND / PATIENT_ENTRIES_OF_ALL;
+    return patientEntries.tryTake(Math.max(1, Math.min(PATIENT_ENTRIES_PER_SECOND, shares)), nowUs)
+        ? 0
+        : Math.min(untilCallUs, 1_000_000 / PATIENT_ENTRIES_PER_SECOND);
+  }
+
   private boolean mayAllWait() {
-    return urgent.isEmpty()
-        && !waiting.isEmpty()
-        && waiting.stream().allMatch(Write::isPatient)
-        && waiting.stream().mapToLong(Write::bytes).sum() < PATIENT_BYTES;
+    int bytes = 0;
+    for (Write write : waiting) {
+      bytes += write.bytes();
+      if (!write.isPatient() || bytes >= PATIENT_BYTES) {
+        return false;
+      }
+    }
+    return urgent.isEmpty() && !waiting.isEmpty();
   }
 
   private void fillBatch() {

@@ -2,7 +2,6 @@ package io.leeway.catalog.zookeeper;
 
 import io.leeway.catalog.state.HistoryId;
 import java.util.List;
-import java.util.Locale;
 import org.apache.zookeeper.data.Stat;
 
 /**
@@ -38,6 +37,7 @@ final class Nodes {
   static final int VOLUME_LENGTH = Integer.MAX_VALUE - 1_000_000;
 
   private static final String ENTRY = "/e";
+  private static final int SEQUENCE_DIGITS = 10;
 
   /** A node whose children are entries. The first has the number 0. */
   record Volume(long number) {
@@ -84,8 +84,8 @@ final class Nodes {
 
   static String entry(long index) {
     Volume volume = Volume.of(index);
-    return String.format(
-        Locale.ROOT, "%s%010d", volume.entryPrefix(), index - 1 - volume.entriesBefore());
+    String sequence = Long.toString(index - 1 - volume.entriesBefore());
+    return volume.entryPrefix() + "0".repeat(SEQUENCE_DIGITS - sequence.length()) + sequence;
   }
 
   /** How far the log must reach, given that this node at or below a volume has been made. */

@@ -1,21 +1,17 @@
 package io.leeway.model.roster;
 
-import java.util.function.Predicate;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Pick;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -135,18 +131,24 @@ public final class Roster {
   /** The names of the labels that any source has. The caller must not change the set. */
   public Set<String> labelNames() {
     Set<String> found = names.labels;
- if (found == null) { found =
+    if (found == null) {
+      found =
           onEveryCore()
               .filter(zone -> zone.size() > 0)
               .flatMap(zone -> zone.labelNames().stream())
               .collect(Collectors.toSet());
-      names.labels = found; } return found;
+      names.labels = found;
+    }
+    return found;
   }
 
   public CommonNames commonNames() {
     CommonNames found = names.common;
- if (found == null) { found = CommonNames.ofAll(onEveryCore().map(Zone::commonNames).toList().stream());
-      names.common = found; } return found;
+    if (found == null) {
+      found = CommonNames.ofAll(onEveryCore().map(Zone::commonNames).toList().stream());
+      names.common = found;
+    }
+    return found;
   }
 
   /** Negative if there is no such metric. */
@@ -253,18 +255,20 @@ public final class Roster {
   public Roster withZones(long newVersion, List<Zone> others) {
     Roster next = new Roster(newVersion, metrics, zones.with(others));
     int count = sources();
- boolean hasSameNames = true;
+    boolean hasSameNames = true;
     for (Zone zone : others) {
       Zone before = versionOf(zone);
       hasSameNames &= before.sharesNamesWith(zone);
-      count += zone.size() - before.size(); }
- next.sources = count;
+      count += zone.size() - before.size();
+    }
+    next.sources = count;
     // EMPTY is shared by all threads, so it hands on nothing that changes.
     if (!zones.isEmpty()) {
       next.excluding = excluding;
       next.names = hasSameNames ? names : next.names;
     }
-    next.zonesWithMaintenance = next.renewed(zonesWithMaintenance(), others, Roster::hasMaintenance);
+    next.zonesWithMaintenance =
+        next.renewed(zonesWithMaintenance(), others, Roster::hasMaintenance);
     next.zonesOfUnenrolled = next.renewed(zonesOfUnenrolled(), others, Zone::isOfUnenrolled);
     return next;
   }
@@ -311,6 +315,4 @@ public final class Roster {
   Stream<Zone> onEveryCore() {
     return sources() < SOURCES_FOR_ONE_CORE ? zones.stream() : zones.parallelStream();
   }
-
-  
 }

@@ -150,13 +150,24 @@ public final class Zone {
         maintenanceUntilUs);
   }
 
-  private Zone(int number, String name, long version, @Nullable Member[] bySlot, int[] slotsById,
+  private Zone(
+      int number,
+      String name,
+      long version,
+      @Nullable Member[] bySlot,
+      int[] slotsById,
       Map<String, Long> maintenanceUntilUs) {
     this(number, name, version, bySlot, slotsById, hashesOf(bySlot), maintenanceUntilUs);
   }
 
-  private Zone(int number, String name, long version, @Nullable Member[] bySlot, int[] slotsById,
-      int[] hashes, Map<String, Long> maintenanceUntilUs) {
+  private Zone(
+      int number,
+      String name,
+      long version,
+      @Nullable Member[] bySlot,
+      int[] slotsById,
+      int[] hashes,
+      Map<String, Long> maintenanceUntilUs) {
     this.hashes = hashes;
     this.number = number;
     this.name = name;
@@ -258,7 +269,9 @@ public final class Zone {
             number,
             name,
             nextVersion,
-            Arrays.copyOf(slots, used), order.toIntArray(), Arrays.copyOf(nextHashes, used),
+            Arrays.copyOf(slots, used),
+            order.toIntArray(),
+            Arrays.copyOf(nextHashes, used),
             maintenanceUntilUs);
     handOverTo(next);
     return next;
@@ -369,7 +382,8 @@ public final class Zone {
   }
 
   /** Returns whether another version is known to have the same names of labels and metrics. */
-  boolean sharesNamesWith(Zone other) { return names == other.names;
+  boolean sharesNamesWith(Zone other) {
+    return names == other.names;
   }
 
   /** Returns the members, without those that have the same names as the one before. */
@@ -625,7 +639,8 @@ public final class Zone {
     Map<String, Positions> known = byLabel.get(label);
     return known != null
         ? known
-        : byLabel.computeIfAbsent(labelNames().contains(label) ? label : ABSENT_LABEL, this::findIndex);
+        : byLabel.computeIfAbsent(
+            labelNames().contains(label) ? label : ABSENT_LABEL, this::findIndex);
   }
 
   /** The names of the labels that any of its members has. The caller must not change the set. */

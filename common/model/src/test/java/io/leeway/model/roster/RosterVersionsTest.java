@@ -65,7 +65,8 @@ class RosterVersionsTest {
     assertThat(roster.zonesExcluding("load")).isEqualTo(copy.zonesExcluding("load"));
     assertThat(numbersOf(roster.zonesWithMaintenance()))
         .isEqualTo(numbersOf(copy.zonesWithMaintenance()));
-    assertThat(numbersOf(roster.zonesOfUnenrolled())).isEqualTo(numbersOf(copy.zonesOfUnenrolled()));
+    assertThat(numbersOf(roster.zonesOfUnenrolled()))
+        .isEqualTo(numbersOf(copy.zonesOfUnenrolled()));
     for (Zone zone : roster.zones().stream().limit(3).toList()) {
       Zone fresh = copy.zones().get(zone.number());
       assertThat(zone.byValueOf("pool")).isEqualTo(fresh.byValueOf("pool"));

@@ -41,6 +41,15 @@ public final class CatalogTimes {
   public static final long SETTLING_TURN_US = 40_000;
 
   /**
+   * Every coordinator tells every other of a settling. So in a cluster of more than three, each
+   * further coordinator keeps settlings this much further apart, unless their beat is near.
+   */
+  public static final long SETTLING_GAP_US = 20_000;
+
+  /** Writes that have waited are sent this long before they would count from a later beat. */
+  public static final long LAST_CALL_US = 150_000;
+
+  /**
    * Answers wait this long after its beat for a change of the roster to be settled. A confirmation
    * that begins later, and still finds it unsettled, lets them go on without it.
    */

@@ -204,11 +204,13 @@ public final class Peers {
 
   /** To the farthest coordinator that is in touch, or zero. */
   public long longestRoundTripUs(long nowUs) {
-    return peers.keySet().stream()
-        .filter(id -> isInTouch(id, nowUs))
-        .mapToLong(id -> timeouts(id).roundTripUs())
-        .max()
-        .orElse(0);
+    long longestUs = 0;
+    for (Peer peer : peers.values()) {
+      if (peer.state(listenedUntil(nowUs)) == State.IN_TOUCH) {
+        longestUs = Math.max(longestUs, peer.timeouts().roundTripUs());
+      }
+    }
+    return longestUs;
   }
 
   /** To the farthest coordinator that is out of touch or has left, as last measured, or zero. */

@@ -24,8 +24,8 @@ public final class Splits {
     if (catalog.pending().hasWitnesses()
         && !peers.ids().stream().allMatch(peer -> peers.isInTouch(peer, atUs))
         && catalog.rosters().latest().zones().stream()
-            .filter(zone -> catalog.fleet().runs().pinsOf(zone.name()).limitAnyLabel())
-            .anyMatch(zone -> zone.size() > 0 && !wasHeard.test(zone))) {
+            .filter(zone -> !wasHeard.test(zone) && zone.size() > 0)
+            .anyMatch(zone -> catalog.fleet().runs().pinsOf(zone.name()).limitAnyLabel())) {
       splitUntilUs = atUs + CatalogTimes.LATE_ROWS_US;
     }
   }

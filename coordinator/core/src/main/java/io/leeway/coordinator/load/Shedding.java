@@ -182,7 +182,10 @@ public final class Shedding {
           catalog.placement().coordinators().size(),
           beatAtUs,
           timetable.beatUs());
-      enrolments.onBeat(!registry.queries().isEmpty());
+      enrolments.onBeat(
+          !registry.queries().isEmpty(),
+          catalog.rosters().latest().sources()
+              / Math.max(1, catalog.placement().coordinators().size()));
       pacer.onBeat(ownersOfShed(/* ofCritical= */ false), ownersOfShed(/* ofCritical= */ true));
     }
   }

@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,13 +132,16 @@ public final class UndescribedMembers {
     if (lists.isEmpty()) {
       return NONE;
     }
-    List<Zone> ofInventory = roster.zones().stream().filter(Zone::isOfUnenrolled).toList();
+    List<Zone> ofInventory = roster.zonesOfUnenrolled();
     List<Listed> listed = new ArrayList<>();
     List<Unnamed> unnamed = new ArrayList<>();
     lists.forEach(
         (zone, list) -> {
-          List<Zone> homes =
-              Stream.concat(Stream.ofNullable(roster.zone(zone)), ofInventory.stream()).toList();
+          List<Zone> homes = new ArrayList<>(ofInventory);
+          Zone own = roster.zone(zone);
+          if (own != null) {
+            homes.add(0, own);
+          }
           // The window of an id that another zone has recorded is that of the other server.
           Predicate<String> restsHere = isResting.and(id -> !isEnrolledBeyond(roster, zone, id));
           Set<String> refused = idsRefusedIn(list);
@@ -160,10 +162,13 @@ public final class UndescribedMembers {
    * a run with a key can make a claim, and such a run has stated its metrics.
    */
   private static Set<String> idsRefusedIn(UndescribedRuns list) {
-    return list.named().stream()
-        .filter(run -> run.state() == RunState.ID_TAKEN && !run.member().metrics().open())
-        .map(run -> run.member().id())
-        .collect(Collectors.toSet());
+    Set<String> ids = new HashSet<>();
+    for (UndescribedRun run : list.named()) {
+      if (run.state() == RunState.ID_TAKEN && !run.member().metrics().open()) {
+        ids.add(run.member().id());
+      }
+    }
+    return ids;
   }
 
   /**

@@ -4,9 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.time.Timetable;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,19 +25,24 @@ public final class ZoneLists {
     static final Listed NONE = new Listed(UndescribedRuns.NONE, UndescribedRuns.NONE);
   }
 
+  /** The latest instants of one zone's lists. Each is {@link #NEVER} until it is known. */
+  private static final class Latest {
+    long listUs = NEVER;
+
+    /** When the zone itself gave a list, which is earlier for one that is handed on. */
+    long givenUs = NEVER;
+
+    long wholeUs = NEVER;
+  }
+
+  private static final long NEVER = Long.MIN_VALUE;
   private static final int VIEWS_KEPT = 3;
 
   /** By the zone's number, and then by instant. A zone with nothing to list is left out. */
-  private final Map<Integer, NavigableMap<Long, Listed>> byZone = new HashMap<>();
+  private final Int2ObjectMap<NavigableMap<Long, Listed>> byZone = new Int2ObjectOpenHashMap<>();
 
-  /** By the zone's number, the latest instant of which it has given a list. */
-  private final Map<Integer, Long> latestUs = new HashMap<>();
-
-  /** The same, but by when the zone itself gave it, which is earlier for one that is handed on. */
-  private final Map<Integer, Long> givenUs = new HashMap<>();
-
-  /** The same for its whole lists. */
-  private final Map<Integer, Long> wholeUs = new HashMap<>();
+  /** By the zone's number. */
+  private final Int2ObjectMap<Latest> latest = new Int2ObjectOpenHashMap<>();
 
   /** The zones that were forgotten, and have given no list since. */
   private final BitSet forgotten = new BitSet();
@@ -65,7 +71,7 @@ public final class ZoneLists {
    */
   public void add(
       int zone, long instantUs, long asOfUs, UndescribedRuns runs, Timetable timetable) {
-    if (asOfUs > wholeUs.getOrDefault(zone, Long.MIN_VALUE) || asOfUs == instantUs) {
+    if (asOfUs > wholeUs(zone) || asOfUs == instantUs) {
       UndescribedRuns dated = asOfUs < instantUs ? runs.datedAt(asOfUs) : runs;
       learn(zone, instantUs, asOfUs, dated.asAddition(), timetable);
     }
@@ -74,11 +80,12 @@ public final class ZoneLists {
   private void learn(
       int zone, long instantUs, long asOfUs, UndescribedRuns list, Timetable timetable) {
     forgotten.clear(zone);
-    long emptyAtUs = latestUs.getOrDefault(zone, Long.MIN_VALUE);
-    latestUs.put(zone, Math.max(instantUs, emptyAtUs));
-    givenUs.merge(zone, asOfUs, Math::max);
+    Latest times = latest.computeIfAbsent(zone, first -> new Latest());
+    long emptyAtUs = times.listUs;
+    times.listUs = Math.max(times.listUs, instantUs);
+    times.givenUs = Math.max(times.givenUs, asOfUs);
     if (list.extent() == UndescribedRuns.Extent.WHOLE) {
-      wholeUs.merge(zone, instantUs, Math::max);
+      times.wholeUs = Math.max(times.wholeUs, instantUs);
     }
     NavigableMap<Long, Listed> lists = byZone.get(zone);
     if (lists == null && list.isEmpty() && !list.hasWrongTokens()) {
@@ -87,14 +94,25 @@ public final class ZoneLists {
       lists = new TreeMap<>(Map.of(emptyAtUs, Listed.NONE));
       byZone.put(zone, lists);
     }
-    Listed listed = new Listed(list, withEarlier(list, lists.headMap(instantUs, false)));
+    boolean isWhole = list.extent() == UndescribedRuns.Extent.WHOLE;
+    Listed listed =
+        new Listed(list, isWhole ? list : withEarlier(list, lists.headMap(instantUs, false)));
     changes += listed.inForce().equals(inForceAt(instantUs, lists)) ? 0 : 1;
     lists.put(instantUs, listed);
     forgetUnneeded(lists, instantUs, timetable);
-    if (lists.values().stream().allMatch(Listed.NONE::equals)) {
+    if (list.isEmpty() && areAllEmpty(lists)) {
       byZone.remove(zone);
     }
     views.forEach((atUs, view) -> show(zone, atUs, view));
+  }
+
+  private static boolean areAllEmpty(NavigableMap<Long, Listed> lists) {
+    for (Listed one : lists.values()) {
+      if (!one.given().isEmpty() || !one.equals(Listed.NONE)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -118,17 +136,19 @@ public final class ZoneLists {
   private static void forgetUnneeded(
       NavigableMap<Long, Listed> lists, long instantUs, Timetable timetable) {
     Long oldestUs = lists.floorKey(instantUs - 2 * timetable.answerLifetimeUs());
-    if (oldestUs != null) {
-      lists.headMap(oldestUs).clear();
+    while (oldestUs != null && lists.firstKey() < oldestUs) {
+      lists.pollFirstEntry();
     }
   }
 
   /** Forgets the lists after a time that has not come, which only a wrong clock can have given. */
   public void forgetAfter(long limitUs) {
-    if (latestUs.values().stream().anyMatch(atUs -> atUs > limitUs)) {
-      latestUs.replaceAll((zone, atUs) -> atUs > limitUs ? Long.MIN_VALUE : atUs);
-      givenUs.values().removeIf(atUs -> atUs > limitUs);
-      wholeUs.values().removeIf(atUs -> atUs > limitUs);
+    if (latest.values().stream().anyMatch(times -> times.listUs > limitUs)) {
+      for (Latest times : latest.values()) {
+        times.listUs = times.listUs > limitUs ? NEVER : times.listUs;
+        times.givenUs = times.givenUs > limitUs ? NEVER : times.givenUs;
+        times.wholeUs = times.wholeUs > limitUs ? NEVER : times.wholeUs;
+      }
       byZone.values().forEach(lists -> lists.tailMap(limitUs, false).clear());
       byZone.values().removeIf(Map::isEmpty);
       views.clear();
@@ -138,12 +158,18 @@ public final class ZoneLists {
 
   /** Returns the latest instant as of which a zone's lists are, or the greatest time. */
   public long givenUs(int zone) {
-    return givenUs.getOrDefault(zone, Long.MAX_VALUE);
+    Latest times = latest.get(zone);
+    return times == null || times.givenUs == NEVER ? Long.MAX_VALUE : times.givenUs;
   }
 
   /** Returns whether a zone has given a list that leaves nobody out. */
   boolean hasGivenWhole(int zone) {
-    return wholeUs.containsKey(zone);
+    return wholeUs(zone) != NEVER;
+  }
+
+  private long wholeUs(int zone) {
+    Latest times = latest.get(zone);
+    return times == null ? NEVER : times.wholeUs;
   }
 
   /** Forgets the lists of a zone that will give no more. */
@@ -155,7 +181,7 @@ public final class ZoneLists {
 
   /** Returns whether no zone's list has come since this coordinator started. */
   public boolean hasLearntNothing() {
-    return latestUs.isEmpty();
+    return latest.isEmpty();
   }
 
   public boolean isForgotten(int zone) {
@@ -171,7 +197,7 @@ public final class ZoneLists {
   public SortedMap<Integer, UndescribedRuns> at(long instantUs) {
     if (!views.containsKey(instantUs)) {
       SortedMap<Integer, UndescribedRuns> view = new TreeMap<>();
-      byZone.keySet().forEach(zone -> show(zone, instantUs, view));
+      byZone.keySet().forEach((int zone) -> show(zone, instantUs, view));
       views.put(instantUs, view);
     }
     if (views.size() > VIEWS_KEPT) {

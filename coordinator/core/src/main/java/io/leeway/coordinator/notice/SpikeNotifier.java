@@ -17,9 +17,11 @@ import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.NoticeTimes;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Turns spikes into notices for the max and min queries whose latest answer they go beyond. */
 public final class SpikeNotifier {
@@ -28,7 +30,7 @@ public final class SpikeNotifier {
   private final TermRegistry registry;
   private final AnswerListener answerListener;
 
-  /** The latest notice of each term that has just had one. */
+  /** The latest notice of each term that has just had one, the oldest first. */
   private final Map<LiveTerm, Told> told = new LinkedHashMap<>();
 
   public SpikeNotifier(TermRegistry registry, AnswerListener answerListener) {
@@ -38,14 +40,19 @@ public final class SpikeNotifier {
 
   /** Returns the spikes that made a notice, each with only the terms to which it was news. */
   public List<Spike> onSpikes(List<Spike> spikes, RosterHistory rosters, long nowUs) {
-    told.values().removeIf(last -> nowUs - last.atUs() >= NoticeTimes.REPEAT_US);
+    Iterator<Told> oldest = told.values().iterator();
+    while (oldest.hasNext() && nowUs - oldest.next().atUs() >= NoticeTimes.REPEAT_US) {
+      oldest.remove();
+    }
     List<Spike> noticed = new ArrayList<>();
     for (Spike spike : spikes) {
       List<Long> keys = new ArrayList<>();
+      Predicate<LiveTerm> wasMember = termsWithSourceOf(spike, rosters);
       for (long key : spike.terms()) {
         LiveTerm term = registry.withKey(key);
-        if (term != null && isNews(term, spike.value()) && wasMember(spike, term, rosters)) {
+        if (term != null && isNews(term, spike.value()) && wasMember.test(term)) {
           keys.add(key);
+          told.remove(term);
           told.put(term, new Told(spike.value(), nowUs));
           term.groups().forEach(group -> tell(spike, group));
         }
@@ -78,22 +85,24 @@ public final class SpikeNotifier {
    * The source must have been a member throughout the span that the notice names. The layout that
    * found the term does not prove that, since it may be of another version of the zone.
    */
-  private static boolean wasMember(Spike spike, LiveTerm term, RosterHistory rosters) {
+  private static Predicate<LiveTerm> termsWithSourceOf(Spike spike, RosterHistory rosters) {
     Roster roster = rosters.inForceAt(spike.when().earliestUs());
     Roster later = rosters.inForceAt(spike.when().latestUs());
     Zone home = rosters.homeOf(spike.source());
-    if (roster == null || later == null || home == null || !term.existsIn(roster)) {
-      return false;
+    if (roster == null || later == null || home == null) {
+      return term -> false;
     }
     Zone zone = roster.versionOf(home);
     int position = zone.positionOf(spike.source());
     if (position < 0 || later.versionOf(home).positionsUnlike(zone).get(position)) {
-      return false;
+      return term -> false;
     }
     BitSet alone = new BitSet();
     alone.set(position);
-    return term.resolveMembers(roster).includesAny(zone.number(), alone)
-        && zone.member(position).givesGaugeTo(term.term());
+    return term ->
+        term.existsIn(roster)
+            && term.resolveMembers(roster).includesAny(zone.number(), alone)
+            && zone.member(position).givesGaugeTo(term.term());
   }
 
   /** An alert is told only of a spike that makes it fire, and a formula of none. */

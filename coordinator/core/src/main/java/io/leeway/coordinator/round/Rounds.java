@@ -315,10 +315,12 @@ public final class Rounds {
 
   /** Returns whether any coordinator had a digest of a zone when the last wait for one ended. */
   public boolean wasHeard(Zone zone) {
-    return rounds.descendingMap().values().stream()
-        .filter(round -> round.hasStoppedWaitingFor(zone))
-        .limit(1)
-        .anyMatch(round -> round.hasHeard(zone));
+    for (Round round : rounds.descendingMap().values()) {
+      if (round.hasStoppedWaitingFor(zone)) {
+        return round.hasHeard(zone);
+      }
+    }
+    return false;
   }
 
   public UnwrittenNames unwrittenNames() {

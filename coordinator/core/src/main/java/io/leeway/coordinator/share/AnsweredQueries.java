@@ -64,6 +64,7 @@ public final class AnsweredQueries {
   private HomeOffer offer = HomeOffer.NONE;
   private boolean reviewDue = true;
   private boolean placementChanged;
+  private boolean mayPagesDiffer;
   private boolean isCutOff;
   private long homesRegistryVersion = -1;
   private long homesRosterVersion = -1;
@@ -201,6 +202,12 @@ public final class AnsweredQueries {
     placementChanged = true;
   }
 
+  /** Anything in the catalog may have changed, such as the pages in a restore. */
+  public void onAnyChange() {
+    placementChanged = true;
+    mayPagesDiffer = true;
+  }
+
   /** Queries that are no longer wanted are dropped once a beat. */
   void onBeatClosed(long beat, Roster roster) {
     homes.onBeatClosed(beat, roster);
@@ -214,8 +221,8 @@ public final class AnsweredQueries {
             && registry.queries().size() <= FEW_QUERIES;
     if (homes.isTurnDue() || (nowUs >= mayReviewAtUs && areHomesStale(roster))) {
       mayReviewAtUs = nowUs + SharingTimes.reviewGapUs(registry.queries().size());
-      if (placementChanged) {
-        // The whole catalog may have been replaced, and its pages with it.
+      if (mayPagesDiffer) {
+        mayPagesDiffer = false;
         unreviewed.or(registry.numbers());
       }
       BitSet homesBefore = homes.numbers();

@@ -99,6 +99,7 @@ public final class OwnedZone {
   private final LongSupplier sessionNumbers;
   private final Predicate<String> wasRetired;
   private final Predicate<Member> hasLeftUnrecorded;
+  private final ListedSources listed;
   private final long ownedSinceUs;
   private final RelayChoice choice;
   private final ZoneAmender amender;
@@ -140,8 +141,10 @@ public final class OwnedZone {
       LongSupplier sessionNumbers,
       Predicate<String> wasRetired,
       Predicate<Member> hasLeftUnrecorded,
+      ListedSources listed,
       Decisions decisions,
       long nowUs) {
+    this.listed = listed;
     this.wasRetired = wasRetired;
     this.hasLeftUnrecorded = hasLeftUnrecorded;
     this.number = number;
@@ -481,8 +484,9 @@ public final class OwnedZone {
     }
     for (Listing listing : news.listings()) {
       boolean room = directory.size() < 2 * Zone.MAX_SOURCES;
-      if (directory.containsKey(listing.source()) ? from == active : room) {
-        directory.put(listing.source(), listing);
+      boolean isTaken = directory.containsKey(listing.source()) ? from == active : room;
+      if (isTaken && directory.put(listing.source(), listing) == null) {
+        listed.add(listing.source());
       }
     }
     relays().stream().filter(relay -> relay != from).forEach(relay -> relay.link().send(news));
@@ -578,7 +582,7 @@ public final class OwnedZone {
   }
 
   /** Takes the ids of the relays that the catalog has for the zone. */
-  void vouchForPartners(List<String> known, long nowUs) {
+  void vouchForPartners(Supplier<List<String>> known, long nowUs) {
     if (active != null && relaySession != null) {
       reports.vouch(active, relays(), known, nowUs);
     }
@@ -605,7 +609,16 @@ public final class OwnedZone {
   }
 
   void forget(List<String> sources) {
-    sources.forEach(directory::remove);
+    for (String source : sources) {
+      if (directory.remove(source) != null) {
+        listed.remove(source);
+      }
+    }
+  }
+
+  /** The zone is being given up. */
+  void forgetAll() {
+    forget(List.copyOf(directory.keySet()));
   }
 
   private Duty dutyOf(RelayConnection relay, long nowUs) {

@@ -1,7 +1,10 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.catalog.state.RosterHistory;
 import io.leeway.link.Link;
+import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +15,25 @@ import org.jspecify.annotations.Nullable;
 final class RelayConnections {
   private final Map<Link, RelayConnection> byLink = new LinkedHashMap<>();
   private final Map<String, List<RelayConnection>> byZone = new LinkedHashMap<>();
+
+  /* These are the numbers of their zones, or null once those change, and the zones that there were. */
+  private @Nullable BitSet numbers;
+  private int zonesInRoster;
+
+  /** Returns the numbers of the zones that have any, as a new set. */
+  BitSet numbersIn(RosterHistory rosters) {
+    if (numbers == null || zonesInRoster != rosters.latest().zones().size()) {
+      zonesInRoster = rosters.latest().zones().size();
+      numbers = new BitSet();
+      for (String name : byZone.keySet()) {
+        Zone zone = rosters.zoneNamed(name);
+        if (zone != null) {
+          numbers.set(zone.number());
+        }
+      }
+    }
+    return (BitSet) numbers.clone();
+  }
 
   @Nullable RelayConnection on(Link link) {
     return byLink.get(link);
@@ -31,11 +53,13 @@ final class RelayConnections {
   }
 
   void add(RelayConnection connection) {
+    numbers = null;
     byLink.put(connection.link(), connection);
     byZone.computeIfAbsent(connection.hello().zone(), first -> new ArrayList<>()).add(connection);
   }
 
   void remove(RelayConnection connection) {
+    numbers = null;
     byLink.remove(connection.link());
     byZone.computeIfPresent(
         connection.hello().zone(),

@@ -65,6 +65,7 @@ import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Iterator;
@@ -134,6 +135,7 @@ public final class RelayManager {
   private final RosterUpdater rosterUpdater;
   private final Listener listener;
   private final RelayConnections connections = new RelayConnections();
+  private final ListedSources listed = new ListedSources();
   private final FleetJobs jobs = new FleetJobs();
 
   /** What the relays are to be told of the commands that have been applied since the last poll. */
@@ -337,11 +339,18 @@ public final class RelayManager {
     unsettled = true;
   }
 
+  /** One zone has been opened or pinned, or has another owner or successor. */
+  public void onZoneChanged(String name) {
+    if (!connections.of(name).isEmpty() || ownedZones.containsKey(name)) {
+      unsettledZones.add(name);
+    }
+  }
+
   /** A command to retire these sources as of a time has been applied. */
   public void onRetired(List<String> sources, long atUs) {
     List<String> unenrolled =
         sources.stream().filter(id -> !replica.catalog().rosters().isEnrolled(id)).toList();
-    for (OwnedZone ownedZone : ownedZones.values()) {
+    for (OwnedZone ownedZone : thatMayKnowAnyOf(unenrolled)) {
       List<String> gone = new ArrayList<>(unenrolled);
       gone.removeIf(id -> !ownedZone.mayKnow(id, latest(ownedZone)));
       if (!gone.isEmpty()) {
@@ -353,6 +362,20 @@ public final class RelayManager {
             });
       }
     }
+  }
+
+  /** Most retirements are of other owners' zones, and must not cost a look at each of these. */
+  private Collection<OwnedZone> thatMayKnowAnyOf(List<String> sources) {
+    if (sources.stream().anyMatch(listed::includes)) {
+      return ownedZones.values();
+    }
+    Roster latest = replica.catalog().rosters().latest();
+    return Arrays.stream(latest.zonesUnlike(assignedRoster))
+        .filter(number -> replica.catalog().placement().serves(self, number))
+        .mapToObj(latest::zone)
+        .map(zone -> zone == null ? null : ownedZones.get(zone.name()))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private void tellOfRetirements(OwnedZone ownedZone, List<String> gone, long atUs, TimeFix now) {
@@ -748,6 +771,7 @@ public final class RelayManager {
       OwnedZone ownedZone = owned.next();
       if (!placement.serves(self, ownedZone.number())) {
         relaySessions.remove(ownedZone.number());
+        ownedZone.forgetAll();
         owned.remove();
       }
     }
@@ -786,6 +810,7 @@ public final class RelayManager {
                     () -> ++sessions,
                     rosterUpdater::wasRetired,
                     member -> rosterUpdater.hasLeftUnrecorded(member, zone.number()),
+                    listed,
                     decisions,
                     nowUs));
     if (relay.hasSentStatus() && !ownedZone.relays().contains(relay)) {
@@ -830,7 +855,8 @@ public final class RelayManager {
   }
 
   private void vouchForPartners(OwnedZone ownedZone, long nowUs) {
-    ownedZone.vouchForPartners(replica.catalog().knownRelays().of(latest(ownedZone).name()), nowUs);
+    ownedZone.vouchForPartners(
+        () -> replica.catalog().knownRelays().of(latest(ownedZone).name()), nowUs);
   }
 
   private void hangUp(RelayConnection connection) {

@@ -9,7 +9,6 @@ import io.leeway.catalog.state.KnownRelays;
 import io.leeway.coordinator.cluster.Acknowledgements;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.link.Requirement;
-import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -108,9 +107,10 @@ final class RelayRequirements {
     if (!acknowledgements.awaitsAnyPeer() || !health.mayAcknowledge()) {
       return Long.MAX_VALUE;
     }
-    if (nowUs >= reviewAtUs || reviewedRevision != replica.catalog().revision()) {
+    long heldRevision = replica.catalog().pending().latestRevision();
+    if (nowUs >= reviewAtUs || reviewedRevision != heldRevision) {
       reviewAtUs = nowUs + CatalogTimes.WITNESS_REVIEW_US;
-      reviewedRevision = replica.catalog().revision();
+      reviewedRevision = heldRevision;
       List<Acknowledge.Required> taken = new ArrayList<>();
       findWanted(nowUs).forEach((zone, revision) -> tell(zone, revision, taken));
       if (!taken.isEmpty()) {
@@ -130,7 +130,7 @@ final class RelayRequirements {
     }
     long veryLate = acknowledgements.lateSince(nowUs - CatalogTimes.RETRY_US, nowUs);
     Catalog catalog = replica.catalog();
-    BitSet unasked = connectedZones();
+    BitSet unasked = connections.numbersIn(catalog.rosters());
     // The latest holds come first, so a zone that has been chosen once needs no second look.
     for (Hold hold : catalog.pending().after(floor)) {
       if (hold.revision() > late
@@ -159,17 +159,6 @@ final class RelayRequirements {
         .entrySet()
         .removeIf(one -> !catalog.pending().mayLack(one.getKey(), one.getValue(), floor));
     return wanted;
-  }
-
-  private BitSet connectedZones() {
-    BitSet numbers = new BitSet();
-    for (String name : connections.zones()) {
-      Zone zone = replica.catalog().rosters().zoneNamed(name);
-      if (zone != null) {
-        numbers.set(zone.number());
-      }
-    }
-    return numbers;
   }
 
   private void tell(int zone, long revision, List<Acknowledge.Required> taken) {

@@ -8,6 +8,7 @@ import io.leeway.link.evidence.Refill;
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,11 @@ final class ReportHandover {
    *
    * @param known the ids of the relays that the catalog has for the zone, which must all be here
    */
-  void vouch(RelayConnection active, List<RelayConnection> relays, List<String> known, long nowUs) {
+  void vouch(
+      RelayConnection active,
+      List<RelayConnection> relays,
+      Supplier<List<String>> known,
+      long nowUs) {
     List<String> partners = new ArrayList<>();
     long idleUs = Long.MAX_VALUE;
     for (RelayConnection relay : relays) {
@@ -54,7 +59,7 @@ final class ReportHandover {
     if (!partners.equals(toldPartners)) {
       toldPartners = partners;
       boolean areAllHere =
-          known.stream().allMatch(id -> id.equals(lastRelay) || partners.contains(id));
+          known.get().stream().allMatch(id -> id.equals(lastRelay) || partners.contains(id));
       active.link().send(new PartnersIdle(partners, areAllHere ? idleUs : 0));
     }
   }

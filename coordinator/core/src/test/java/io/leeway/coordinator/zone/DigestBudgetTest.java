@@ -52,6 +52,7 @@ class DigestBudgetTest {
           () -> 1,
           source -> false,
           source -> false,
+          new ListedSources(),
           new Decisions("c1", new LoneReplica(Clock.SYSTEM).replica),
           0);
   private final List<KeyedValue> values =

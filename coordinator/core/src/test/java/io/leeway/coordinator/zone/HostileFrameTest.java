@@ -25,6 +25,7 @@ class HostileFrameTest {
             () -> 1,
             source -> false,
             source -> false,
+            new ListedSources(),
             new Decisions("c1", new LoneReplica(Clock.SYSTEM).replica),
             0);
 

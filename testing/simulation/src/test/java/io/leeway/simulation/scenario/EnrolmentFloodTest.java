@@ -9,6 +9,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.frame.RecordedZones;
 import io.leeway.coordinator.frame.ZoneAmendment;
 import io.leeway.link.Assignment;
+import io.leeway.link.RunRecords;
 import io.leeway.link.ShortAssignment;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Conditions;
@@ -124,6 +125,18 @@ class EnrolmentFloodTest {
     assertThat(assignments.size() + shortOnes.size()).isOne();
     scene.run(2 * BEAT_US);
     assertThat(scene.read(scene.ownerOf("a"), "all")).matches(Answer::mayBeActedOn);
+  }
+
+  @Test
+  void aZoneThatOpensCostsNoOtherZoneItsRecordsAgain() {
+    scene.run(2 * BEAT_US);
+    List<RunRecords> records = tap(RunRecords.class);
+
+    scene.world.addRelay("late", OptionalLong.empty()).start();
+    scene.run(4 * BEAT_US);
+
+    assertThat(scene.catalog().rosters().zoneNamed("late")).isNotNull();
+    assertThat(records).isNotEmpty().allMatch(sent -> sent.records().isEmpty());
   }
 
   private void writeEvery(long gapUs) {
