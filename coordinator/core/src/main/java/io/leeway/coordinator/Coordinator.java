@@ -469,7 +469,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     pages.reconsider(latestAnswers);
     nextUs = Math.min(nextUs, pollRounds(now));
-    pages.flush();
+    nextUs = Math.min(nextUs, pages.flush(now.monotonicUs()));
     shareFirings();
     nextUs = Math.min(nextUs, sharing.poll(now));
     nextUs = Math.min(nextUs, coordinatorApi.questions().poll(now));

@@ -308,7 +308,7 @@ final class Evaluator implements StateMachine {
     replica.catalog().placement().setStandIns(outlook.standIns());
     pages.reconsider(latestAnswers);
     long nextUs = rounds.poll(now);
-    pages.flush();
+    nextUs = Math.min(nextUs, pages.flush(now.monotonicUs()));
     List<Firing> firings = pages.firings().takeOwnChanges();
     if (!firings.isEmpty()) {
       front.onFirings(firings);

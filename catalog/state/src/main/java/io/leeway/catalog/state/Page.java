@@ -2,13 +2,13 @@ package io.leeway.catalog.state;
 
 import static java.util.Collections.emptySortedMap;
 
+import io.leeway.model.formula.LabelMap;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Expression;
 import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,7 @@ public record Page(
 
   /** The group of the row that stands for all of a query's groups that fired and found no room. */
   public static final SortedMap<String, String> OVERFLOW =
-      Collections.unmodifiableSortedMap(new TreeMap<>(Map.of("", "overflow")));
+      LabelMap.of(new TreeMap<>(Map.of("", "overflow")));
 
   /** The version of a page that has no row. It is later than that of any end. */
   public static final long UNRECORDED = Long.MAX_VALUE;
@@ -95,6 +95,10 @@ public record Page(
     public Waited(long heldUs, long pausedUs, long beatUs) {
       this(heldUs, pausedUs, beatUs, false);
     }
+  }
+
+  public Page {
+    group = LabelMap.of(group);
   }
 
   /** Returns the row of a group of which the catalog has none. */
@@ -366,9 +370,11 @@ public record Page(
   }
 
   private static long bytesOf(Map<String, String> labels) {
-    return labels.entrySet().stream()
-        .mapToLong(label -> label.getKey().length() + label.getValue().length())
-        .sum();
+    long bytes = 0;
+    for (Map.Entry<String, String> label : labels.entrySet()) {
+      bytes += label.getKey().length() + label.getValue().length();
+    }
+    return bytes;
   }
 
   void write(WireWriter out) {

@@ -82,11 +82,17 @@ public final class PageEnds {
     }
   }
 
-  private record Group(String query, Labels labels) {}
+  /** The order keeps a hash table quick when servers make up labels whose hashes collide. */
+  private record Group(String query, Labels labels) implements Comparable<Group> {
+    @Override
+    public int compareTo(Group other) {
+      int order = query.compareTo(other.query);
+      return order != 0 ? order : labels.compareTo(other.labels);
+    }
+  }
 
   private final NavigableMap<Long, End> byVersion = new TreeMap<>();
-  private final Map<Group, NavigableSet<Long>> versionsByGroup =
-      new TreeMap<>(Comparator.comparing(Group::query).thenComparing(Group::labels));
+  private final Map<Group, NavigableSet<Long>> versionsByGroup = new HashMap<>();
   private final NavigableSet<Long> delivered = new TreeSet<>();
 
   /** How many ends have each metadata, which is stored once. */
@@ -116,8 +122,8 @@ public final class PageEnds {
    * to make room.
    */
   public @Nullable Page latestOf(String query, Labels group) {
-    List<End> ends = of(query, group);
-    return ends.isEmpty() ? null : ends.get(ends.size() - 1).page();
+    NavigableSet<Long> versions = versionsByGroup.get(new Group(query, group));
+    return versions == null ? null : requireNonNull(byVersion.get(versions.last())).page();
   }
 
   /** A page's write names the end that it follows, so a replay must drop what its writer did. */

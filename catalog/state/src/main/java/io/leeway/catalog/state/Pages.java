@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,16 +33,23 @@ public final class Pages {
     final String owner;
 
     final SortedMap<Labels, Page> rows = new TreeMap<>();
+    final SortedMap<Labels, Page> view = Collections.unmodifiableSortedMap(rows);
     long bytes;
+    long lastVersion;
 
     OfQuery(String owner) {
       this.owner = owner;
     }
   }
 
+  /** Two of one query are equal only if its rows have the same versions. */
+  public record Edition(int rows, long lastVersion) {
+    private static final Edition NONE = new Edition(0, 0);
+  }
+
   private record SharedList(Excused list, int rows) {}
 
-  private final SortedMap<String, OfQuery> byQuery = new TreeMap<>();
+  private final Map<String, OfQuery> byQuery = new HashMap<>();
   private final Map<String, Long> bytesByOwner = new HashMap<>();
   private final Map<Excused, SharedList> lists = new HashMap<>();
   private final PageEnds ends = new PageEnds();
@@ -53,20 +61,24 @@ public final class Pages {
   /** Returns a view of a query's rows that are not gone. */
   public SortedMap<Labels, Page> of(String query) {
     OfQuery known = byQuery.get(query);
-    return known == null
-        ? Collections.emptySortedMap()
-        : Collections.unmodifiableSortedMap(known.rows);
+    return known == null ? Collections.emptySortedMap() : known.view;
   }
 
-  /** Returns the ids of the queries that may have rows. */
+  public Edition editionOf(String query) {
+    OfQuery known = byQuery.get(query);
+    return known == null ? Edition.NONE : new Edition(known.rows.size(), known.lastVersion);
+  }
+
+  /** Returns the ids of the queries that may have rows, in order. */
   public Set<String> queries() {
-    return Collections.unmodifiableSet(byQuery.keySet());
+    return new TreeSet<>(byQuery.keySet());
   }
 
   /** Returns the row that a group's next write must replace. */
   public Page rowOf(String query, SortedMap<String, String> group) {
     Labels labels = Labels.of(group);
-    Page row = of(query).get(labels);
+    OfQuery known = byQuery.get(query);
+    Page row = known == null ? null : known.rows.get(labels);
     if (row != null) {
       return row;
     }
@@ -178,7 +190,7 @@ public final class Pages {
   void write(WireWriter out) {
     out.unsigned(lastVersion)
         .list(
-            byQuery.entrySet(),
+            new TreeMap<>(byQuery).entrySet(),
             (query, o) ->
                 o.text(query.getKey())
                     .text(query.getValue().owner)
@@ -301,6 +313,7 @@ public final class Pages {
     bytesOfLists += shared.rows == 0 ? list.bytes() : 0;
     OfQuery known = byQuery.computeIfAbsent(query, first -> new OfQuery(owner));
     known.rows.put(row.labels(), row.stored(row.version(), shared.list, row.number()));
+    known.lastVersion = Math.max(known.lastVersion, row.version());
     count(known, row.bytes());
   }
 

@@ -44,7 +44,24 @@ public final class Labels implements Comparable<Labels> {
   }
 
   public static Labels of(SortedMap<String, String> labels) {
-    return of(List.copyOf(labels.keySet()), List.copyOf(labels.values()));
+    if (labels instanceof LabelMap kept) {
+      return kept.labels();
+    } else if (labels.isEmpty()) {
+      return NONE;
+    }
+    String[] pairs = new String[2 * labels.size()];
+    int length = 0;
+    for (Map.Entry<String, String> label : labels.entrySet()) {
+      if (!label.getValue().isEmpty()) {
+        pairs[length++] = label.getKey();
+        pairs[length++] = label.getValue();
+      }
+    }
+    return new Labels(length == pairs.length ? pairs : Arrays.copyOf(pairs, length));
+  }
+
+  int size() {
+    return pairs.length / 2;
   }
 
   public String get(String name) {
@@ -137,7 +154,7 @@ public final class Labels implements Comparable<Labels> {
 
   @Override
   public int compareTo(Labels other) {
-    return Arrays.compare(pairs, other.pairs);
+    return equals(other) ? 0 : Arrays.compare(pairs, other.pairs);
   }
 
   @Override

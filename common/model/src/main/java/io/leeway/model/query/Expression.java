@@ -43,6 +43,8 @@ public final class Expression {
   private final List<String> labelsOfSeries;
   private final boolean hasHistogram;
   private final long reachUs;
+  private final boolean readsLeases;
+  private final List<String> replacedLabels;
 
   /** The expression as it is split for the members that lack some labels, by those labels. */
   private Map<List<String>, Expression> byLacked = Map.of();
@@ -79,6 +81,8 @@ public final class Expression {
     this.parts = formula.parts().toList();
     this.labelsOfSeries = formula.labels();
     this.hasHistogram = parts.stream().anyMatch(HistogramQuantile.class::isInstance);
+    this.readsLeases = terms.stream().anyMatch(Liveness::isOfLeases);
+    this.replacedLabels = relabellings().map(call -> Functions.textsOf(call).get(0)).toList();
     this.reachUs =
         partsOfKind(Syntax.Series.class)
             .mapToLong(series -> 1_000 * series.window().plus(series.offset()).toMillis())
@@ -102,6 +106,8 @@ public final class Expression {
     this.labelsOfSeries = whole.labelsOfSeries;
     this.hasHistogram = whole.hasHistogram;
     this.reachUs = whole.reachUs;
+    this.readsLeases = whole.readsLeases;
+    this.replacedLabels = whole.replacedLabels;
   }
 
   /** Returns the expression as it was written. */
@@ -254,7 +260,12 @@ public final class Expression {
 
   /** The labels that it sets with {@code label_replace} or {@code label_join}. */
   public List<String> replacedLabels() {
-    return relabellings().map(call -> Functions.textsOf(call).get(0)).toList();
+    return replacedLabels;
+  }
+
+  /** Returns whether any of its terms is {@linkplain Liveness#isOfLeases made from leases}. */
+  public boolean readsLeases() {
+    return readsLeases;
   }
 
   private Stream<Syntax.Apply> relabellings() {

@@ -41,8 +41,7 @@ public final class Liveness {
   /** Returns whether a silent server can make a query's alert fire. */
   public static boolean looksForTheDead(Query query) {
     return query.alert() != null
-        && (query.alert().countsSilence()
-            || query.expression().terms().stream().anyMatch(Liveness::isOfLeases));
+        && (query.alert().countsSilence() || query.expression().readsLeases());
   }
 
   /**
@@ -50,7 +49,7 @@ public final class Liveness {
    * watches nobody by mistake, so it is never clear.
    */
   public static boolean needsALabelOfNoServer(Query query, Predicate<String> isLacking) {
-    if (query.alert() != null) {
+    if (query.alert() != null && query.expression().readsLeases()) {
       for (Term term : query.expression().terms()) {
         for (Matcher test : term.selector().matchers()) {
           if (!test.acceptsAbsent(true) && isLacking.test(test.label()) && isOfLeases(term)) {

@@ -34,7 +34,7 @@ public record Tolerance(int count, BigDecimal percent) {
   }
 
   public boolean isNone() {
-    return equals(NONE);
+    return count == 0 && percent.signum() == 0;
   }
 
   @Override

@@ -1,10 +1,10 @@
 package io.leeway.model.roster;
 
+import io.leeway.model.formula.LabelMap;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.MemberSet.Slice;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -162,6 +162,6 @@ public final class Grouping {
         labels.put(name, value);
       }
     }
-    return Collections.unmodifiableSortedMap(labels);
+    return LabelMap.of(labels);
   }
 }

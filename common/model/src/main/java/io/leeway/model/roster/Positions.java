@@ -92,6 +92,17 @@ public final class Positions implements Comparable<Positions> {
     return where(other::contains);
   }
 
+  /** Returns those that are in either. */
+  public Positions with(Positions others) {
+    if (equals(others)) {
+      return this;
+    }
+    BitSet both = new BitSet();
+    addTo(both);
+    others.addTo(both);
+    return of(both);
+  }
+
   /** Returns those that are not among some others. */
   public Positions without(Positions others) {
     IntList rest = new IntArrayList();

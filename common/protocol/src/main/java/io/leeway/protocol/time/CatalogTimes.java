@@ -126,6 +126,9 @@ public final class CatalogTimes {
   /** The wait of an alert's "for" is written to the catalog about this often, or more often. */
   public static final long WAIT_RECORD_US = 30_000_000;
 
+  /** The other coordinators write a wait's progress only if the first has not done so by then. */
+  public static final long WAIT_LEFT_TO_ANOTHER_US = 300_000;
+
   /** In the long run, a zone's profiles are written at most this often. */
   public static final long PROFILE_WRITE_US = 30_000_000;
 

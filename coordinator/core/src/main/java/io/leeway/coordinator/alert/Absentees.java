@@ -9,14 +9,14 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Silence;
 import io.leeway.link.evidence.LastValue;
 import io.leeway.model.keyed.Question;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
-import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,10 +77,11 @@ final class Absentees {
   }
 
   private Followed after(MissingMembers members, @Nullable Roster roster) {
-    Map<Zone, BitSet> missing = new LinkedHashMap<>();
-    for (MissingMembers.Part part : members.parts()) {
+    List<MissingMembers.Part> parts = members.parts();
+    Map<Zone, Positions> missing = new LinkedHashMap<>(2 * parts.size());
+    for (MissingMembers.Part part : parts) {
       if (!part.zone().isOfUnenrolled()) {
-        part.sources().addTo(missing.computeIfAbsent(part.zone(), first -> new BitSet()));
+        missing.merge(part.zone(), part.sources(), Positions::with);
       }
     }
     LostServers lost = followed == null ? new LostServers() : followed.lost().copy();
@@ -129,9 +130,12 @@ final class Absentees {
    * Returns a server's zone in an instant's roster, which lacks the latest joins and retirements.
    */
   static @Nullable Zone zoneOf(String server, Roster roster, Catalog catalog) {
-    Stream<Zone> likely =
-        Stream.ofNullable(catalog.rosters().homeOf(server)).map(roster::versionOf);
-    return Stream.concat(likely, roster.zones().stream())
+    Zone latest = catalog.rosters().homeOf(server);
+    Zone likely = latest == null ? null : roster.versionOf(latest);
+    if (likely != null && likely.positionOf(server) >= 0) {
+      return likely;
+    }
+    return roster.zones().stream()
         .filter(zone -> zone.positionOf(server) >= 0)
         .findFirst()
         .orElse(null);

@@ -18,7 +18,6 @@ import io.leeway.coordinator.answer.Value;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.formula.WindowGaps;
 import io.leeway.model.query.Alert;
-import io.leeway.model.query.Liveness;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.protocol.time.AnswerTimes;
@@ -282,7 +281,7 @@ final class AlertDecider {
         && !alert.countsSilence()
         && !readsThePast(query)
         && !Gap.isSeenByOneAgent(query)
-        && query.expression().terms().stream().noneMatch(Liveness::isOfLeases);
+        && !query.expression().readsLeases();
   }
 
   /** No agent can tell what a window over answers was, so its wait pauses over unseen beats. */

@@ -58,6 +58,9 @@ public final class AlertDeciders {
     /** The latest instant at which the group was listed, or its condition may still have held. */
     long neededAtUs = Long.MIN_VALUE;
 
+    /** The last of the {@link #passes} that listed the group. */
+    long listedIn;
+
     Remembered(Labels labels, AlertDecider decider) {
       this.decider = decider;
       this.weight = 1 + labels.toString().length() / CHARACTERS_PER_GROUP;
@@ -72,6 +75,7 @@ public final class AlertDeciders {
   private final UnseenBeats unseen = new UnseenBeats();
   private final SilenceOnsets silences = new SilenceOnsets();
   private @Nullable GroupOwners owners;
+  private long passes;
 
   /**
    * Forgets the past of each group that has passed between these members and others. While others
@@ -161,22 +165,31 @@ public final class AlertDeciders {
       byLabels.computeIfAbsent(
           labels, absent -> new Remembered(labels, new AlertDecider(unlisted)));
     }
-    Map<Labels, Remembered> notListed = new LinkedHashMap<>(byLabels);
+    passes++;
     UnaryOperator<Value> decideGiven =
         value -> {
-          notListed.remove(value.labels());
           Remembered group =
               byLabels.computeIfAbsent(
                   value.labels(), labels -> new Remembered(labels, new AlertDecider(unlisted)));
+          group.listedIn = passes;
           group.neededAtUs = Math.max(group.neededAtUs, instantUs);
           return decide.apply(group.decider, value);
         };
-    List<Value> listed = new ArrayList<>(evaluation.values());
-    listed.replaceAll(decideGiven);
-    List<Value> gone = new ArrayList<>(evaluation.gone());
-    gone.replaceAll(decideGiven);
+    List<Value> listed = new ArrayList<>(evaluation.values().size());
+    for (Value value : evaluation.values()) {
+      listed.add(decideGiven.apply(value));
+    }
+    List<Value> gone = new ArrayList<>(evaluation.gone().size());
+    for (Value value : evaluation.gone()) {
+      gone.add(decideGiven.apply(value));
+    }
     Value rest = evaluation.rest();
-    if (rest == null) {
+    Map<Labels, Remembered> notListed = findNotListed();
+    if (notListed.isEmpty()) {
+      return rest == null
+          ? evaluation.decided(listed, List.of(), null)
+          : evaluation.decided(listed, gone, decide.apply(unlisted, rest));
+    } else if (rest == null) {
       // Nothing can be said of these members, if they have groups of series at all.
       Result unknown = evaluation.result().withAlert(AlertDecision.UNKNOWN);
       List<Value> hidden =
@@ -232,6 +245,17 @@ public final class AlertDeciders {
           }
         });
     return evaluation.decided(listed, gone, decide.apply(unlisted, rest));
+  }
+
+  private Map<Labels, Remembered> findNotListed() {
+    Map<Labels, Remembered> found = Map.of();
+    for (Map.Entry<Labels, Remembered> group : byLabels.entrySet()) {
+      if (group.getValue().listedIn != passes) {
+        found = found.isEmpty() ? new LinkedHashMap<>() : found;
+        found.put(group.getKey(), group.getValue());
+      }
+    }
+    return found;
   }
 
   /** The waiting rows that come here name servers only while those are in maintenance. */

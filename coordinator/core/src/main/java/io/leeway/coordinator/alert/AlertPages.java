@@ -161,8 +161,12 @@ final class AlertPages {
     Sightings sightings = new Sightings(query.query(), answer, catalog, absentees);
     List<Answer.Group> groups = sightings.groups();
     Collection<Page> rows = catalog.pages().of(query.id()).values();
-    rows.forEach(row -> onRow(row, nowUs));
-    dropWrittenFailures(query, catalog.pages());
+    for (Page row : rows) {
+      onRow(row, nowUs);
+    }
+    if (hasUnwrittenFailures()) {
+      dropWrittenFailures(query, catalog.pages());
+    }
     if (notedAtUs != answer.timestampUs()) {
       notedAtUs = answer.timestampUs();
       notedFailures.clear();
@@ -189,15 +193,11 @@ final class AlertPages {
             ? silentTargets.find(
                 query.query(), answer, catalog.pages().of(query.id()), catalog.profiles())
             : SilentTargets.Found.NOTHING;
-    if (catalog.pages().of(query.id()).isEmpty()
+    if (rows.isEmpty()
         && silent.equals(SilentTargets.Found.NOTHING)
         && firings.of(query.id()).isEmpty()
         && (lastEnded == null || !PageRules.wasActiveAt(lastEnded, answer.timestampUs()))
-        && groups.stream()
-            .allMatch(
-                group ->
-                    Finding.of(requireNonNull(group.result().alertDecision()))
-                        .equals(Finding.NONE))) {
+        && haveNoFindings(groups)) {
       absentees.stopFollowing();
       roomlessSinceUs = Map.of();
       rowlessWaits.onReview(List.of(), List.of());
@@ -208,6 +208,15 @@ final class AlertPages {
     Review review = new Pass(query, answer, catalog, sightings).over(groups, silent);
     rowlessWaits.onReview(review.writes(), silent.withoutRows());
     return review;
+  }
+
+  private static boolean haveNoFindings(List<Answer.Group> groups) {
+    for (Answer.Group group : groups) {
+      if (!Finding.of(requireNonNull(group.result().alertDecision())).equals(Finding.NONE)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Takes note of the firings of the series that answers do not list. */
@@ -286,8 +295,10 @@ final class AlertPages {
     Review over(List<Answer.Group> groups, SilentTargets.Found silent) {
       boolean areAllSeen = silent.equals(SilentTargets.Found.NOTHING);
       isOverflowClear = areAllSeen;
-      Map<Labels, AlertDecision> decisions = new TreeMap<>();
-      groups.forEach(group -> decisions.put(Labels.of(group.labels()), decide(group)));
+      Map<Labels, AlertDecision> decisions = new HashMap<>(2 * groups.size());
+      for (Answer.Group group : groups) {
+        decisions.put(Labels.of(group.labels()), decide(group));
+      }
       Answer told =
           answer.withAlerts(
               group -> decisions.getOrDefault(Labels.of(group.labels()), AlertDecision.UNKNOWN),
@@ -329,6 +340,9 @@ final class AlertPages {
      * overflows.
      */
     private void awaitSilent(SilentTargets.Found silent) {
+      if (roomlessSinceUs.isEmpty() && silent.withoutRows().isEmpty()) {
+        return;
+      }
       long instantUs = answer.timestampUs();
       Map<Labels, Long> roomless = new TreeMap<>(roomlessSinceUs);
       roomless

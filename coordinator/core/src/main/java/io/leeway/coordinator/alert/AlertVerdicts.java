@@ -9,13 +9,13 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.GroupOwners;
 import io.leeway.protocol.time.Timetable;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Decides one alert, and keeps the past of each group of its members. */
 final class AlertVerdicts {
@@ -37,8 +37,7 @@ final class AlertVerdicts {
     Query query = assessment.standing().query();
     List<Part> parts = assessment.parts();
     followOwners(query.expression(), parts);
-    Map<Map<String, String>, Map<Labels, Page>> rowsByMembers =
-        rows.isEmpty() ? Map.of() : shareOut(query.expression(), rows.values(), parts);
+    Function<Part, Map<Labels, Page>> rowsOf = shareOut(query.expression(), rows, parts);
     boolean hasOverflowed = !rows.isEmpty() && rows.containsKey(Labels.of(Page.OVERFLOW));
     Answer answer =
         assessment.answer(
@@ -47,7 +46,7 @@ final class AlertVerdicts {
                     .decide(
                         query,
                         part.evaluation(),
-                        rowsByMembers.getOrDefault(part.labels(), Map.of()),
+                        rowsOf.apply(part),
                         hasOverflowed,
                         assessment.instantUs(),
                         timetable));
@@ -74,14 +73,24 @@ final class AlertVerdicts {
   }
 
   /**
-   * Returns the rows by the labels of their members, and then by those of their series. Members
-   * with an empty label are another group than those that lack it.
+   * Returns each part's rows, by the labels of their series. Members with an empty label are
+   * another group than those that lack it.
    */
-  private static Map<Map<String, String>, Map<Labels, Page>> shareOut(
-      Expression expression, Collection<Page> rows, List<Part> parts) {
+  private static Function<Part, Map<Labels, Page>> shareOut(
+      Expression expression, SortedMap<Labels, Page> rows, List<Part> parts) {
+    if (rows.isEmpty()) {
+      return part -> Map.of();
+    } else if (hasOneGroupForEach(expression, parts)) {
+      return part -> {
+        Page row = rows.get(Labels.of(part.labels()));
+        return row != null && row.group().equals(part.labels())
+            ? Map.of(Labels.NONE, row)
+            : Map.of();
+      };
+    }
     Map<Map<String, String>, Map<Labels, Page>> shares = new HashMap<>();
     GroupOwners owners = new GroupOwners(labelsOf(parts));
-    for (Page row : rows) {
+    for (Page row : rows.values()) {
       SortedMap<String, String> ofServers = owners.ownerOf(row.group());
       if (ofServers != null && !row.group().equals(Page.OVERFLOW) && row.isAGroupOf(expression)) {
         SortedMap<String, String> ofSeries = new TreeMap<>(row.group());
@@ -89,7 +98,17 @@ final class AlertVerdicts {
         shares.computeIfAbsent(ofServers, unused -> new TreeMap<>()).put(Labels.of(ofSeries), row);
       }
     }
-    return shares;
+    return part -> shares.getOrDefault(part.labels(), Map.of());
+  }
+
+  /** Returns whether the answer's groups are just those of the members. */
+  private static boolean hasOneGroupForEach(Expression expression, List<Part> parts) {
+    for (Part part : parts) {
+      if (part.labels().size() != expression.by().size()) {
+        return false;
+      }
+    }
+    return expression.labelsOfSeries().isEmpty();
   }
 
   private static List<SortedMap<String, String>> labelsOf(List<Part> parts) {

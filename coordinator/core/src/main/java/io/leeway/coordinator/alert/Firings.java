@@ -118,11 +118,13 @@ public final class Firings {
   }
 
   Collection<Firing> of(String query) {
-    return byQuery.getOrDefault(query, Collections.emptySortedMap()).values();
+    SortedMap<Labels, Firing> groups = byQuery.get(query);
+    return groups == null ? List.of() : groups.values();
   }
 
   @Nullable Firing of(String query, Labels group) {
-    return byQuery.getOrDefault(query, Collections.emptySortedMap()).get(group);
+    SortedMap<Labels, Firing> groups = byQuery.get(query);
+    return groups == null ? null : groups.get(group);
   }
 
   /** Returns a row that is to be written, with the number under which it is or would be sent. */
@@ -189,15 +191,19 @@ public final class Firings {
   }
 
   int countSentWithoutRows(String query) {
-    SortedMap<Labels, Page> rows = catalog.get().pages().of(query);
-    return (int)
-        of(query).stream()
-            .filter(one -> one.isSent() && !rows.containsKey(one.page().labels()))
-            .count();
+    int count = 0;
+    for (Firing one : of(query)) {
+      if (one.isSent() && !catalog.get().pages().of(query).containsKey(one.page().labels())) {
+        count++;
+      }
+    }
+    return count;
   }
 
   void dropCovered(String query) {
-    List.copyOf(of(query)).stream().filter(this::isCovered).forEach(this::remove);
+    if (byQuery.containsKey(query)) {
+      List.copyOf(of(query)).stream().filter(this::isCovered).forEach(this::remove);
+    }
   }
 
   /** Must see every version of a row, or a firing that another wrote could be paged again. */

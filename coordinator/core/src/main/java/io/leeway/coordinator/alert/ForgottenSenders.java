@@ -133,7 +133,12 @@ final class ForgottenSenders {
     if (hasMissedABeat || answer.members() == 0 || missing.count() > MAX_LISTED) {
       blindAtUs = instantUs;
     }
-    List<Page> open = rows.isEmpty() ? List.of() : rows.stream().filter(Page::isActive).toList();
+    List<Page> open = new ArrayList<>(rows.size());
+    for (Page row : rows) {
+      if (row.isActive()) {
+        open.add(row);
+      }
+    }
     forgetWhatEnded(open);
     if (open.isEmpty() || !isNeeded(query, catalog, CatalogTimes.PROFILE_WRITE_US)) {
       before = Roster.EMPTY;

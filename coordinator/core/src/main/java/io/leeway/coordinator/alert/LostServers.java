@@ -1,10 +1,15 @@
 package io.leeway.coordinator.alert;
 
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,9 +32,6 @@ final class LostServers {
    * @param answer the number of the first answer that lacked them
    */
   record Loss(Zone zone, BitSet positions, @Nullable Zone before, long answer) {
-    Loss at(Zone version, BitSet slots) {
-      return new Loss(version, slots, before, answer);
-    }
 
     boolean includes(String server) {
       int position = zone.positionOf(server);
@@ -37,7 +39,19 @@ final class LostServers {
     }
   }
 
-  private Map<Integer, List<Loss>> byZone = new HashMap<>();
+  /**
+   * The losses of one zone, which never change.
+   *
+   * @param zone null if they are in several versions of it
+   */
+  private record InZone(@Nullable Zone zone, Positions missing, List<Loss> losses) {
+    InZone and(InZone other) {
+      return new InZone(
+          null, Positions.NONE, Stream.concat(losses.stream(), other.losses.stream()).toList());
+    }
+  }
+
+  private Int2ObjectMap<InZone> byZone = Int2ObjectMaps.emptyMap();
   private long answers;
 
   /** Returns one that goes on from here by itself. */
@@ -56,60 +70,74 @@ final class LostServers {
   /**
    * Moves on to the next answer.
    *
-   * @param missing its missing members. The sets become this object's own
+   * @param missing its missing members
    * @param versions gives the answer's version of the zone with a number, if that is known
    * @param before gives the earlier version of a zone in which a server is newly missing
    */
   void follow(
-      Map<Zone, BitSet> missing,
+      Map<Zone, Positions> missing,
       IntFunction<@Nullable Zone> versions,
       Function<Zone, @Nullable Zone> before) {
-    Map<Integer, @Nullable Zone> listed = new HashMap<>();
-    for (Zone zone : missing.keySet()) {
-      // If a zone is listed in several versions, its servers are all looked for by their ids.
-      listed.put(zone.number(), listed.containsKey(zone.number()) ? null : zone);
-    }
-    Map<Integer, List<Loss>> earlier = byZone;
-    byZone = new HashMap<>();
+    Int2ObjectMap<InZone> earlier = byZone;
+    byZone = new Int2ObjectOpenHashMap<>(missing.size());
     answers++;
-    Map<String, Loss> displaced = new HashMap<>();
-    earlier.forEach(
-        (number, losses) -> {
-          Zone zone = listed.containsKey(number) ? listed.get(number) : versions.apply(number);
-          BitSet unplaced = missing.get(zone);
-          for (Loss shared : losses) {
-            Loss loss = shared.at(shared.zone(), (BitSet) shared.positions().clone());
-            takeDisplaced(loss, zone, displaced);
-            if (zone != null && unplaced != null) {
-              carryOver(loss.at(zone, loss.positions()), unplaced);
-            }
+    Map<Zone, Placing> changed = new LinkedHashMap<>();
+    Map<Integer, @Nullable Zone> listed = new HashMap<>();
+    missing.forEach(
+        (zone, positions) -> {
+          InZone known = earlier.get(zone.number());
+          if (known != null && known.zone() == zone && known.missing().equals(positions)) {
+            byZone.put(zone.number(), known);
+          } else {
+            changed.put(zone, new Placing(zone, positions));
+            // If a zone is listed in several versions, its servers are all looked for by their ids.
+            listed.put(zone.number(), listed.containsKey(zone.number()) ? null : zone);
           }
         });
-    missing.forEach(
-        (zone, unplaced) -> {
-          placeDisplaced(displaced, zone, unplaced);
-          add(new Loss(zone, unplaced, before.apply(zone), answers));
-        });
+    if (changed.isEmpty()) {
+      return;
+    }
+    Map<String, Loss> displaced = new HashMap<>();
+    for (Int2ObjectMap.Entry<InZone> old : Int2ObjectMaps.fastIterable(earlier)) {
+      int number = old.getIntKey();
+      if (listed.containsKey(number) || !byZone.containsKey(number)) {
+        Zone zone = listed.containsKey(number) ? listed.get(number) : versions.apply(number);
+        Placing placing = changed.get(zone);
+        for (Loss loss : old.getValue().losses()) {
+          BitSet positions = (BitSet) loss.positions().clone();
+          takeDisplaced(loss, positions, zone, displaced);
+          if (placing != null) {
+            placing.carryOver(loss, positions);
+          }
+        }
+      }
+    }
+    for (Placing placing : changed.values()) {
+      placing.placeDisplaced(displaced);
+      byZone.merge(
+          placing.zone.number(), placing.finish(before.apply(placing.zone), answers), InZone::and);
+    }
   }
 
   /** Returns the loss that a server is part of, looking first in the zone that it is likely in. */
   @Nullable Loss find(String server, @Nullable Zone likely) {
-    List<Loss> near = likely == null ? null : byZone.get(likely.number());
+    InZone near = likely == null ? null : byZone.get(likely.number());
     return Stream.concat(Stream.ofNullable(near), byZone.values().stream())
-        .flatMap(List::stream)
+        .flatMap(some -> some.losses().stream())
         .filter(loss -> loss.includes(server))
         .findFirst()
         .orElse(null);
   }
 
   /**
-   * Takes those servers out of a loss that do not have the same slot in the zone's next version.
+   * Clears the positions of a loss whose servers do not have the same slot in the zone's next
+   * version.
    */
-  private static void takeDisplaced(Loss loss, @Nullable Zone next, Map<String, Loss> displaced) {
+  private static void takeDisplaced(
+      Loss loss, BitSet positions, @Nullable Zone next, Map<String, Loss> displaced) {
     if (next == loss.zone()) {
       return;
     }
-    BitSet positions = loss.positions();
     for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1)) {
       Member member = loss.zone().member(at);
       Member successor = next == null ? null : next.occupant(at);
@@ -121,35 +149,53 @@ final class LostServers {
     }
   }
 
-  /** Carries over the displaced servers that are now missing in this zone. */
-  private void placeDisplaced(Map<String, Loss> displaced, Zone zone, BitSet unplaced) {
-    if (displaced.isEmpty() || unplaced.isEmpty()) {
-      return;
+  /** Finds the losses of one zone whose missing members have changed. */
+  private static final class Placing {
+    private final Zone zone;
+    private final Positions missing;
+    private final BitSet unplaced = new BitSet();
+    private final List<Loss> losses = new ArrayList<>(2);
+
+    Placing(Zone zone, Positions missing) {
+      this.zone = zone;
+      this.missing = missing;
+      missing.addTo(unplaced);
     }
-    IntStream candidates =
-        displaced.size() < unplaced.cardinality()
-            ? displaced.keySet().stream().mapToInt(zone::positionOf).filter(at -> at >= 0)
-            : unplaced.stream();
-    for (int at : candidates.toArray()) {
-      Loss origin = displaced.get(zone.member(at).id());
-      if (origin != null) {
-        BitSet position = new BitSet();
-        position.set(at);
-        carryOver(origin.at(zone, position), unplaced);
+
+    /** Keeps those of a loss's positions that are still missing. The set becomes its own. */
+    void carryOver(Loss loss, BitSet positions) {
+      positions.and(unplaced);
+      unplaced.andNot(positions);
+      if (!positions.isEmpty()) {
+        losses.add(new Loss(zone, positions, loss.before(), loss.answer()));
       }
     }
-  }
 
-  /** Keeps those of a loss that are still missing, and takes them out of the unplaced. */
-  private void carryOver(Loss loss, BitSet unplaced) {
-    loss.positions().and(unplaced);
-    unplaced.andNot(loss.positions());
-    add(loss);
-  }
+    /** Carries over the displaced servers that are now missing in this zone. */
+    void placeDisplaced(Map<String, Loss> displaced) {
+      if (displaced.isEmpty() || unplaced.isEmpty()) {
+        return;
+      }
+      IntStream candidates =
+          displaced.size() < unplaced.cardinality()
+              ? displaced.keySet().stream().mapToInt(zone::positionOf).filter(at -> at >= 0)
+              : unplaced.stream();
+      for (int at : candidates.toArray()) {
+        Loss origin = displaced.get(zone.member(at).id());
+        if (origin != null) {
+          BitSet position = new BitSet();
+          position.set(at);
+          carryOver(origin, position);
+        }
+      }
+    }
 
-  private void add(Loss loss) {
-    if (!loss.positions().isEmpty()) {
-      byZone.computeIfAbsent(loss.zone().number(), first -> new ArrayList<>()).add(loss);
+    /** Makes a new loss of those that are left. */
+    InZone finish(@Nullable Zone before, long answer) {
+      if (!unplaced.isEmpty()) {
+        losses.add(new Loss(zone, unplaced, before, answer));
+      }
+      return new InZone(zone, missing, losses);
     }
   }
 }

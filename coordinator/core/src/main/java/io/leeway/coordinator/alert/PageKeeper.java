@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageChange;
+import io.leeway.catalog.state.Pages.Edition;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.Answer;
@@ -26,11 +28,13 @@ import io.leeway.link.evidence.StreakTold;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Alert;
 import io.leeway.protocol.datagram.ForgottenValues;
+import io.leeway.protocol.time.CatalogTimes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,6 +66,12 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     /** As the evidence alone has it. */
     Answer latest;
 
+    /** That of the rows that it was last held against. */
+    @Nullable Edition reviewed;
+
+    /** Whether that review asked for any write but a wait's progress. */
+    boolean hasAskedForMore;
+
     Followed(long sinceUs, AlertPages pages, Answer latest) {
       this.sinceUs = sinceUs;
       this.pages = pages;
@@ -85,6 +95,12 @@ public final class PageKeeper implements AnsweredQueries.Pages {
 
   /** The rows to be written, by query, in the order of their turns. */
   private final Map<String, Deque<PageChange.Row>> due = new LinkedHashMap<>();
+
+  /** The progress of waits that another coordinator is expected to write first, by query. */
+  private final Map<String, List<PageChange.Row>> leftToAnother = new LinkedHashMap<>();
+
+  /** When those are written after all, on the monotonic clock. */
+  private long leftUntilUs = Long.MAX_VALUE;
 
   /** The queries that have been reviewed since their writes were last stood in for. */
   private final Set<String> awaitingRows = new LinkedHashSet<>();
@@ -135,6 +151,11 @@ public final class PageKeeper implements AnsweredQueries.Pages {
               replica.catalog(),
               latestTimeUs.getAsLong());
       queue(query, review.writes());
+      followed.reviewed = replica.catalog().pages().editionOf(query.id());
+      followed.hasAskedForMore = false;
+      for (Page row : review.writes()) {
+        followed.hasAskedForMore |= !isProgress(row);
+      }
       long beatUs = replica.catalog().settings().timetable().beatUs();
       if (!firings.isConfirmedAfter(answer.timestampUs() - beatUs)) {
         // A firing under a row that cannot be confirmed asks for no write that could stall.
@@ -173,6 +194,9 @@ public final class PageKeeper implements AnsweredQueries.Pages {
       return;
     }
     due.remove(query.id());
+    leftToAnother.remove(query.id());
+    followed.reviewed = null;
+    followed.hasAskedForMore = true;
     Answer certain =
         asLastKnown.withAlerts(group -> overHeardZones(group.result()), PageKeeper::overHeardZones);
     long nowUs = latestTimeUs.getAsLong();
@@ -232,16 +256,39 @@ public final class PageKeeper implements AnsweredQueries.Pages {
         reply -> done.accept(!reply.isNone()));
   }
 
+  /** Takes a write that the catalog has applied, whether or not its rows counted. */
   public void onWritten(PageChange.Write write) {
     long nowUs = latestTimeUs.getAsLong();
     for (PageChange.Row written : write.rows()) {
       firings.onWritten(written.query(), written.page().labels());
       Followed followed = byQuery.get(written.query());
       if (followed != null) {
-        followed.pages.onRow(rowReplacedBy(written), nowUs);
-        stale.add(written.query());
+        Page row = rowReplacedBy(written);
+        followed.pages.onRow(row, nowUs);
+        if (isNews(written, row, followed)) {
+          stale.add(written.query());
+        }
       }
     }
+  }
+
+  /**
+   * Returns whether a review could now come out otherwise. Most writes only repeat another
+   * coordinator's, or say how far a wait has come.
+   */
+  private boolean isNews(PageChange.Row written, Page row, Followed followed) {
+    boolean foundNoRoom = row.version() == written.page().version();
+    boolean isIdle = isProgress(written.page()) && !followed.hasAskedForMore;
+    return foundNoRoom
+        || (!isIdle
+            && !replica.catalog().pages().editionOf(written.query()).equals(followed.reviewed));
+  }
+
+  /** Returns whether a write would only add to a wait that its row already records. */
+  private static boolean isProgress(Page next) {
+    return next.phase() == Page.Phase.WAITING
+        && next.sinceUs() < next.atUs()
+        && next.servers().isEmpty();
   }
 
   /**
@@ -271,6 +318,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   public void forget(String query) {
     byQuery.remove(query);
     due.remove(query);
+    leftToAnother.remove(query);
     awaitingRows.remove(query);
     firings.dropCovered(query);
     StandingQuery alert = replica.catalog().queries().get(query);
@@ -284,6 +332,7 @@ public final class PageKeeper implements AnsweredQueries.Pages {
   public void onReplaced() {
     byQuery.clear();
     due.clear();
+    leftToAnother.clear();
   }
 
   /**
@@ -371,8 +420,35 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     isReconsidering = false;
   }
 
-  /** Sends what the reviews have asked for. Queries take turns, so that none holds up another. */
-  public void flush() {
+  /**
+   * Sends what the reviews have asked for, and returns when to be called again. Times are on the
+   * monotonic clock.
+   */
+  public long flush(long nowUs) {
+    if (leftUntilUs <= nowUs) {
+      takeBackUnwritten();
+    } else if (leftUntilUs == Long.MAX_VALUE && !leftToAnother.isEmpty()) {
+      leftUntilUs = nowUs + CatalogTimes.WAIT_LEFT_TO_ANOTHER_US;
+    }
+    sendDue();
+    return leftUntilUs;
+  }
+
+  private void takeBackUnwritten() {
+    leftToAnother.forEach(
+        (query, rows) -> {
+          for (PageChange.Row row : rows) {
+            if (mayCount(row)) {
+              due.computeIfAbsent(query, first -> new ArrayDeque<>()).add(row);
+            }
+          }
+        });
+    leftToAnother.clear();
+    leftUntilUs = Long.MAX_VALUE;
+  }
+
+  /** Queries take turns, so that none holds up another. */
+  private void sendDue() {
     replays.send(replica.catalog().placement());
     if (!awaitingRows.isEmpty() && replica.isStalled()) {
       standInForRows();
@@ -460,18 +536,37 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     return replica.catalog().pages().rowOf(row.query(), row.page().group());
   }
 
-  /** An old answer adds to no wait, which a coordinator with a newer one may just have removed. */
+  /**
+   * An old answer adds to no wait, which a coordinator with a newer one may just have removed.
+   * Every coordinator follows a wait, and no answer needs its progress, so one writes that first.
+   */
   private void queue(StandingQuery query, List<Page> writes) {
-    List<PageChange.Row> rows =
-        writes.stream()
-            .filter(
-                row ->
-                    !isReconsidering
-                        || row.phase() != Page.Phase.WAITING
-                        || row.waited().heldUs() == 0)
-            .map(row -> PageChange.Row.of(query, firings.numberedAsSent(query.id(), row)))
-            .toList();
-    due.compute(query.id(), (id, earlier) -> rows.isEmpty() ? null : new ArrayDeque<>(rows));
+    if (!isReconsidering) {
+      leftToAnother.remove(query.id());
+    }
+    Deque<PageChange.Row> rows = null;
+    for (Page next : writes) {
+      if (isReconsidering && next.phase() == Page.Phase.WAITING && next.waited().heldUs() > 0) {
+        continue;
+      }
+      PageChange.Row row = PageChange.Row.of(query, firings.numberedAsSent(query.id(), next));
+      if (isProgress(next) && !recordsWaitsFirst()) {
+        leftToAnother.computeIfAbsent(query.id(), first -> new ArrayList<>(1)).add(row);
+      } else {
+        rows = rows == null ? new ArrayDeque<>(writes.size()) : rows;
+        rows.add(row);
+      }
+    }
+    if (rows == null) {
+      due.remove(query.id());
+    } else {
+      due.put(query.id(), rows);
+    }
+  }
+
+  private boolean recordsWaitsFirst() {
+    Iterator<CoordinatorEntry> all = replica.catalog().placement().coordinators().iterator();
+    return !all.hasNext() || all.next().id().equals(self);
   }
 
   private static Answer undecided(Answer answer) {

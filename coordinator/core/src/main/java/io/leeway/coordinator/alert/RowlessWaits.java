@@ -19,6 +19,11 @@ final class RowlessWaits {
 
   /** Takes the writes of a review, and the silent targets that still have no row. */
   void onReview(List<Page> writes, Collection<Labels> targets) {
+    if (targets.isEmpty()) {
+      waits.clear();
+      candidates = List.of();
+      return;
+    }
     Set<Labels> silent = new TreeSet<>(targets);
     waits.keySet().retainAll(silent);
     candidates =

@@ -56,7 +56,9 @@ final class Sightings {
     } else if (!expression.hasLabels() && answer.hasSubject(expression)) {
       return List.of(new Answer.Group(Collections.emptySortedMap(), answer.result()));
     }
-    return Stream.concat(answer.groups().stream(), answer.unlisted().gone().stream()).toList();
+    return answer.unlisted().gone().isEmpty()
+        ? answer.groups()
+        : Stream.concat(answer.groups().stream(), answer.unlisted().gone().stream()).toList();
   }
 
   Sighting of(Result result) {
@@ -76,7 +78,7 @@ final class Sightings {
     return new Sighting(
         answer.timestampUs(),
         decision,
-        list -> excusableIn(result).among(list),
+        list -> list.equals(Excused.NOBODY) ? list : excusableIn(result).among(list),
         decision.state() == AlertState.FIRING || result.members() > 0 ? answer.members() : 0,
         excused -> missing.areAllAmong(excused) || fails.test(Finding.of(decision), excused));
   }

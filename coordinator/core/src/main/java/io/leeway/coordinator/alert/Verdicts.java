@@ -17,9 +17,10 @@ public final class Verdicts {
   /** Returns the answer, or one that says {@code internal_error} if it fails the check. */
   public static Answer checked(StandingQuery standing, Answer answer) {
     Query query = standing.query();
-    boolean isSound =
-        isSound(query, answer.result())
-            && answer.groups().stream().allMatch(group -> isSound(query, group.result()));
+    boolean isSound = isSound(query, answer.result());
+    for (Answer.Group group : answer.groups()) {
+      isSound &= isSound(query, group.result());
+    }
     return isSound
         ? answer
         : Answer.unavailable(

@@ -1,8 +1,6 @@
 package io.leeway.coordinator.answer;
 
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,16 +28,15 @@ public record AlertDecision(AlertState state, @Nullable Basis basis, @Nullable G
    * clear if all are, as firmly as the least firm.
    */
   static AlertDecision ofGroups(List<AlertDecision> groups) {
-    AlertState state =
-        groups.stream()
-            .map(AlertDecision::state)
-            .max(Comparator.naturalOrder())
-            .orElse(AlertState.UNKNOWN);
-    Predicate<AlertDecision> isCertain = group -> group.state == state && group.basis == Basis.ALL;
-    boolean certain =
-        state == AlertState.FIRING
-            ? groups.stream().anyMatch(isCertain)
-            : groups.stream().allMatch(isCertain);
+    AlertState state = groups.isEmpty() ? AlertState.UNKNOWN : groups.get(0).state;
+    for (AlertDecision group : groups) {
+      state = group.state.compareTo(state) > 0 ? group.state : state;
+    }
+    int firm = 0;
+    for (AlertDecision group : groups) {
+      firm += group.state == state && group.basis == Basis.ALL ? 1 : 0;
+    }
+    boolean certain = state == AlertState.FIRING ? firm > 0 : firm == groups.size();
     return of(state, certain ? Basis.ALL : Basis.REPORTED);
   }
 }

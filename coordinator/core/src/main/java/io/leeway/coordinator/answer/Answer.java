@@ -190,24 +190,15 @@ public record Answer(
   public Answer withAlerts(
       Function<Group, AlertDecision> ofGroup, Function<Result, AlertDecision> ofUnlisted) {
     List<AlertDecision> all = new ArrayList<>();
-    BiFunction<Result, AlertDecision, Result> decided =
-        (part, decision) -> {
-          all.add(decision);
-          return part.withAlert(decision);
-        };
-    UnaryOperator<Group> change =
-        group -> new Group(group.labels(), decided.apply(group.result(), ofGroup.apply(group)));
-    List<Group> listed = groups.stream().map(change).toList();
-    UnlistedAlerts rest =
-        new UnlistedAlerts(
-            unlisted.gone().stream().map(change).toList(),
-            unlisted.others().stream()
-                .map(
-                    some ->
-                        new UnlistedAlerts.Others(
-                            some.labels(),
-                            decided.apply(some.result(), ofUnlisted.apply(some.result()))))
-                .toList());
+    List<Group> listed = withAlerts(groups, ofGroup, all);
+    List<Group> gone = withAlerts(unlisted.gone(), ofGroup, all);
+    List<UnlistedAlerts.Others> others = new ArrayList<>(unlisted.others().size());
+    for (UnlistedAlerts.Others some : unlisted.others()) {
+      AlertDecision decision = ofUnlisted.apply(some.result());
+      all.add(decision);
+      others.add(new UnlistedAlerts.Others(some.labels(), some.result().withAlert(decision)));
+    }
+    UnlistedAlerts rest = new UnlistedAlerts(gone, others);
     AlertDecision whole =
         all.isEmpty()
             ? ofGroup.apply(new Group(Collections.emptySortedMap(), result))
@@ -221,6 +212,17 @@ public record Answer(
         listed,
         rest,
         unheardZones);
+  }
+
+  private static List<Group> withAlerts(
+      List<Group> groups, Function<Group, AlertDecision> ofGroup, List<AlertDecision> all) {
+    List<Group> decided = new ArrayList<>(groups.size());
+    for (Group group : groups) {
+      AlertDecision decision = ofGroup.apply(group);
+      all.add(decision);
+      decided.add(new Group(group.labels(), group.result().withAlert(decision)));
+    }
+    return decided;
   }
 
   /** Returns only what it says of the query as a whole. */

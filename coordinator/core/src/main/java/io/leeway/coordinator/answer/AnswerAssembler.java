@@ -3,6 +3,7 @@ package io.leeway.coordinator.answer;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.model.formula.LabelMap;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Aggregate;
@@ -13,7 +14,6 @@ import io.leeway.model.roster.Grouping;
 import io.leeway.protocol.expression.PackedLabels;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -156,9 +156,9 @@ public final class AnswerAssembler {
     if (!expression.hasLabels()) {
       return answer(finish.apply(parts.get(0)).result(), List.of(), UnlistedAlerts.NONE);
     }
-    List<Answer.Group> groups = new ArrayList<>();
+    List<Answer.Group> groups = new ArrayList<>(parts.size());
     List<Answer.Group> gone = new ArrayList<>();
-    List<UnlistedAlerts.Others> others = new ArrayList<>();
+    List<UnlistedAlerts.Others> others = new ArrayList<>(parts.size());
     for (Part part : parts) {
       Evaluation evaluation = finish.apply(part);
       for (Value value : evaluation.values()) {
@@ -185,8 +185,14 @@ public final class AnswerAssembler {
       gone.addAll(beyond);
       beyond.clear();
     }
-    List<Result> listed = groups.stream().map(Answer.Group::result).toList();
-    List<Result> rests = others.stream().map(UnlistedAlerts.Others::result).toList();
+    List<Result> listed = new ArrayList<>(groups.size());
+    for (Answer.Group group : groups) {
+      listed.add(group.result());
+    }
+    List<Result> rests = new ArrayList<>(others.size());
+    for (UnlistedAlerts.Others some : others) {
+      rests.add(some.result());
+    }
     Result whole = rests.isEmpty() ? Result.ofGroups(listed) : sumUp(parts, listed, rests);
     if (isCut && whole.status() != Status.UNAVAILABLE) {
       Result unlisted = Result.ofUnlisted(Truth.TRUE, Truth.TRUE, whole.coverage());
@@ -198,11 +204,15 @@ public final class AnswerAssembler {
     } else if (whole.status() == Status.UNAVAILABLE) {
       return answer(whole.withAlert(AlertDecision.UNKNOWN), groups, UnlistedAlerts.NONE);
     }
-    List<AlertDecision> decisions =
-        Stream.of(listed, rests, gone.stream().map(Answer.Group::result).toList())
-            .flatMap(List::stream)
-            .map(result -> requireNonNull(result.alertDecision()))
-            .toList();
+    List<AlertDecision> decisions = new ArrayList<>(listed.size() + rests.size() + gone.size());
+    for (List<Result> some : List.of(listed, rests)) {
+      for (Result result : some) {
+        decisions.add(requireNonNull(result.alertDecision()));
+      }
+    }
+    for (Answer.Group group : gone) {
+      decisions.add(requireNonNull(group.result().alertDecision()));
+    }
     return answer(
         whole.withAlert(AlertDecision.ofGroups(decisions)),
         groups,
@@ -217,8 +227,13 @@ public final class AnswerAssembler {
     Coverage coverage = coverageOf(parts);
     Result unlisted = Result.ofGroups(rests, coverage);
     if (!listed.isEmpty()) {
-      Stream<Result> inDoubt = rests.stream().filter(rest -> rest.status() != Status.BOUNDED);
-      Result whole = Result.ofGroups(Stream.concat(listed.stream(), inDoubt).toList(), coverage);
+      List<Result> counted = new ArrayList<>(listed);
+      for (Result rest : rests) {
+        if (rest.status() != Status.BOUNDED) {
+          counted.add(rest);
+        }
+      }
+      Result whole = Result.ofGroups(counted, coverage);
       // An alert still knows which groups have gone, when none of those that it lists has a value.
       return whole.status() == Status.UNAVAILABLE
               && standing.query().alert() != null
@@ -241,7 +256,11 @@ public final class AnswerAssembler {
   }
 
   private static Coverage coverageOf(List<Part> parts) {
-    return Coverage.ofGroups(parts.stream().map(part -> part.evaluation().coverage()).toList());
+    List<Coverage> all = new ArrayList<>(parts.size());
+    for (Part part : parts) {
+      all.add(part.evaluation().coverage());
+    }
+    return Coverage.ofGroups(all);
   }
 
   private boolean hasAllLabels(Part part) {
@@ -254,7 +273,7 @@ public final class AnswerAssembler {
     }
     SortedMap<String, String> labels = groupOf(value.labels(), expression);
     labels.putAll(part.labels());
-    return Collections.unmodifiableSortedMap(labels);
+    return LabelMap.of(labels);
   }
 
   /** Returns the labels of a series' group in an answer, besides those that its members share. */

@@ -169,6 +169,7 @@ final class FormulaResult {
   /** Coordinators know every silent server, so an alert pages for those beyond its list too. */
   private boolean judgesEveryGroup() {
     return query.alert() != null
+        && expression.readsLeases()
         && !expression.isRanking()
         && Liveness.listsTheSilent(expression.terms().get(0));
   }

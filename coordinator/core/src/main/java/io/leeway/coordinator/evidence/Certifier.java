@@ -449,7 +449,7 @@ public final class Certifier {
 
     /** What one of a query's groups comes to, whether or not the catalog is confirmed. */
     public Evaluation evaluationOf(StandingQuery standing, Group group, WorkMeter meter) {
-      Evaluation merged = withLoans.get(group);
+      Evaluation merged = withLoans.isEmpty() ? null : withLoans.get(group);
       return merged != null
           ? merged
           : batchFor(standing.query()).ownEvaluationOf(standing, group, meter);
@@ -457,7 +457,7 @@ public final class Certifier {
 
     /** Returns the groups that have {@linkplain Overlaps lent} series to one in its last answer. */
     public List<Group> lendersTo(Group group) {
-      return lenders.getOrDefault(group, List.of());
+      return lenders.isEmpty() ? List.of() : lenders.getOrDefault(group, List.of());
     }
 
     private Evaluation ownEvaluationOf(StandingQuery standing, Group group, WorkMeter meter) {
@@ -525,19 +525,23 @@ public final class Certifier {
     /** Returns null if that would be more work than an answer may take unplanned. */
     private @Nullable Collection<? extends Group> withGroupsOfRuns(
         Expression expression, List<? extends Group> groups) {
-      int applying =
-          expression.isGrouped() ? undescribed.joiningGroupsOf(expression).positions().size() : 0;
+      if (!expression.isGrouped()) {
+        return groups;
+      }
+      MemberSet.Slice joining = undescribed.joiningGroupsOf(expression);
+      int applying = joining.positions().size();
       if (applying == 0 || applying > MOST_GROUPED_RUNS) {
         return applying == 0 ? groups : null;
       }
+      Set<SortedMap<String, String>> added = Grouping.groupsIn(joining, expression);
+      for (Group group : groups) {
+        added.remove(group.labels());
+      }
+      if (added.isEmpty() || added.size() > MOST_GROUPS_OF_RUNS) {
+        return added.isEmpty() ? groups : null;
+      }
       SortedMap<SortedMap<String, String>, Group> all = new TreeMap<>(Grouping.BY_VALUES);
       groups.forEach(group -> all.put(group.labels(), group));
-      Set<SortedMap<String, String>> added =
-          Grouping.groupsIn(undescribed.joiningGroupsOf(expression), expression);
-      added.removeIf(all::containsKey);
-      if (added.size() > MOST_GROUPS_OF_RUNS) {
-        return null;
-      }
       for (SortedMap<String, String> labels : added) {
         List<ResolvedTerm> terms =
             expression.ofGroup(labels).terms().stream()
@@ -563,7 +567,11 @@ public final class Certifier {
               .anyMatch(term -> term.term().isOfGauge() && resultOf(term).hasWideReadings())) {
         evaluation = evaluation.map(Result::blamingClocks);
       }
-      if (hasLateMember(group) || lendersTo(group).stream().anyMatch(this::hasLateMember)) {
+      boolean isAnyLate = hasLateMember(group);
+      for (Group lender : lendersTo(group)) {
+        isAnyLate |= hasLateMember(lender);
+      }
+      if (isAnyLate) {
         evaluation = evaluation.map(Result::withLateMember);
       }
       return new AnswerAssembler.Part(group.labels(), evaluation);

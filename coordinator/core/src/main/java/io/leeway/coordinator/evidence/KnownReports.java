@@ -108,23 +108,36 @@ final class KnownReports {
         zone.number(), zone.version(), part.sources(), part.reason(), part.awaited(), reports);
   }
 
-  private static LastReported.Total totalOf(ResolvedTerm term, Collection<Sum> sums) {
-    Combiner ofServers = new Combiner(term.combination());
-    Combiner all = new Combiner(term.combination());
+  private LastReported.Total totalOf(ResolvedTerm term, Collection<Sum> sums) {
+    List<KeyedSummary> ofServers = new ArrayList<>(1);
+    List<KeyedSummary> all = new ArrayList<>(1);
     int servers = 0;
     int pending = 0;
     List<InZone> withoutReport = new ArrayList<>(0);
     for (Sum sum : sums) {
-      ofServers.add(sum.ofServers());
-      all.add(sum.tally());
+      if (sum.servers() > 0) {
+        ofServers.add(sum.ofServers());
+      }
+      if (!sum.tally().equals(KeyedSummary.EMPTY)) {
+        all.add(sum.tally());
+      }
       servers += sum.servers();
       pending += sum.pending();
       withoutReport.addAll(sum.withoutReport());
     }
     if (servers > 0) {
-      all.add(Silence.cellsOf(term.term(), ofServers.uncut(), servers));
+      all.add(Silence.cellsOf(term.term(), combine(term, ofServers), servers));
     }
-    return new LastReported.Total(all.uncut(), pending, withoutReport);
+    return new LastReported.Total(combine(term, all), pending, withoutReport);
+  }
+
+  private KeyedSummary combine(ResolvedTerm term, List<KeyedSummary> parts) {
+    if (parts.size() <= 1) {
+      return parts.isEmpty() ? KeyedSummary.EMPTY : parts.get(0);
+    }
+    Combiner all = store.beginSum(term.combination());
+    parts.forEach(all::add);
+    return all.uncut();
   }
 
   /** Returns the last reports of the servers that would be a term's members but for maintenance. */
@@ -176,7 +189,7 @@ final class KnownReports {
     return report == null ? null : report.valueOf(question);
   }
 
-  /** Makes one sum of a term's last reports. */
+  /** Makes one sum of a term's last reports. No other may be begun meanwhile. */
   private final class Reader {
     private final ResolvedTerm term;
     private final Combiner ofServers;
@@ -189,7 +202,7 @@ final class KnownReports {
 
     Reader(ResolvedTerm term) {
       this.term = term;
-      this.ofServers = new Combiner(term.combination());
+      this.ofServers = store.beginSum(term.combination());
     }
 
     Sum read(Part part) {

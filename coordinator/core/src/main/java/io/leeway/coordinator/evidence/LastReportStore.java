@@ -4,7 +4,12 @@ import io.leeway.catalog.state.Placement;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.LastReport;
 import io.leeway.link.evidence.LastReports;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Combiner;
+import io.leeway.model.keyed.Listing;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.time.AnswerTimes;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +43,9 @@ public final class LastReportStore {
   /** Once so many cells of silent zones have been sent at a beat, other zones wait for the next. */
   private static final int CELLS_PER_BEAT = 100_000;
 
+  /** The keys of reports are numbered afresh once there are so many. */
+  private static final int MOST_KEYS = 10_000;
+
   /** The evidence of one of this coordinator's zones at its latest beats, the oldest first. */
   private static final class Heard {
     final List<ZoneEvidence> beats = new ArrayList<>();
@@ -54,6 +62,8 @@ public final class LastReportStore {
   private final OutdatedReports outdated = new OutdatedReports();
   private Map<Integer, SilentZone> silent = Map.of();
   private long firstInstantUs = Long.MAX_VALUE;
+  private final Combiner combiner = new Combiner();
+  private KeyTable keys = new KeyTable();
 
   public LastReportStore(String self, Consumer<Frame> toPeers) {
     this.self = self;
@@ -206,6 +216,13 @@ public final class LastReportStore {
     return outdated;
   }
 
+  /** Returns an empty combiner for adding up reports, which serves until the next call. */
+  Combiner beginSum(Combination how) {
+    keys = keys.size() > MOST_KEYS ? new KeyTable() : keys;
+    combiner.begin(keys, how, Listing.ALL);
+    return combiner;
+  }
+
   Map<Integer, SilentZone> silentZones() {
     return silent;
   }
@@ -236,8 +253,15 @@ public final class LastReportStore {
   }
 
   private static <T> Map<Integer, T> with(Map<Integer, T> byZone, int zone, @Nullable T value) {
-    Map<Integer, T> next = new HashMap<>(byZone);
-    next.compute(zone, (same, old) -> value);
+    Int2ObjectOpenHashMap<T> next =
+        byZone instanceof Int2ObjectOpenHashMap<T> known
+            ? known.clone()
+            : new Int2ObjectOpenHashMap<>(byZone);
+    if (value == null) {
+      next.remove(zone);
+    } else {
+      next.put(zone, value);
+    }
     return next;
   }
 }

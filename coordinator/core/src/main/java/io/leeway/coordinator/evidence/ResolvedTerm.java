@@ -361,9 +361,12 @@ public class ResolvedTerm {
   /** Returns whether a member could have given these values. */
   final boolean accepts(List<KeyedValue> values, Member member) {
     boolean isGauge = member.givesGaugeTo(term);
-    return values.stream()
-        .allMatch(
-            value -> (isGauge && value.key().size() == 0) || keys.accepts(value.key(), member));
+    for (KeyedValue value : values) {
+      if (!(isGauge && value.key().size() == 0) && !keys.accepts(value.key(), member)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether some members of a zone could have made a tally's keys. */

@@ -5,6 +5,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.GroupAggregate;
+import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Leaders;
 import io.leeway.model.formula.SetOperation;
@@ -13,6 +14,7 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
 import io.leeway.model.query.Tolerance;
 import io.leeway.model.work.WorkMeter;
 import java.util.ArrayList;
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * can take {@code act_on} or a verdict away, but narrows no interval.
  */
 final class ToleranceRule {
+  private static final List<String> ONLY_EDGES = List.of(HistogramQuantile.EDGE);
+
   private final Query query;
   private final Expression expression;
   private final Tolerance tolerance;
@@ -146,8 +150,14 @@ final class ToleranceRule {
   /** Returns whether a term of one value would pass even if every missing member had its series. */
   private boolean hasServersToSpare(int index) {
     TermResult term = terms.get(index);
-    return !expression.terms().get(index).hasKeys()
+    return hasOneValue(expression.terms().get(index))
         && spares(term.missing(), term.missing() + fewestWithSeries(term));
+  }
+
+  /** The buckets of one histogram are not groups. */
+  private static boolean hasOneValue(Term term) {
+    return !term.hasKeys()
+        || (term.isOfHistogram() && term.namesKeysApart() && term.keys().equals(ONLY_EDGES));
   }
 
   private void judgeSeries(int index, HolderCount holders, List<String> passing, boolean isNew) {
@@ -163,7 +173,9 @@ final class ToleranceRule {
     }
     ShortGroups groups = new ShortGroups(query, index, term, passing, missing.all());
     Set<SortedMap<String, String>> found = groups.find(holders.byGroup());
-    if (found.stream().anyMatch(Map::isEmpty)
+    if (found.isEmpty() && !groups.mayLackAnyGroup()) {
+      return;
+    } else if (found.stream().anyMatch(Map::isEmpty)
         || !groups.unvalued().stream().allMatch(group -> standsAlone(group.keySet()))
         || (groups.mayLackAnyGroup() && !standsAlone(groups.labels()))) {
       noteShortTerm(index, areWarmingUp);

@@ -3,6 +3,7 @@ package io.leeway.coordinator.alert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -28,13 +29,13 @@ class LostServersTest {
     for (int beat = 0; beat < 5_000; beat++) {
       Zone[] before = zones.clone();
       random.ints(random.nextInt(4), 0, SERVERS).forEach(server -> change("s" + server));
-      Map<Zone, BitSet> missing = new LinkedHashMap<>();
+      Map<Zone, Positions> missing = new LinkedHashMap<>();
       Map<String, Zone> ifNewlyLost = new HashMap<>();
       for (Zone zone : zones) {
         double share = random.nextInt(3) / 2.0;
         for (int at :
             zone.occupied().stream().filter(any -> random.nextDouble() < share).toArray()) {
-          missing.computeIfAbsent(zone, first -> new BitSet()).set(at);
+          missing.merge(zone, Positions.only(at), Positions::with);
           ifNewlyLost.put(zone.member(at).id(), before[zone.number()]);
         }
       }

@@ -59,7 +59,7 @@ final class ScriptedCluster {
   private final int members;
   private final Random tickets = new Random(1);
   private final List<byte[]> log = new ArrayList<>();
-  private final List<Node> nodes = new ArrayList<>(List.of(new Node(), new Node()));
+  private final List<Node> nodes = new ArrayList<>(List.of(new Node("c1"), new Node("c1")));
   private final Map<Map<String, String>, AlertmanagerAlert> pages = new HashMap<>();
 
   private long nowUs;
@@ -85,13 +85,32 @@ final class ScriptedCluster {
     write(new Command.PutQuery(ID, Query.parse(query)));
   }
 
+  /** Lets some time pass within a beat, and commits what is proposed by then. */
+  void passWithinBeat(long us) {
+    nodes.forEach(node -> node.keeper.flush(nowUs + us));
+    settle();
+  }
+
+  int entries() {
+    return log.size();
+  }
+
+  Page row() {
+    return node(0).replica.catalog().pages().rowOf(ID, new TreeMap<>());
+  }
+
   private void write(Command command) {
     node(0).replica.propose(command);
     settle();
   }
 
   void restart(int index) {
-    nodes.set(index, new Node());
+    restartAs(index, "c1");
+  }
+
+  /** The catalog's first coordinator is c1. */
+  void restartAs(int index, String id) {
+    nodes.set(index, new Node(id));
     node(index).catchUp();
   }
 
@@ -178,24 +197,29 @@ final class ScriptedCluster {
   final class Node implements CatalogLog, CatalogReplica.Observer, Links, AnswerListener {
     private final ManualClock clock = new ManualClock();
     private final CatalogReplica replica = new CatalogReplica(this, clock, tickets, this);
-    private final PageKeeper keeper =
-        new PageKeeper(
-            replica,
-            "c1",
-            this,
-            new LastReportStore("c1", frame -> {}),
-            () -> nowUs + 1,
-            (work, failure) -> {
-              throw failure;
-            });
+    private final PageKeeper keeper;
     private final LatestAnswers answers = new LatestAnswers(this, clock, () -> 0);
-    private final Alerts alerts = new Alerts(replica, keeper, answers);
+    private final Alerts alerts;
     private final Mirror mirror = new Mirror("am", OPTIONS, () -> "");
     private final List<byte[]> proposed = new ArrayList<>();
     private @Nullable Answer latest;
     private List<Heard> lastHeard = List.of();
     private int applied;
     private int resends;
+
+    Node(String id) {
+      keeper =
+          new PageKeeper(
+              replica,
+              id,
+              this,
+              new LastReportStore(id, frame -> {}),
+              () -> nowUs + 1,
+              (work, failure) -> {
+                throw failure;
+              });
+      alerts = new Alerts(replica, keeper, answers);
+    }
 
     /** Commits the one write that it has under way, if any. */
     void commit() {
@@ -211,7 +235,7 @@ final class ScriptedCluster {
       keeper.firings().onConfirmed(nowUs);
       latest = keeper.review(draft(groups));
       answers.offer(latest);
-      keeper.flush();
+      keeper.flush(nowUs);
       return latest();
     }
 
@@ -309,7 +333,7 @@ final class ScriptedCluster {
       keeper.reconsider(answers);
       Answer again = latest == null ? null : answers.current(query(), nowUs + 1);
       latest = again == null ? latest : again;
-      keeper.flush();
+      keeper.flush(nowUs);
     }
 
     private StandingQuery query() {

@@ -143,8 +143,8 @@ class PlantedBugsTest {
         "TrueSeriesAlerts",
         new Patch(
             "coordinator.answer.AnswerAssembler",
-            "Stream.of(listed, rests,",
-            "Stream.of(listed.isEmpty() ? rests : listed,")),
+            "List.of(listed, rests)",
+            "List.of(listed.isEmpty() ? rests : listed)")),
 
     AN_AWAITED_SERVER_IS_TAKEN_TO_BE_SILENT(
         "TrueDeadHosts",
