@@ -1,9 +1,12 @@
 package io.leeway.link.evidence;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.link.evidence.Slack.Band;
 import io.leeway.link.evidence.Stretch.Growth;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Listing;
+import io.leeway.protocol.keyed.Ceilings;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
@@ -59,24 +62,85 @@ class Filterer {
   }
 
   /**
-   * Turns a copy of a row of centres into their filters.
+   * Turns a copy of a row of centres into their filters. Which keys are named cannot be predicted,
+   * so all the cells are first widened alike, and the named ones are then done again.
    *
    * @param shift how far each cell of the copy is from its centre
-   * @param slacks is null if the rule names no key
-   * @param reported has matched the centres whose copies are to stay as they are
+   * @param index is of the centres, and has matched those whose copies are about to be replaced. It
+   *     may be null if there are none, and no key is named
    */
   final void widen(
       Rows centres,
       int number,
       Rows copy,
       int shift,
-      @Nullable Slacks slacks,
-      @Nullable RowIndex reported) {
-    for (int cell = centres.start(number), end = centres.end(number); cell < end; cell++) {
-      if (reported == null || !reported.isMatched(cell)) {
-        widen(copy, cell + shift, slacks == null ? others : slacks.of(centres.key(cell), others));
+      Slacks.Named named,
+      @Nullable RowIndex index) {
+    int start = centres.start(number);
+    int end = centres.end(number);
+    if (givesCeilings(others)) {
+      widenToCeilings(copy, start + shift, end + shift, others);
+    } else {
+      for (int cell = start; cell < end; cell++) {
+        if (index == null || !index.isMatched(cell)) {
+          widen(copy, cell + shift, others);
+        }
       }
     }
+    for (int place = 0; index != null && place < named.size(); place++) {
+      int cell = index.find(named.key(place));
+      if (cell >= 0 && !index.isMatched(cell)) {
+        copy.set(cell + shift, centres, cell);
+        widenAny(copy, cell + shift, named.slack(place));
+      }
+    }
+  }
+
+  /**
+   * Returns whether the filters of the keys that are not named can be {@linkplain #pack packed}.
+   */
+  final boolean canPack() {
+    Band band = others.band();
+    return band != null
+        && combination == Combination.SUM
+        && band.filter().lo() == 0
+        && band.filter().hi() <= Ceilings.LARGEST
+        && members > 0;
+  }
+
+  /**
+   * Gives some tallies the same filters as {@link #widen} would, but with as many as it can among
+   * their ceilings, and closes their row.
+   *
+   * @param index is of the centres, and has matched those whose keys the row has already
+   */
+  final void pack(Rows centres, int number, Slacks.Named named, RowIndex index, Tallies into) {
+    Rows values = into.values();
+    for (int place = 0; place < named.size(); place++) {
+      int cell = index.find(named.key(place));
+      if (cell >= 0 && !index.isMatched(cell)) {
+        index.match(named.key(place));
+        addFilter(centres, cell, named.slack(place), values);
+      }
+    }
+    Ceilings ceilings = into.ceilings();
+    double base = requireNonNull(others.band()).filter().hi();
+    int next = ceilings.open(centres.size(number));
+    for (int cell = centres.start(number), end = centres.end(number); cell < end; cell++) {
+      double centreLo = centres.lo(cell);
+      double centreHi = centres.hi(cell);
+      double middle = centreLo / 2 + centreHi / 2;
+      double excess = upperEnd(middle + reachOf(others, middle), centreLo, centreHi) - base;
+      if (excess <= Ceilings.LARGEST && centreLo >= 0 && centres.possibly(cell) > 0) {
+        // Which cells have been reported cannot be predicted, so theirs are only overwritten.
+        ceilings.set(next, centres.key(cell), excess);
+        next += 1 - index.countMatched(cell);
+      } else if (!index.isMatched(cell)) {
+        addFilter(centres, cell, others, values);
+      }
+    }
+    double greatest = ceilings.close(number, next, base);
+    values.close(number, 0, Range.sumAtLeast(base, greatest), members);
   }
 
   /** Closes a row of filters, whose rest bounds every key that has no centre. */
@@ -106,6 +170,66 @@ class Filterer {
     }
   }
 
+  private boolean givesCeilings(Slack slack) {
+    return slack.band() != null && combination.adds();
+  }
+
+  private void addFilter(Rows centres, int cell, Slack slack, Rows filters) {
+    filters.add(centres, cell);
+    widenAny(filters, filters.nextCell() - 1, slack);
+  }
+
+  private void widenAny(Rows rows, int cell, Slack slack) {
+    if (givesCeilings(slack)) {
+      widenToCeilings(rows, cell, cell + 1, slack);
+    } else {
+      widen(rows, cell, slack);
+    }
+  }
+
+  /**
+   * A key of a sum that is far behind needs only a ceiling, and may come and go. Most of all cells
+   * are such.
+   */
+  private void widenToCeilings(Rows rows, int from, int until, Slack slack) {
+    double floor = requireNonNull(slack.band()).filter().lo();
+    for (int cell = from; cell < until; cell++) {
+      double centreLo = rows.lo(cell);
+      double centreHi = rows.hi(cell);
+      double middle = centreLo / 2 + centreHi / 2;
+      if (isVoid(rows.possibly(cell), middle)) {
+        rows.set(cell, 0, 0, 0, 0);
+      } else {
+        double reach = reachOf(slack, middle);
+        double lo = centreLo < floor ? lowerEnd(middle - reach, centreLo, centreHi) : floor;
+        rows.set(cell, lo, upperEnd(middle + reach, centreLo, centreHi), 0, members);
+      }
+    }
+  }
+
+  private double reachOf(Slack slack, double middle) {
+    return slack.reach(
+        middle, isStretched(slack) ? stretch * growth.at(middle) : 0, combination.adds());
+  }
+
+  private boolean isStretched(Slack slack) {
+    return slack.weight() != 0 && stretch != 0;
+  }
+
+  /** Returns whether a centre's filter says that no server has its key. */
+  private static boolean isVoid(int holders, double middle) {
+    return holders == 0 || !Double.isFinite(middle);
+  }
+
+  /** A filter holds all of a centre that only rounding has made wide. */
+  private static double lowerEnd(double reached, double centreLo, double centreHi) {
+    return centreLo < reached && Slack.isNarrow(centreLo, centreHi) ? centreLo : reached;
+  }
+
+  private static double upperEnd(double reached, double centreLo, double centreHi) {
+    return reached < centreHi && Slack.isNarrow(centreLo, centreHi) ? centreHi : reached;
+  }
+
   /**
    * A filter does not take over any doubt that its centre had at its own instant, or the answer
    * would stay wide after the doubt had passed. It says how many of the servers have the key, which
@@ -116,25 +240,15 @@ class Filterer {
     double centreLo = rows.lo(cell);
     double centreHi = rows.hi(cell);
     double middle = centreLo / 2 + centreHi / 2;
-    if (holders == 0 || !Double.isFinite(middle)) {
+    if (isVoid(holders, middle)) {
       rows.set(cell, 0, 0, 0, 0);
       return;
     }
-    boolean isStretched = slack.weight() != 0 && stretch != 0;
-    double reach =
-        slack.reach(middle, isStretched ? stretch * growth.at(middle) : 0, combination.adds());
-    double lo = middle - reach;
-    double hi = middle + reach;
-    if ((centreLo < lo || hi < centreHi) && Slack.isNarrow(centreLo, centreHi)) {
-      lo = Math.min(lo, centreLo);
-      hi = Math.max(hi, centreHi);
-    }
+    boolean isStretched = isStretched(slack);
+    double reach = reachOf(slack, middle);
+    double lo = lowerEnd(middle - reach, centreLo, centreHi);
+    double hi = upperEnd(middle + reach, centreLo, centreHi);
     Band band = slack.band();
-    if (band != null && combination.adds()) {
-      // A key of a sum that is far behind needs only a ceiling, and may come and go.
-      rows.set(cell, centreLo < band.filter().lo() ? lo : band.filter().lo(), hi, 0, members);
-      return;
-    }
     boolean areKnown = combination != Combination.DISTRIBUTION && rows.surely(cell) == holders;
     boolean isCounted =
         (band == null && !isStretched && slack.halfWidth().amount() == 0)

@@ -67,6 +67,6 @@ public final class KeyNames {
     if (names.footprint() > MAX_BYTES) {
       forget();
     }
-    return name -> name < names.size() ? keys.numberOf(names, name) : -1;
+    return name -> name < names.size() ? names.numberIn(keys, name) : -1;
   }
 }

@@ -51,19 +51,13 @@ public final class Layout {
     default void preload() {}
   }
 
-  private final class Entry extends Filterer {
+  private static final class Entry extends Filterer {
     Subject subject;
 
     /* These repeat parts of the subject and the rule, which a beat then need not fetch. */
-    final Question question;
-    final int questionNumber;
     Positions members;
-    int groupNumber;
-    Listing listing = Listing.ALL;
-    boolean isExact = true;
     boolean lacksBuckets;
 
-    final long sinceUs;
     int token;
     List<UnknownSources> unknown = List.of();
     int extraSeries;
@@ -75,23 +69,15 @@ public final class Layout {
     /** The memory that its centres take, in cells. */
     int cells;
 
-    Entry(Subject given, long sinceUs, int token) {
-      super(given.combination());
-      this.questionNumber = questions.acquire(given.question());
-      this.question = questions.get(questionNumber);
-      this.sinceUs = sinceUs;
+    Entry(Subject subject, int token) {
+      super(subject.combination());
       this.token = token;
-      setGroup(given);
+      setSubject(subject);
     }
 
-    /**
-     * Equal questions and groups share one object, which stays in the processor's cache through a
-     * beat.
-     */
-    void setGroup(Subject given) {
-      groupNumber = groups.acquire(given.sources());
-      members = groups.get(groupNumber);
-      subject = new Subject(question, members, given.variants());
+    void setSubject(Subject next) {
+      subject = next;
+      members = next.sources();
       setMembers(members.size());
     }
 
@@ -99,11 +85,12 @@ public final class Layout {
     @SuppressWarnings("ReferenceEquality") // Equal keys are only looked up again.
     void setRule(Rule next) {
       named = next.named() == rule().named() ? named : null;
-      wanted = next.listing() == listing ? wanted : null;
+      if (next.listing() != rule().listing()) {
+        wanted = null;
+        lacksBuckets =
+            subject.question().histogramQuantile() != null && !next.listing().equals(Listing.ALL);
+      }
       super.setRule(next);
-      listing = next.listing();
-      isExact = next.isExact();
-      lacksBuckets = question.histogramQuantile() != null && !listing.equals(Listing.ALL);
     }
   }
 
@@ -114,6 +101,46 @@ public final class Layout {
     final RowIndex index = new RowIndex();
     final Slacks slacks = new Slacks();
     final Updates updates = new Updates(new KeyTable());
+
+    /**
+     * For each cell of the changes at hand, the centre that it replaces, or else the absent cell.
+     */
+    int[] replaced = {};
+
+    /**
+     * Matches a row of changes with the centres that are indexed. A key that it lists twice stays
+     * so, as it does in packed claims, and the relay's check then refuses the row.
+     */
+    void match(Rows changes, int row) {
+      int start = changes.start(row);
+      int count = changes.size(row);
+      if (replaced.length < count) {
+        replaced = new int[2 * count];
+      }
+      for (int place = 0; place < count; place++) {
+        int key = changes.key(start + place);
+        int centre = index.find(key);
+        replaced[place] = centre < 0 || index.isMatched(centre) ? Rows.ABSENT : index.match(key);
+      }
+    }
+
+    /**
+     * Puts the changes that were matched into a copy of the centres, and adds their other cells.
+     *
+     * @param shift how far each cell of the copy is from its centre
+     */
+    void change(int row, Rows copy, int shift) {
+      Rows changes = updates.values();
+      for (int change = changes.start(row), end = changes.end(row), place = 0;
+          change < end;
+          change++, place++) {
+        if (replaced[place] == Rows.ABSENT) {
+          copy.add(changes, change);
+        } else {
+          copy.set(replaced[place] + shift, changes, change);
+        }
+      }
+    }
   }
 
   private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
@@ -130,9 +157,14 @@ public final class Layout {
   /** So many digests show how many keys a table needs, since a beat is likely to be among them. */
   private static final int FIRST_DIGESTS = 16;
 
-  /* These are by number. Every digest goes through the subjects, so they are not left in the entries alone. */
+  /* These are by number. A beat passes over all the subjects many times, and then fetches no entry. */
   private @Nullable Entry[] entries = {};
   private @Nullable Subject[] subjects = {};
+  private @Nullable Listing[] listings = {};
+  private int[] questionNumbers = {};
+  private int[] groupNumbers = {};
+  private long[] sinceUs = {};
+  private boolean[] areExact = {};
   private int size;
 
   private final Object2IntMap<Subject> numbers = new Object2IntOpenHashMap<>();
@@ -208,18 +240,18 @@ public final class Layout {
   }
 
   public Question question(int number) {
-    return entry(number).question;
+    return questions.get(questionNumber(number));
   }
 
   public Positions members(int number) {
-    return entry(number).members;
+    return groups.get(groupNumber(number));
   }
 
   /**
    * Returns a number below {@link #questions} that just the subjects with the same question have.
    */
   public int questionNumber(int number) {
-    return entry(number).questionNumber;
+    return questionNumbers[known(number)];
   }
 
   public int questions() {
@@ -228,7 +260,7 @@ public final class Layout {
 
   /** Returns a number below {@link #groups} that just the subjects with the same members have. */
   public int groupNumber(int number) {
-    return entry(number).groupNumber;
+    return groupNumbers[known(number)];
   }
 
   public int groups() {
@@ -236,11 +268,11 @@ public final class Layout {
   }
 
   public Listing listing(int number) {
-    return entry(number).listing;
+    return requireNonNull(listings[known(number)]);
   }
 
   public boolean isExact(int number) {
-    return entry(number).isExact;
+    return areExact[known(number)];
   }
 
   /** Returns whether digests are to leave a subject out unless it is probed. */
@@ -250,7 +282,7 @@ public final class Layout {
 
   /** Returns the first instant for which a subject is wanted. */
   public long sinceUs(int number) {
-    return entry(number).sinceUs;
+    return sinceUs[known(number)];
   }
 
   /** Returns a number that is the same for the subjects that are charged to one token. */
@@ -271,14 +303,7 @@ public final class Layout {
    * table grows.
    */
   public Slacks slacks(int number) {
-    Entry entry = entry(number);
-    if (entry.named == null) {
-      entry.named =
-          entry.namesKeys() ? new Slacks.Named(entry.rule().named(), keys) : Slacks.Named.NONE;
-    }
-    Slacks slacks = SCRATCH.get().slacks;
-    slacks.turnTo(entry.named, keys);
-    return slacks;
+    return slacksOf(entry(number), SCRATCH.get());
   }
 
   /**
@@ -288,10 +313,10 @@ public final class Layout {
   @SuppressWarnings("ReferenceEquality") // An equal listing only has its keys looked up again.
   public int[] wanted(int number, Listing listing) {
     Entry entry = entry(number);
-    int[] wanted = listing == entry.listing ? entry.wanted : null;
+    int[] wanted = listing == listings[number] ? entry.wanted : null;
     if (wanted == null) {
       wanted = listing.wanted().stream().mapToInt(keys::numberOf).toArray();
-      entry.wanted = listing == entry.listing ? wanted : entry.wanted;
+      entry.wanted = listing == listings[number] ? wanted : entry.wanted;
     }
     return wanted;
   }
@@ -386,18 +411,14 @@ public final class Layout {
     plan.removed().stream().forEach(this::remove);
     plan.regrouped().forEach(changed -> regroup(changed.number(), changed.subject()));
     plan.added()
-        .forEach(
-            added ->
-                add(added.number(), new Entry(added.subject(), plan.sinceUs(), added.token())));
+        .forEach(added -> add(added.number(), added.subject(), plan.sinceUs(), added.token()));
     plan.promoted().forEach(promoted -> entry(promoted.number()).token = promoted.token());
     if (plan.paused() != null) {
       paused.clear();
       paused.or(plan.paused());
     }
     for (Plan.NewRule changed : plan.rules()) {
-      Entry entry = entry(changed.number());
-      entry.setRule(changed.replacing(entry.rule()));
-      stale.set(changed.number());
+      setRule(changed.number(), changed.replacing(rule(changed.number())));
     }
   }
 
@@ -412,9 +433,10 @@ public final class Layout {
     }
     steps += factors.isEmpty() ? 0 : size();
     for (int number = 0; number < size && !factors.isEmpty(); number++) {
-      Entry entry = entries[number];
-      if (entry != null && byQuestion[entry.questionNumber] > 0 && !entry.isExact) {
-        scale(number, byQuestion[entry.questionNumber]);
+      if (subjects[number] != null
+          && byQuestion[questionNumbers[number]] > 0
+          && !areExact[number]) {
+        scale(number, byQuestion[questionNumbers[number]]);
       }
     }
   }
@@ -451,23 +473,20 @@ public final class Layout {
     return new Digest.Changes(plans, factors, encoded, recentres, told);
   }
 
-  /**
-   * Returns empty tallies that are likely to have room for what a digest claims of some subjects.
-   */
+  /** Returns empty tallies for what a coordinator takes a digest to claim of some subjects. */
   public Tallies roomFor(BitSet covered) {
-    int needed = 0;
-    for (int number = covered.nextSetBit(0);
-        number >= 0 && number < size();
-        number = covered.nextSetBit(number + 1)) {
-      needed += centres.size(number);
-    }
-    return new Tallies(keys, Math.min(size(), covered.length()), needed + needed / 8);
+    return Tallies.packingCeilings(keys, Math.min(size(), covered.length()));
+  }
+
+  /** Returns whether any of a table's keys takes the memory of a cell. */
+  public static boolean hasLargeKeys(KeyTable keys) {
+    return keys.largestFootprint() >= BYTES_PER_CELL;
   }
 
   /** Returns the memory that a row's values take, in cells. */
   public static int cellsOf(Rows rows, int row) {
     int taken = rows.size(row);
-    boolean mayBeLarge = rows.keys().largestFootprint() >= BYTES_PER_CELL;
+    boolean mayBeLarge = hasLargeKeys(rows.keys());
     for (int cell = rows.start(row); mayBeLarge && cell < rows.end(row); cell++) {
       taken += rows.keyOf(cell).footprint() / BYTES_PER_CELL;
     }
@@ -484,23 +503,30 @@ public final class Layout {
       Tallies claims) {
     require(covered.length() <= size(), "an unknown subject");
     steps += 1 + size() / SUBJECTS_PER_STEP;
-    Updates updates = SCRATCH.get().updates;
-    RowIndex index = SCRATCH.get().index;
+    Scratch scratch = SCRATCH.get();
+    Updates updates = scratch.updates;
     updates.decode(encoded, names, centres, size());
     steps += Math.max(0, updates.countCells() - encoded.length());
     int told = countGroups(factors, updates);
     claims.clear(keys);
+    if (claims.packsCeilings()) {
+      reserve(updates, covered, claims);
+    }
     for (int update = 0; update < updates.size(); update++) {
       int number = updates.number(update);
-      checkUnknown(updates.unknown(update), members(number));
-      steps += updates.kind(update) == Updates.Kind.CHANGES ? centres.size(number) : 0;
-      index.index(centres, number);
+      Entry entry = entry(number);
+      checkUnknown(updates.unknown(update), entry.members);
+      scratch.index.index(centres, number);
+      if (updates.kind(update) == Updates.Kind.CHANGES) {
+        steps += centres.size(number);
+        scratch.match(updates.values(), number);
+      }
       if (covered.get(number)) {
-        claim(updates, update, index, claims);
+        claim(update, entry, scratch, claims);
       }
       if (recentres && !updates.keepsCentres(update)) {
-        listener.onRecentred(number, centres, index, updates.values());
-        recentre(updates, update, index);
+        listener.onRecentred(number, centres, scratch.index, updates.values());
+        recentre(update, entry, scratch);
       }
     }
     centres.compact();
@@ -508,25 +534,58 @@ public final class Layout {
     return told;
   }
 
+  /** Gives new tallies about the room that a digest's claims will take. */
+  private void reserve(Updates updates, BitSet covered, Tallies claims) {
+    int listed = 0;
+    int packed = 0;
+    int update = 0;
+    for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
+      while (update < updates.size() && updates.number(update) < number) {
+        update++;
+      }
+      int told = updates.values().size(number);
+      int held = centres.size(number);
+      if (update < updates.size()
+          && updates.number(update) == number
+          && updates.kind(update) != Updates.Kind.CHANGES) {
+        listed += told;
+      } else if (held > 1 && entry(number).canPack()) {
+        listed += 1 + told + Math.min(held, namedBy(entry(number)).size());
+        packed += 1 + held;
+      } else {
+        listed += Math.max(held, told);
+      }
+    }
+    claims.values().reserve(listed + listed / 16);
+    claims.ceilings().reserve(packed);
+  }
+
   /** Scale factors are a statistic of the whole zone, which so counts as a group. */
   private int countGroups(List<Digest.ScaleFactor> factors, Updates updates) {
     BitSet told = new BitSet(groups());
     boolean addsZone = !factors.isEmpty();
     for (int update = 0; update < updates.size(); update++) {
-      Entry entry = entry(updates.number(update));
-      told.set(entry.groupNumber);
-      addsZone &= entry.countMembers() != sources;
+      told.set(groupNumber(updates.number(update)));
+    }
+    for (int group = told.nextSetBit(0);
+        addsZone && group >= 0;
+        group = told.nextSetBit(group + 1)) {
+      addsZone = groups.get(group).size() != sources;
     }
     return told.cardinality() + (addsZone ? 1 : 0);
   }
 
-  private void claim(Updates updates, int update, RowIndex index, Tallies claims) {
+  private void claim(int update, Entry entry, Scratch scratch, Tallies claims) {
+    Updates updates = scratch.updates;
     int number = updates.number(update);
-    Entry entry = entry(number);
     Updates.Kind kind = updates.kind(update);
-    if (kind == Updates.Kind.CHANGES) {
-      int shift = addChanged(number, index, updates.values(), claims.values());
-      entry.widen(centres, number, claims.values(), shift, slacksIfNamed(number), index);
+    if (kind == Updates.Kind.CHANGES && claims.packsCeilings() && entry.canPack()) {
+      claims.values().addAll(updates.values(), number);
+      entry.pack(centres, number, namedBy(entry), scratch.index, claims);
+    } else if (kind == Updates.Kind.CHANGES) {
+      int shift = copyCentres(number, claims.values());
+      entry.widen(centres, number, claims.values(), shift, namedBy(entry), scratch.index);
+      scratch.change(number, claims.values(), shift);
       entry.close(claims.values(), number);
     } else {
       claims.values().copy(updates.values(), number, number);
@@ -546,18 +605,20 @@ public final class Layout {
         isSharp);
   }
 
-  private void recentre(Updates updates, int update, RowIndex index) {
+  private void recentre(int update, Entry entry, Scratch scratch) {
+    Updates updates = scratch.updates;
     int number = updates.number(update);
-    Entry entry = entry(number);
     Rows values = updates.values();
-    multiply(values, number, updates.factorOfCentres(update));
+    if (updates.factorOfCentres(update) != 1) {
+      values.multiply(number, updates.factorOfCentres(update));
+    }
     int first = centres.nextCell();
     if (updates.kind(update) == Updates.Kind.CHANGES) {
-      addChanged(number, index, values, centres);
+      scratch.change(number, centres, copyCentres(number, centres));
     } else {
       centres.addAll(values, number);
     }
-    entry.dropNeedless(centres, first, slacksIfNamed(number));
+    entry.dropNeedless(centres, first, entry.namesKeys() ? slacksOf(entry, scratch) : null);
     closeCentres(number, entry);
     if (cells > MAX_CELLS) {
       closeCentres(number, entry);
@@ -569,7 +630,7 @@ public final class Layout {
             ? List.of(new UnknownSources(unknown.get(0).reason(), entry.members))
             : unknown;
     // Storing a reference costs the collector more than comparing it.
-    if (!kept.equals(entry.unknown)) {
+    if (kept.isEmpty() ? !entry.unknown.isEmpty() : !kept.equals(entry.unknown)) {
       entry.unknown = kept;
     }
     entry.extraSeries = updates.extraSeries(update);
@@ -584,23 +645,10 @@ public final class Layout {
     stale.set(number);
   }
 
-  /**
-   * Adds a subject's centres with its update's cells in their places, and then the update's other
-   * cells. It returns how far the copies are from the centres.
-   *
-   * @param index is of the centres, and is left with a match for each that has been replaced
-   */
-  private int addChanged(int number, RowIndex index, Rows changes, Rows into) {
+  /** Adds a subject's centres to some rows, and returns how far the copies are from them. */
+  private int copyCentres(int number, Rows into) {
     int shift = into.nextCell() - centres.start(number);
     into.addAll(centres, number);
-    for (int change = changes.start(number), end = changes.end(number); change < end; change++) {
-      int cell = index.match(changes.key(change));
-      if (cell == Rows.ABSENT) {
-        into.add(changes, change);
-      } else {
-        into.set(cell + shift, changes, change);
-      }
-    }
     return shift;
   }
 
@@ -608,37 +656,44 @@ public final class Layout {
   private void writeFilters(int number, Tallies into) {
     Entry entry = entry(number);
     Rows values = into.values();
-    int shift = values.nextCell() - centres.start(number);
-    values.addAll(centres, number);
-    entry.widen(centres, number, values, shift, slacksIfNamed(number), null);
-    entry.close(values, number);
+    Slacks.Named named = namedBy(entry);
+    boolean packs = into.packsCeilings() && entry.canPack();
+    RowIndex index = packs || entry.namesKeys() ? SCRATCH.get().index : null;
+    if (index != null) {
+      index.index(centres, number);
+    }
+    if (packs) {
+      entry.pack(centres, number, named, requireNonNull(index), into);
+    } else {
+      entry.widen(centres, number, values, copyCentres(number, values), named, index);
+      entry.close(values, number);
+    }
     boolean isSharp = areFiltersSharp(number, entry);
     into.put(number, entry.subject, entry.unknown, entry.extraSeries, Double.NaN, isSharp);
   }
 
   private boolean areFiltersSharp(int number, Entry entry) {
-    return entry.isExact && !entry.lacksBuckets && !isAnyRounded(centres, number);
+    return areExact[number] && !entry.lacksBuckets && !isAnyRounded(centres, number);
   }
 
-  private @Nullable Slacks slacksIfNamed(int number) {
-    return entry(number).namesKeys() ? slacks(number) : null;
+  private Slacks.Named namedBy(Entry entry) {
+    if (!entry.namesKeys()) {
+      return Slacks.Named.NONE;
+    } else if (entry.named == null) {
+      entry.named = new Slacks.Named(entry.rule().named(), keys);
+    }
+    return entry.named;
+  }
+
+  private Slacks slacksOf(Entry entry, Scratch scratch) {
+    scratch.slacks.turnTo(namedBy(entry), keys);
+    return scratch.slacks;
   }
 
   private void scale(int number, double factor) {
     steps += centres.size(number);
     stale.set(number);
-    multiply(centres, number, factor);
-  }
-
-  private static void multiply(Rows rows, int row, double factor) {
-    for (int cell = rows.start(row), end = rows.end(row); cell < end && factor != 1; cell++) {
-      rows.set(
-          cell,
-          factor * rows.lo(cell),
-          factor * rows.hi(cell),
-          rows.surely(cell),
-          rows.possibly(cell));
-    }
+    centres.multiply(number, factor);
   }
 
   private static boolean isAnyRounded(Rows rows, int row) {
@@ -650,18 +705,51 @@ public final class Layout {
     return false;
   }
 
-  private void add(int number, Entry entry) {
+  private void add(int number, Subject given, long fromUs, int token) {
     require(number < MAX_SUBJECTS && subject(number) == null, "a subject's number is taken");
-    checkNew(entry.subject);
+    checkNew(given);
     size = Math.max(size, number + 1);
     if (size > entries.length) {
-      entries = Arrays.copyOf(entries, size + size / 2);
-      subjects = Arrays.copyOf(subjects, entries.length);
+      grow(size + size / 2);
     }
+    questionNumbers[number] = questions.acquire(given.question());
+    Entry entry = new Entry(enterGroup(number, given), token);
     entries[number] = entry;
-    subjects[number] = entry.subject;
-    numbers.put(entry.subject, number);
+    sinceUs[number] = fromUs;
     oldestFirst.add(number);
+    setRule(number, entry.rule());
+  }
+
+  private void grow(int room) {
+    entries = Arrays.copyOf(entries, room);
+    subjects = Arrays.copyOf(subjects, room);
+    listings = Arrays.copyOf(listings, room);
+    questionNumbers = Arrays.copyOf(questionNumbers, room);
+    groupNumbers = Arrays.copyOf(groupNumbers, room);
+    sinceUs = Arrays.copyOf(sinceUs, room);
+    areExact = Arrays.copyOf(areExact, room);
+  }
+
+  /**
+   * Gives a number its subject, and returns that. Equal questions and groups share one object,
+   * which stays in the processor's cache through a beat.
+   */
+  private Subject enterGroup(int number, Subject given) {
+    groupNumbers[number] = groups.acquire(given.sources());
+    Subject subject =
+        new Subject(
+            questions.get(questionNumbers[number]),
+            groups.get(groupNumbers[number]),
+            given.variants());
+    subjects[number] = subject;
+    numbers.put(subject, number);
+    return subject;
+  }
+
+  private void setRule(int number, Rule rule) {
+    entry(number).setRule(rule);
+    listings[number] = rule.listing();
+    areExact[number] = rule.isExact();
     stale.set(number);
   }
 
@@ -671,10 +759,8 @@ public final class Layout {
     require(entry.subject.question().equals(subject.question()), "a subject changes its question");
     checkNew(subject);
     numbers.removeInt(entry.subject);
-    groups.release(entry.groupNumber);
-    entry.setGroup(subject);
-    subjects[number] = entry.subject;
-    numbers.put(entry.subject, number);
+    groups.release(groupNumbers[number]);
+    entry.setSubject(enterGroup(number, subject));
     if (centres.size(number) != 1 || centres.key(centres.start(number)) != KeyTable.NONE) {
       closeCentres(number, entry);
     }
@@ -695,16 +781,21 @@ public final class Layout {
     stale.clear(number);
     paused.clear(number);
     numbers.removeInt(entry(number).subject);
-    questions.release(entry(number).questionNumber);
-    groups.release(entry(number).groupNumber);
+    questions.release(questionNumbers[number]);
+    groups.release(groupNumbers[number]);
     entries[number] = null;
     subjects[number] = null;
+    listings[number] = null;
   }
 
   private Entry entry(int number) {
-    Entry entry = number < size ? entries[number] : null;
-    require(entry != null, "an unknown subject");
-    return requireNonNull(entry);
+    return requireNonNull(entries[known(number)]);
+  }
+
+  /** Returns a number that some subject has, and refuses any other. */
+  private int known(int number) {
+    require(number < size && entries[number] != null, "an unknown subject");
+    return number;
   }
 
   private static boolean areAll(List<UnknownSources> unknown, Positions group) {
@@ -716,13 +807,25 @@ public final class Layout {
     if (unknown.isEmpty() || (areAll(unknown, group) && group.size() > 0)) {
       return;
     }
-    BitSet named = new BitSet();
+    BitSet named = unknown.size() > 1 ? new BitSet() : null;
     for (UnknownSources some : unknown) {
       Positions sources = some.sources();
       require(
-          sources.size() > 0 && sources.without(group).size() == 0 && !sources.anyIn(named),
+          sources.size() > 0
+              && areAmong(sources, group)
+              && (named == null || !sources.anyIn(named)),
           "a source is left out of a group that does not have it");
-      sources.addTo(named);
+      if (named != null) {
+        sources.addTo(named);
+      }
     }
+  }
+
+  private static boolean areAmong(Positions sources, Positions group) {
+    int found = 0;
+    for (int index = 0; index < group.size() && found < sources.size(); index++) {
+      found += group.get(index) == sources.get(found) ? 1 : 0;
+    }
+    return found == sources.size();
   }
 }

@@ -17,6 +17,18 @@ public final class Slacks {
     private final int[] keys;
     private final Slack[] slacks;
 
+    int size() {
+      return keys.length;
+    }
+
+    int key(int place) {
+      return keys[place];
+    }
+
+    Slack slack(int place) {
+      return slacks[place];
+    }
+
     int preload() {
       return keys.length + slacks.length;
     }

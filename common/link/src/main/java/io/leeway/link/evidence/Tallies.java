@@ -1,8 +1,11 @@
 package io.leeway.link.evidence;
 
+import io.leeway.protocol.keyed.Ceilings;
 import io.leeway.protocol.keyed.KeyTable;
+import io.leeway.protocol.keyed.Renumbering;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +26,8 @@ public final class Tallies {
   private static final int HAS_ODDITIES = 4;
 
   private final Rows values;
+  private final Ceilings ceilings = new Ceilings();
+  private boolean packsCeilings;
   private @Nullable Subject[] subjects;
   private byte[] flags;
 
@@ -43,9 +48,24 @@ public final class Tallies {
     this.flags = new byte[subjects];
   }
 
+  /**
+   * Returns empty tallies for so many subjects, in which a {@link Layout} is to leave the keys that
+   * have only {@link #ceilings} out of the {@link #values}.
+   */
+  static Tallies packingCeilings(KeyTable keys, int subjects) {
+    Tallies tallies = new Tallies(keys, subjects, 0);
+    tallies.packsCeilings = true;
+    return tallies;
+  }
+
+  boolean packsCeilings() {
+    return packsCeilings;
+  }
+
   /** Forgets every tally, and turns to the numbers of a table. */
   public void clear(KeyTable keys) {
     values.clear(keys);
+    ceilings.clear();
     Arrays.fill(subjects, 0, size, null);
     Arrays.fill(flags, 0, size, (byte) 0);
     size = 0;
@@ -59,6 +79,46 @@ public final class Tallies {
   /** Returns the values, in which each subject has the row of its number. */
   public Rows values() {
     return values;
+  }
+
+  /** Returns what more is known of the keys that the rows of {@link #values} do not list. */
+  public Ceilings ceilings() {
+    return ceilings;
+  }
+
+  /** Returns a copy of a tally's values as row 0, with a cell for each of its ceilings. */
+  public Rows unpack(int number) {
+    Rows row = new Rows(values.keys(), 1, values.size(number) + ceilings.size(number) + 1);
+    if (!ceilings.has(number)) {
+      row.copy(values, number, 0);
+      return row;
+    }
+    row.addAll(values, number);
+    int holders = values.possibly(values.rest(number));
+    for (int place = ceilings.start(number); place < ceilings.end(number); place++) {
+      double ceiling = Range.sumAtLeast(ceilings.base(number), ceilings.excess(place));
+      row.add(ceilings.key(place), 0, ceiling, 0, holders);
+    }
+    row.close(0, 0, ceilings.base(number), holders);
+    return row;
+  }
+
+  /**
+   * Begins to give every key its number in another table. None may be read until that is finished.
+   */
+  public Renumbering renumber(KeyTable other) {
+    Renumbering renumbering = new Renumbering(values.keys(), other);
+    if (values.keys() != other) {
+      values.renumber(renumbering);
+      ceilings.renumber(renumbering);
+    }
+    return renumbering;
+  }
+
+  /** Frees the room of the tallies that have been replaced, if that is the greater part. */
+  public void compact() {
+    values.compact();
+    ceilings.compact();
   }
 
   /** Returns null if there is no tally with this number. */
@@ -124,6 +184,7 @@ public final class Tallies {
   /** Copies the tally that has this number in the other. */
   public void copy(Tallies from, int number) {
     values.copy(from.values, number, number);
+    ceilings.copy(from.ceilings, number, from.values.keys(), values.keys());
     put(
         number,
         Objects.requireNonNull(from.subject(number)),

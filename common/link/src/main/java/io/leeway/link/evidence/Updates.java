@@ -13,10 +13,9 @@ import io.leeway.protocol.wire.BitWriter;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -53,6 +52,15 @@ public final class Updates {
   private static final int LEANS = 64;
   private static final int IS_ROUNDED = 128;
 
+  /* These are the fields of an update. */
+  private static final int SUBJECT = 0;
+  private static final int FLAGS = 1;
+  private static final int BITS = 2;
+  private static final int LEAN_STEPS = 3;
+  private static final int EXTRA_SERIES = 4;
+  private static final int UNKNOWN_AT = 5;
+  private static final int FIELDS = 6;
+
   /* These are the contexts of an update's own numbers. */
   private static final int NUMBER = 0;
   private static final int LEAN = 1;
@@ -65,21 +73,22 @@ public final class Updates {
   /** A lean is sent as a whole number of these shares. */
   private static final double LEAN_STEP = 0x1p-11;
 
+  /** A lean is at most a half either way. */
+  private static final int MOST_LEAN_STEPS = (int) (0.5 / LEAN_STEP);
+
   private static final Kind[] KINDS = Kind.values();
 
   /** An element can take one byte on the wire and fifty in memory. */
   private static final int MAX_ELEMENTS = 2_000_000;
 
   private final Rows values;
-  private final IntArrayList numbers = new IntArrayList();
-  private final List<Kind> kinds = new ArrayList<>();
+  private int[] fields = {};
+  private int size;
+
+  /** The lists that are not empty, each at its update's {@link #UNKNOWN_AT}. */
   private final List<List<UnknownSources>> unknown = new ArrayList<>();
-  private final IntArrayList extraSeries = new IntArrayList();
-  private final DoubleArrayList peaks = new DoubleArrayList();
-  private final IntArrayList bits = new IntArrayList();
-  private final IntArrayList leans = new IntArrayList();
-  private final BitSet keepingCentres = new BitSet();
-  private final BitSet rounded = new BitSet();
+
+  private double[] peaks = {};
 
   /* These are the flags of the last update that was written or read, and the last others. */
   private int lastFlags;
@@ -96,15 +105,8 @@ public final class Updates {
   /** Forgets every update, and turns to the numbers of a table. */
   public void clear(KeyTable keys) {
     values.clear(keys);
-    numbers.clear();
-    kinds.clear();
     unknown.clear();
-    extraSeries.clear();
-    peaks.clear();
-    bits.clear();
-    leans.clear();
-    keepingCentres.clear();
-    rounded.clear();
+    size = 0;
   }
 
   /** Returns the values, in which each update has the row of its subject's number. */
@@ -115,47 +117,59 @@ public final class Updates {
   /** Adds the update of a subject, whose values are sent with at most so many bits. */
   public void add(
       int number, Kind kind, List<UnknownSources> leftOut, int extra, double peak, int mostBits) {
-    numbers.add(number);
-    kinds.add(kind);
-    unknown.add(leftOut);
-    extraSeries.add(extra);
-    peaks.add(peak);
-    bits.add(mostBits);
-    leans.add(0);
+    if (size == peaks.length) {
+      peaks = Arrays.copyOf(peaks, 2 * size + 1);
+      fields = Arrays.copyOf(fields, FIELDS * peaks.length);
+    }
+    int at = FIELDS * size;
+    fields[at + SUBJECT] = number;
+    fields[at + FLAGS] =
+        kind.ordinal()
+            | (leftOut.isEmpty() ? 0 : HAS_UNKNOWN)
+            | (extra == 0 ? 0 : HAS_EXTRA_SERIES)
+            | (Double.isNaN(peak) ? 0 : HAS_PEAK);
+    fields[at + BITS] = mostBits;
+    fields[at + LEAN_STEPS] = 0;
+    fields[at + EXTRA_SERIES] = extra;
+    fields[at + UNKNOWN_AT] = unknown.size();
+    if (!leftOut.isEmpty()) {
+      unknown.add(leftOut);
+    }
+    peaks[size++] = peak;
   }
 
   /**
    * Has the last update hold for its instant alone, even in a digest whose others become centres.
    */
   public void keepCentresOfLast() {
-    keepingCentres.set(size() - 1);
+    flagLast(KEEPS_CENTRES);
   }
 
   /** Says that the last update's values are sent less precisely than a probe would send them. */
   public void markLastRounded() {
-    rounded.set(size() - 1);
+    flagLast(IS_ROUNDED);
   }
 
   public boolean isRounded(int index) {
-    return rounded.get(index);
+    return has(index, IS_ROUNDED);
   }
 
   /** Has the last update's values become centres once they have grown by about this share. */
   public void leanLast(double share) {
-    leans.set(size() - 1, (int) (Math.max(-0.5, Math.min(0.5, share)) / LEAN_STEP));
+    setLeanOfLast((long) (share / LEAN_STEP));
   }
 
   /** Returns what an update's values are multiplied by as they become centres. */
   public double factorOfCentres(int index) {
-    return 1 + LEAN_STEP * leans.getInt(index);
+    return 1 + LEAN_STEP * field(index, LEAN_STEPS);
   }
 
   public boolean keepsCentres(int index) {
-    return keepingCentres.get(index);
+    return has(index, KEEPS_CENTRES);
   }
 
   public int size() {
-    return numbers.size();
+    return size;
   }
 
   /** Returns how many cells they list in all. */
@@ -169,23 +183,23 @@ public final class Updates {
 
   /** Returns the number of the subject of the update at an index. */
   public int number(int index) {
-    return numbers.getInt(index);
+    return field(index, SUBJECT);
   }
 
   public Kind kind(int index) {
-    return kinds.get(index);
+    return KINDS[field(index, FLAGS) & KIND_MASK];
   }
 
   public List<UnknownSources> unknown(int index) {
-    return unknown.get(index);
+    return has(index, HAS_UNKNOWN) ? unknown.get(field(index, UNKNOWN_AT)) : List.of();
   }
 
   public int extraSeries(int index) {
-    return extraSeries.getInt(index);
+    return field(index, EXTRA_SERIES);
   }
 
   public double peak(int index) {
-    return peaks.getDouble(index);
+    return peaks[index];
   }
 
   /**
@@ -228,11 +242,29 @@ public final class Updates {
     encoded.decode(MAX_ELEMENTS, in -> read(in, centres, names.read(in, centres.keys()), subjects));
   }
 
+  private int field(int index, int field) {
+    return fields[FIELDS * index + field];
+  }
+
+  private boolean has(int index, int flag) {
+    return (field(index, FLAGS) & flag) != 0;
+  }
+
+  private void flagLast(int flags) {
+    fields[FIELDS * (size - 1) + FLAGS] |= flags;
+  }
+
+  private void setLeanOfLast(long leanSteps) {
+    fields[FIELDS * (size - 1) + LEAN_STEPS] =
+        (int) Math.max(-MOST_LEAN_STEPS, Math.min(MOST_LEAN_STEPS, leanSteps));
+  }
+
   private BitSet beyondRoom() {
     BitSet leftOut = new BitSet();
     long most = 0;
+    long mostPerCell = KeyedSummary.greatestWeightIn(values.keys());
     for (int index = 0; index < size(); index++) {
-      most += 1 + KeyedSummary.weightOf(values, number(index)) + countUnknown(index);
+      most += 1 + mostPerCell * values.size(number(index)) + countUnknown(index);
     }
     long elements =
         most <= MAX_ELEMENTS
@@ -268,26 +300,20 @@ public final class Updates {
   }
 
   private void write(int index, Rows centres, IntUnaryOperator nameOf) {
-    int flags =
-        kind(index).ordinal()
-            | (keepsCentres(index) ? KEEPS_CENTRES : 0)
-            | (isRounded(index) ? IS_ROUNDED : 0)
-            | (leans.getInt(index) == 0 ? 0 : LEANS)
-            | (unknown(index).isEmpty() ? 0 : HAS_UNKNOWN)
-            | (extraSeries(index) == 0 ? 0 : HAS_EXTRA_SERIES)
-            | (Double.isNaN(peak(index)) ? 0 : HAS_PEAK);
+    int lean = field(index, LEAN_STEPS);
+    int flags = field(index, FLAGS) | (lean == 0 ? 0 : LEANS);
     BitWriter out = steps.bits();
     if (!out.flag(flags == lastFlags) && !out.flag(flags == otherFlags)) {
       out.fixed(flags, Byte.SIZE);
     }
     noteFlags(flags);
     int row = number(index);
-    int most = bits.getInt(index);
+    int most = field(index, BITS);
     int grid = RowCodec.bitsFor(values, row, RowCodec.COARSEST_BITS, most, RowCodec.SPARE_BITS);
     int ofRest = isRounded(index) ? Math.max(most, COARSEST_REST_BITS) : RowCodec.MOST_BITS;
     steps.write(values, row, grid, ofRest, centres, row, nameOf, /* becomesBase= */ false);
-    if (leans.getInt(index) != 0) {
-      out.signed(LEAN, leans.getInt(index));
+    if (lean != 0) {
+      out.signed(LEAN, lean);
     }
     if (!unknown(index).isEmpty()) {
       remarks.list(unknown(index), UnknownSources::write);
@@ -336,8 +362,7 @@ public final class Updates {
         (flags & HAS_EXTRA_SERIES) == 0 ? 0 : in.index(),
         (flags & HAS_PEAK) == 0 ? Double.NaN : in.float64(),
         RowCodec.MOST_BITS);
-    keepingCentres.set(size() - 1, (flags & KEEPS_CENTRES) != 0);
-    rounded.set(size() - 1, (flags & IS_ROUNDED) != 0);
-    leanLast((flags & LEANS) == 0 ? 0 : LEAN_STEP * small.signed(LEAN));
+    flagLast(flags & (KEEPS_CENTRES | IS_ROUNDED));
+    setLeanOfLast((flags & LEANS) == 0 ? 0 : small.signed(LEAN));
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.model.keyed;
 
+import io.leeway.protocol.keyed.Ceilings;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -104,8 +105,12 @@ public final class Combiner {
 
   /** Adds the combined values of so many servers, whose filters may allow for more of them. */
   public void add(Rows rows, int row, int servers) {
-    totals.addRow(
-        rows, row, combination == Combination.DISTRIBUTION ? KeyedValue.MAX_HOLDERS : servers);
+    totals.addRow(rows, row, mostHoldersAmong(servers));
+  }
+
+  /** Does the same for a row whose rest some ceilings may refine. */
+  public void add(Rows rows, Ceilings ceilings, int row, int servers) {
+    totals.addRow(rows, ceilings, row, mostHoldersAmong(servers));
   }
 
   /** Adds the combined value of some other servers, which have no key. */
@@ -185,6 +190,10 @@ public final class Combiner {
     scratch.clear(totals.keys());
     writeAll(scratch, 0);
     return KeyedSummary.of(scratch, 0);
+  }
+
+  private int mostHoldersAmong(int servers) {
+    return combination == Combination.DISTRIBUTION ? KeyedValue.MAX_HOLDERS : servers;
   }
 
   private void count(double lo, double hi, int surely, int possibly) {

@@ -1,14 +1,19 @@
 package io.leeway.model.keyed;
 
-import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 
 /**
- * By key, how far some rows' cells reach above those rows' rests, added up. Most cells of a ranked
- * sum have only such a ceiling, and most of their keys end up in the rest, so they are given no
- * slot among the {@link Totals} until it is known which.
+ * By key, the excesses of some rows' {@link io.leeway.protocol.keyed.Ceilings}, added up. Most keys
+ * of a ranked sum have only those, and most of them end up in the rest, so they are given no slot
+ * among the {@link Totals} until it is known which.
  */
 final class Excesses {
+  /**
+   * A sum is rounded as each excess is added, and as it is taken. All are positive, so each time
+   * that costs at most a quarter of this share of the sum.
+   */
+  private static final double ROUNDING = 0x1p-51;
+
   private double[] byKey = {};
 
   /** The keys that have an excess, and room for one more. */
@@ -16,18 +21,22 @@ final class Excesses {
 
   private int size;
 
-  /** Makes room for the keys below a number. */
-  void expect(int count) {
+  /** No sum has been rounded down by more than this factor. */
+  private double allowance = 1;
+
+  /** Must be told how many excesses are about to be added, and a number above all their keys. */
+  void expect(int count, int more) {
+    allowance += more * ROUNDING;
     if (byKey.length < count) {
       byKey = Arrays.copyOf(byKey, 2 * count);
       keys = Arrays.copyOf(keys, 2 * count + 1);
     }
   }
 
-  /** Adds how far a ceiling is above a rest's, which must be some way. */
-  void add(int key, double ceiling, double restCeiling) {
+  /** Adds an excess, which must be positive. */
+  void add(int key, double excess) {
     double before = byKey[key];
-    byKey[key] = Range.sumAtLeast(before, Range.sumAtLeast(ceiling, -restCeiling));
+    byKey[key] = before + excess;
     // Whether a key is new cannot be predicted, so this takes no branch. Only zero has no bit set.
     keys[size] = key;
     size += (int) ((Double.doubleToRawLongBits(before) - 1) >>> (Long.SIZE - 1));
@@ -41,8 +50,14 @@ final class Excesses {
     return keys[index];
   }
 
-  double of(int key) {
-    return byKey[key];
+  /** Returns no less than a key's excesses add up to, and forgets them. */
+  double take(int key) {
+    if (key >= byKey.length) {
+      return 0;
+    }
+    double sum = byKey[key];
+    byKey[key] = 0;
+    return sum * allowance;
   }
 
   void clear() {
@@ -50,5 +65,6 @@ final class Excesses {
       byKey[keys[index]] = 0;
     }
     size = 0;
+    allowance = 1;
   }
 }

@@ -98,7 +98,9 @@ public final class KeyedSummary {
 
   /** Returns whether one summary has room for a row. */
   public static boolean canList(Rows rows, int row) {
-    return canList(rows.size(row), weightOf(rows, row));
+    int size = rows.size(row);
+    return canList(size, size * greatestWeightIn(rows.keys()))
+        || canList(size, weightOf(rows, row));
   }
 
   static boolean canList(int keys, long weight) {
@@ -108,6 +110,11 @@ public final class KeyedSummary {
   /** Returns about how many bytes a row would take on the wire, with its keys spelt out. */
   public static long weightOf(Rows rows, int row) {
     return (long) VALUE_WEIGHT * rows.size(row) + rows.lengthOfKeys(row);
+  }
+
+  /** Returns the most that a cell with any of a table's keys adds to a row's weight. */
+  public static long greatestWeightIn(KeyTable keys) {
+    return VALUE_WEIGHT + keys.greatestLength();
   }
 
   static int weightOf(KeyTable keys, int key) {

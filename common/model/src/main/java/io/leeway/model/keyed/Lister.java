@@ -5,8 +5,11 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ final class Lister {
   private final Set<String> servers = new ObjectOpenHashSet<>();
   private final IntComparator byPlace = this::comparePlaces;
   private final IntComparator byKey = this::compareKeys;
+  private long[] packed = {};
 
   Lister(Totals totals) {
     this.totals = totals;
@@ -43,7 +47,7 @@ final class Lister {
     } else {
       gatherLeadersAndWanted(listing);
     }
-    slots.unstableSort(byPlace);
+    sortByPlace();
     choose(listing, namesServers, room);
     writeListed(listing.valueBits(), into);
     closeWithOthers(into, row);
@@ -95,6 +99,36 @@ final class Lister {
     }
   }
 
+  /**
+   * Sorts plain numbers that have a place in their upper half and a slot in their lower, which is
+   * several times as quick as asking a comparator. That settles only the places that are too close.
+   */
+  private void sortByPlace() {
+    int count = slots.size();
+    int[] all = slots.elements();
+    packed = LongArrays.grow(packed, count, 0);
+    for (int index = 0; index < count; index++) {
+      int bits = Float.floatToRawIntBits((float) placeOf(all[index]) + 0f);
+      packed[index] =
+          (long) (bits < 0 ? bits ^ Integer.MAX_VALUE : bits) << Integer.SIZE | all[index];
+    }
+    Arrays.sort(packed, 0, count);
+    for (int index = 0, tiedFrom = 0; index < count; index++) {
+      all[index] = (int) packed[index];
+      if (index + 1 == count || (packed[index] ^ packed[index + 1]) >> Integer.SIZE != 0) {
+        if (index > tiedFrom) {
+          IntArrays.quickSort(all, tiedFrom, index + 1, byPlace);
+        }
+        tiedFrom = index + 1;
+      }
+    }
+  }
+
+  /** Returns whether a key is the first of its server, which is among the first so many. */
+  private boolean addServer(Key key, int most) {
+    return !key.values().isEmpty() && servers.size() < most && servers.add(key.values().get(0));
+  }
+
   private void choose(Listing listing, boolean namesServers, int room) {
     listed.clear();
     servers.clear();
@@ -103,17 +137,12 @@ final class Lister {
     int count = 0;
     for (int index = 0; index < slots.size(); index++) {
       int slot = slots.getInt(index);
-      Key key = totals.keyOf(slot);
-      boolean isServersFirst =
-          namesServers
-              && !key.values().isEmpty()
-              && servers.size() < listing.leaders()
-              && servers.add(key.values().get(0));
+      boolean isServersFirst = namesServers && addServer(totals.keyOf(slot), listing.leaders());
       boolean isChosen =
           wanted.get(slot)
               || (isInWindow(slot, listing) && (leadersLeft-- > 0 || isServersFirst))
               || steady.get(slot);
-      long withKey = weight + KeyedSummary.weightOf(key);
+      long withKey = weight + KeyedSummary.weightOf(totals.keys(), totals.key(slot));
       if (isChosen && withKey <= room && KeyedSummary.canList(count + 1, withKey)) {
         weight = withKey;
         listed.set(slot);

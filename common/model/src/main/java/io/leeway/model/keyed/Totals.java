@@ -1,5 +1,6 @@
 package io.leeway.model.keyed;
 
+import io.leeway.protocol.keyed.Ceilings;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -147,39 +148,58 @@ final class Totals {
   /** Adds a row of which no key has more than so many holders. */
   void addRow(Rows rows, int row, int servers) {
     int rest = rows.rest(row);
-    double restHi = rows.hi(rest);
-    int restHolders = rows.possibly(rest);
-    boolean isPutOff = rest != Rows.ABSENT && rows.lo(rest) == 0 && mayPutOff(restHi);
-    rowsAdded++;
-    KeyTable from = rows.keys();
-    boolean takesExcesses = isPutOff && floor > 0 && from == keys;
-    if (takesExcesses) {
-      excesses.expect(keys.size());
+    if (rest != Rows.ABSENT && rows.lo(rest) == 0 && mayPutOff(rows.hi(rest))) {
+      addPuttingOff(rows, row, servers, rows.hi(rest), rows.possibly(rest));
+      return;
     }
+    rowsAdded++;
     for (int cell = rows.start(row), end = rows.end(row); cell < end; cell++) {
-      int most = Math.max(rows.surely(cell), Math.min(servers, rows.possibly(cell)));
-      if (takesExcesses && most == restHolders && hasOnlyCeilingAbove(rows, cell, restHi)) {
-        excesses.add(rows.key(cell), rows.hi(cell), restHi);
-        continue;
-      }
-      int slot = slotOf(from == keys ? rows.key(cell) : keys.numberOf(from, rows.key(cell)));
-      fold(slot, rows.lo(cell), rows.hi(cell), rows.surely(cell), most);
-      if (isPutOff && lastListedBy[slot] != rowsAdded) {
+      int slot = addCell(rows, cell, servers);
+      lastListedBy[slot] = rowsAdded;
+    }
+    if (rest != Rows.ABSENT) {
+      addToUnlisted(rows.lo(rest), rows.hi(rest), rows.possibly(rest));
+    }
+  }
+
+  /** Does the same for a row whose rest some ceilings may refine. */
+  void addRow(Rows rows, Ceilings ceilings, int row, int servers) {
+    if (!ceilings.has(row) || !mayPutOff(ceilings.base(row))) {
+      addRow(rows, row, servers);
+      return;
+    }
+    int holders = Math.min(servers, rows.possibly(rows.rest(row)));
+    addPuttingOff(rows, row, servers, ceilings.base(row), holders);
+    KeyTable from = rows.keys();
+    excesses.expect(keys.size() + (from == keys ? 0 : ceilings.size(row)), ceilings.size(row));
+    for (int place = ceilings.start(row), end = ceilings.end(row); place < end; place++) {
+      int key = ceilings.key(place);
+      excesses.add(from == keys ? key : keys.numberOf(from, key), ceilings.excess(place));
+    }
+  }
+
+  /** Adds a row's cells, and puts off a rest that reaches up from zero. */
+  private void addPuttingOff(Rows rows, int row, int servers, double restHi, int restHolders) {
+    rowsAdded++;
+    for (int cell = rows.start(row), end = rows.end(row); cell < end; cell++) {
+      int slot = addCell(rows, cell, servers);
+      if (lastListedBy[slot] != rowsAdded) {
         listedHi[slot] = Range.sumAtMost(listedHi[slot], restHi);
         listedHolders[slot] += restHolders;
       }
       lastListedBy[slot] = rowsAdded;
     }
-    if (isPutOff) {
-      putOffHi = Range.sumAtLeast(putOffHi, restHi);
-      putOffHolders += restHolders;
-    } else if (rest != Rows.ABSENT) {
-      addToUnlisted(rows.lo(rest), restHi, restHolders);
-    }
+    putOffHi = Range.sumAtLeast(putOffHi, restHi);
+    putOffHolders += restHolders;
   }
 
-  private static boolean hasOnlyCeilingAbove(Rows rows, int cell, double restHi) {
-    return rows.surely(cell) == 0 && rows.lo(cell) == 0 && rows.hi(cell) > restHi;
+  /** Returns the slot of the cell's key. */
+  private int addCell(Rows rows, int cell, int servers) {
+    int slot =
+        slotOf(rows.keys() == keys ? rows.key(cell) : keys.numberOf(rows.keys(), rows.key(cell)));
+    int most = Math.max(rows.surely(cell), Math.min(servers, rows.possibly(cell)));
+    fold(slot, rows.lo(cell), rows.hi(cell), rows.surely(cell), most);
+    return slot;
   }
 
   /** The rounding of a rest that dwarfs the others would widen the keys that it does not bound. */
@@ -206,21 +226,24 @@ final class Totals {
     putOffHi = 0;
     putOffHolders = 0;
     if (excesses.size() > 0) {
-      addExcesses();
+      settleExcesses();
     }
   }
 
   /** Each of these keys has been given the rests of the rows that gave it an excess. */
-  private void addExcesses() {
+  private void settleExcesses() {
+    for (int slot = 1; slot <= size; slot++) {
+      hi[slot] = Range.sumAtLeast(hi[slot], excesses.take(keyBySlot[slot]));
+    }
     double mostInRest = 0;
     for (int index = 0; index < excesses.size(); index++) {
       int key = excesses.key(index);
-      double excess = excesses.of(key);
-      if (hi[REST] + excess >= floor || find(key) != REST) {
-        int slot = slotOf(key);
+      double excess = excesses.take(key);
+      if (excess > 0 && hi[REST] + excess >= floor) {
+        int slot = open(key);
         hi[slot] = Range.sumAtLeast(hi[slot], excess);
-      } else {
-        mostInRest = Math.max(mostInRest, excess);
+      } else if (excess > mostInRest) {
+        mostInRest = excess;
       }
     }
     hi[REST] = Range.sumAtLeast(hi[REST], mostInRest);

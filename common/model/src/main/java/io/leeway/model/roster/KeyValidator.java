@@ -9,6 +9,7 @@ import io.leeway.protocol.expression.LabelJoin;
 import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.PackedLabels;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.keyed.Ceilings;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.Rows;
 import java.util.HashMap;
@@ -64,6 +65,30 @@ public final class KeyValidator {
   @Override
   public int hashCode() {
     return Objects.hash(by, replaced);
+  }
+
+  /**
+   * Returns whether the keys of a question can be judged by their {@linkplain #haveRightSize sizes}
+   * alone, whichever of a zone's sources it is asked of.
+   */
+  public boolean goesBySizeAlone(Question question, Zone zone) {
+    boolean does = by != null && !question.combination().keepsServersApart();
+    for (int index = 0; by != null && does && index < by.size(); index++) {
+      does = !by.get(index).equals(PackedLabels.NAME) && !mayBeFixed(by.get(index), zone);
+    }
+    return does;
+  }
+
+  /** Returns whether a row's keys, and those of its ceilings, have the sizes of groups' keys. */
+  public boolean haveRightSize(Rows rows, Ceilings ceilings, int row, Question question) {
+    boolean mayHaveEdges = question.histogramQuantile() != null;
+    return by != null
+        && rows.areKeysOfSize(row, by.size(), mayHaveEdges)
+        && ceilings.areKeysOfSize(rows.keys(), row, by.size(), mayHaveEdges);
+  }
+
+  private static boolean mayBeFixed(String label, Zone zone) {
+    return zone.labelNames().contains(label) || label.equals(Schema.INSTANCE);
   }
 
   /** Whether the values of these sources of a zone could have been combined into a row. */
@@ -127,7 +152,7 @@ public final class KeyValidator {
 
   /** Returns the values that a label can have on these sources, or null if it can have any. */
   private @Nullable Set<String> valuesOf(String label, Zone zone, Positions sources) {
-    if (!zone.labelNames().contains(label) && !label.equals(Schema.INSTANCE)) {
+    if (!mayBeFixed(label, zone)) {
       return null;
     }
     Set<String> values = new HashSet<>(Set.of(""));

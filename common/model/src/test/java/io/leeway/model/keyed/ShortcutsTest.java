@@ -3,8 +3,11 @@ package io.leeway.model.keyed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.protocol.keyed.Ceilings;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -12,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Each shortcut gives what the long way gives. The values are whole, so every sum is exact. */
@@ -59,16 +63,49 @@ class ShortcutsTest {
       Combiner late = new Combiner(Combination.SUM);
       early.expect(listing);
       for (int rows = random.nextInt(8); rows >= 0; rows--) {
-        KeyedSummary row = random.nextInt(4) == 0 ? anyRow() : rowOfCeilings();
-        early.add(row);
-        late.add(row);
+        if (random.nextInt(4) == 0) {
+          KeyedSummary row = anyRow();
+          early.add(row);
+          late.add(row);
+        } else {
+          KeyedSummary row = rowOfCeilings();
+          addPacked(row, early);
+          late.add(row);
+        }
       }
 
       KeyedSummary expected = late.summary(listing);
       KeyedSummary actual = early.summary(listing);
-      assertThat(actual.listed()).containsExactlyInAnyOrderElementsOf(expected.listed());
-      assertThat(actual.unlisted()).isEqualTo(expected.unlisted());
+      assertThat(actual.listed().stream().map(ShortcutsTest::withWholeCeiling))
+          .containsExactlyInAnyOrderElementsOf(expected.listed());
+      assertThat(Stream.ofNullable(actual.unlisted()).map(ShortcutsTest::withWholeCeiling))
+          .containsExactlyElementsOf(Stream.ofNullable(expected.unlisted()).toList());
     }
+  }
+
+  /** Excesses are rounded up by a little, and never down. */
+  private static KeyedValue withWholeCeiling(KeyedValue value) {
+    assertThat(value.hi() - Math.floor(value.hi())).isLessThan(1e-4);
+    return new KeyedValue(
+        value.key(), value.lo(), Math.floor(value.hi()), value.surely(), value.possibly());
+  }
+
+  /** Packs the cells that are above the row's rest. */
+  private static void addPacked(KeyedSummary row, Combiner sum) {
+    KeyedValue rest = requireNonNull(row.unlisted());
+    Rows rows = new Rows(new KeyTable());
+    Ceilings ceilings = new Ceilings();
+    int next = ceilings.open(row.size());
+    for (KeyedValue cell : row.listed()) {
+      int key = rows.keys().numberOf(cell.key());
+      if (cell.hi() > rest.hi()) {
+        ceilings.set(next++, key, cell.hi() - rest.hi());
+      } else {
+        rows.add(key, cell.lo(), cell.hi(), cell.surely(), cell.possibly());
+      }
+    }
+    rows.close(0, 0, rest.hi() + ceilings.close(0, next, rest.hi()), rest.possibly());
+    sum.add(rows, ceilings, 0, rest.possibly());
   }
 
   @Test

@@ -38,6 +38,7 @@ public final class KeyTable {
   private boolean isFrozen;
   private long footprint;
   private int largestFootprint;
+  private int greatestLength;
 
   /** Any number of threads may use a frozen table. It throws where it would add a key. */
   public void setFrozen(boolean frozen) {
@@ -62,6 +63,11 @@ public final class KeyTable {
     return largestFootprint;
   }
 
+  /** Returns the greatest {@linkplain Key#length length} that any of its keys has. */
+  public int greatestLength() {
+    return greatestLength;
+  }
+
   /** Returns a key's {@linkplain Key#length length}, without fetching the key. */
   public int lengthOf(int number) {
     return lengths[number];
@@ -76,8 +82,17 @@ public final class KeyTable {
     return read;
   }
 
-  int shapeOf(int number) {
-    return shapes[number];
+  /**
+   * Returns whether some keys have so many values, and edges only if they may. Their numbers are
+   * every so many elements of an array.
+   */
+  boolean areOfSize(
+      int[] numbers, int start, int end, int stride, int values, boolean mayHaveEdges) {
+    int differences = 0;
+    for (int place = start; place < end; place += stride) {
+      differences |= shapes[numbers[place]] ^ (2 * values);
+    }
+    return differences <= (mayHaveEdges ? 1 : 0);
   }
 
   /**
@@ -134,6 +149,18 @@ public final class KeyTable {
       hint(other, number, found);
     }
     return found;
+  }
+
+  /**
+   * Returns the number of one of its keys in another table, which gains the key if it is new. That
+   * takes one read for as long as the other table stays the same.
+   */
+  public int numberIn(KeyTable other, int number) {
+    int[] known = translationsInto(other);
+    if (known[number] == NONE && number != NONE) {
+      known[number] = other.numberOf(this, number);
+    }
+    return known[number];
   }
 
   /** Returns the number of a key {@linkplain Key#withEdges with some edges}. It keeps no array. */
@@ -206,6 +233,7 @@ public final class KeyTable {
     shapes[size] = 2 * key.size() + Math.min(1, key.edges());
     hashes[size] = key.hashCode();
     footprint += key.footprint();
+    greatestLength = Math.max(greatestLength, key.length());
     largestFootprint = Math.max(largestFootprint, key.footprint());
     enter(size);
     return size++;

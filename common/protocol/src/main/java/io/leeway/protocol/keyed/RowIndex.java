@@ -8,8 +8,8 @@ public final class RowIndex {
    */
   private int[] places = {};
 
-  /** By how far they are from the row's end, the cells that have been matched. */
-  private boolean[] isMatched = {false};
+  /** By how far they are from the row's end, 1 for the cells that have been matched. */
+  private byte[] isMatched = {0};
 
   private int base;
   private int start;
@@ -27,14 +27,14 @@ public final class RowIndex {
       base = 0;
     }
     if (isMatched.length <= end - start) {
-      isMatched = new boolean[2 * (end - start)];
+      isMatched = new byte[2 * (end - start)];
     }
     int highest = 0;
     for (int cell = start; cell < end; cell++) {
       int key = rows.key(cell);
       highest = Math.max(highest, places[key]);
       places[key] = base + end - cell;
-      isMatched[end - cell] = false;
+      isMatched[end - cell] = 0;
     }
     return highest <= base;
   }
@@ -48,13 +48,18 @@ public final class RowIndex {
   /** Returns the cell that holds for a key, which may be the rest, and marks it as matched. */
   public int match(int key) {
     int fromEnd = fromEnd(key);
-    isMatched[fromEnd] = true;
+    isMatched[fromEnd] = 1;
     // Whether a key is listed cannot be predicted, and a rest is at the end.
     return (fromEnd | rest) == Rows.ABSENT ? Rows.ABSENT : end - fromEnd;
   }
 
   /** Returns whether one of the row's listed cells has been {@linkplain #match matched}. */
   public boolean isMatched(int cell) {
+    return countMatched(cell) != 0;
+  }
+
+  /** Returns 1 if a cell has been matched, and else 0, for a loop that is to take no branch. */
+  public int countMatched(int cell) {
     return isMatched[end - cell];
   }
 

@@ -163,11 +163,7 @@ public final class Rows {
 
   /** Returns whether all of a row's keys have so many values, and edges only if they may. */
   public boolean areKeysOfSize(int row, int values, boolean mayHaveEdges) {
-    int differences = 0;
-    for (int cell = start(row), end = end(row); cell < end; cell++) {
-      differences |= keys.shapeOf(key(cell)) ^ (2 * values);
-    }
-    return differences <= (mayHaveEdges ? 1 : 0);
+    return keys.areOfSize(counts, 3 * start(row), 3 * end(row), 3, values, mayHaveEdges);
   }
 
   /** Searches a row for a key's cell, and returns the rest if the key is not listed. */
@@ -252,13 +248,25 @@ public final class Rows {
       throw new IllegalStateException("the absent cell is shared by all rows");
     }
     KeyedValue.check(lo, hi, surely, possibly);
-    // Adding zero turns -0.0 into 0.0.
-    setValid(
-        cell,
-        lo > Double.MAX_VALUE ? Double.MAX_VALUE : lo + 0.0,
-        hi < -Double.MAX_VALUE ? -Double.MAX_VALUE : hi + 0.0,
-        surely,
-        possibly);
+    setValid(cell, asLowerEnd(lo), asUpperEnd(hi), surely, possibly);
+  }
+
+  /** Multiplies the values of a row's listed cells by a factor that is positive and finite. */
+  public void multiply(int row, double factor) {
+    double[] all = ends;
+    for (int at = 2 * start(row), end = 2 * end(row); at < end; at += 2) {
+      all[at] = asLowerEnd(factor * all[at]);
+      all[at + 1] = asUpperEnd(factor * all[at + 1]);
+    }
+  }
+
+  /** Adding zero turns -0.0 into 0.0. */
+  private static double asLowerEnd(double lo) {
+    return lo > Double.MAX_VALUE ? Double.MAX_VALUE : lo + 0.0;
+  }
+
+  private static double asUpperEnd(double hi) {
+    return hi < -Double.MAX_VALUE ? -Double.MAX_VALUE : hi + 0.0;
   }
 
   /** Gives a cell the value of another, and leaves its key. */
@@ -331,16 +339,16 @@ public final class Rows {
   }
 
   /** Gives every key the number that it has in another table, which makes later copies quicker. */
-  public void renumber(KeyTable other) {
-    int[] known = keys.translationsInto(other);
-    for (int cell = ABSENT + 1; cell < nextCell; cell++) {
-      int key = key(cell);
-      if (known[key] == KeyTable.NONE && key != KeyTable.NONE) {
-        known[key] = other.numberOf(keys, key);
-      }
-      counts[3 * cell] = known[key];
+  public void renumber(Renumbering renumbering) {
+    renumbering.apply(counts, 3 * (ABSENT + 1), 3 * nextCell, 3);
+    keys = renumbering.into();
+  }
+
+  /** Makes room for just so many more cells, if it has less. */
+  public void reserve(int more) {
+    if (2 * (nextCell + more) > ends.length) {
+      resize(nextCell + more);
     }
-    keys = other;
   }
 
   /** Frees the cells of replaced rows if they are the greater part. That moves the other cells. */

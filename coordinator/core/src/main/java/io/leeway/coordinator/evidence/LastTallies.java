@@ -49,7 +49,7 @@ public record LastTallies(
       for (int number = 0; number < tallies.size(); number++) {
         Subject subject = tallies.subject(number);
         if (subject != null) {
-          values.put(Asked.of(subject), KeyedSummary.of(tallies.values(), number));
+          values.put(Asked.of(subject), KeyedSummary.of(tallies.unpack(number), 0));
           lacked.put(Asked.of(subject), beat.lackedBy(number));
         }
       }

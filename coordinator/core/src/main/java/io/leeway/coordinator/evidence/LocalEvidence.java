@@ -156,6 +156,7 @@ public final class LocalEvidence {
             || known.zone() != claims.zone())) {
       return false;
     }
+    relaySession.numberKeysBy(summariser.isCrowded() ? null : summariser.keys());
     try {
       if (known == null || digest.first()) {
         put(zone, new ZoneEvidence(claims));
@@ -459,8 +460,7 @@ public final class LocalEvidence {
 
   private void put(int zone, @Nullable ZoneEvidence evidence) {
     if (evidence != null && !summariser.isCrowded()) {
-      // The session's table is in the processor's cache now, and will not be for each term.
-      evidence.tallies().values().renumber(summariser.keys());
+      evidence.tallies().renumber(summariser.keys()).finish();
     }
     if (parts != null && evidence != null) {
       foldedSerial = foldedSerial < 0 ? requireNonNull(index).lastSerial() : foldedSerial;

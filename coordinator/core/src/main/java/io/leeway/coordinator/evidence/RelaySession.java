@@ -1,6 +1,7 @@
 package io.leeway.coordinator.evidence;
 
 import static io.leeway.protocol.wire.WireReader.require;
+import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.LastReports;
@@ -19,9 +20,11 @@ import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +54,9 @@ public final class RelaySession {
   /** The whole layout is preloaded for a digest that covers one of so many parts of it. */
   private static final int PARTS_WORTH_PRELOADING = 4;
 
+  /** So many absent sources are looked for in each group, which is quicker than the reverse. */
+  private static final int FEW_ABSENT = 4;
+
   private final long session;
 
   private final List<Metric> metrics;
@@ -70,6 +76,7 @@ public final class RelaySession {
 
   private final Set<Subject> withoutRoom = new HashSet<>();
   private Layout.Listener listener = Layout.Listener.NONE;
+  private @Nullable KeyTable commonKeys;
   private long instantUs;
   private long reportSteps;
   private long firstInstantUs = Long.MAX_VALUE;
@@ -289,7 +296,52 @@ public final class RelaySession {
     layout.renewKeys(MAX_SPARE_KEY_BYTES);
     Tallies claims = layout.roomFor(digest.covered());
     layout.apply(digest.changes(), digest.covered(), listener, claims);
-    return new Claims(this, digestedZone, digest, claims);
+    KeyTable keys = requireNonNullElse(commonKeys, layout.keys());
+    return new Claims(this, digestedZone, digest, claims, findLackingAbsent(digest), keys);
+  }
+
+  /**
+   * Has later claims number their keys by a table, or by the session's own if that is null. They do
+   * so while they are in the processor's cache, and on the thread that applies their digest.
+   */
+  void numberKeysBy(@Nullable KeyTable table) {
+    commonKeys = table;
+  }
+
+  /** Returns the numbers of the subjects that a digest covers, and of which it lacks a source. */
+  private BitSet findLackingAbsent(Digest digest) {
+    BitSet present = digest.presence().present();
+    BitSet absent = digestedZone.occupied();
+    absent.andNot(present);
+    BitSet lacking = new BitSet();
+    if (absent.isEmpty()) {
+      return lacking;
+    }
+    int[] few = absent.cardinality() <= FEW_ABSENT ? absent.stream().toArray() : null;
+    boolean[] isSearched = new boolean[layout.groups()];
+    boolean[] isWhole = new boolean[layout.groups()];
+    BitSet covered = digest.covered();
+    for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
+      int group = layout.groupNumber(number);
+      if (!isSearched[group]) {
+        isSearched[group] = true;
+        Positions sources = layout.members(number);
+        isWhole[group] = few == null ? sources.allIn(present) : hasNone(sources, few);
+      }
+      if (!isWhole[group]) {
+        lacking.set(number);
+      }
+    }
+    return lacking;
+  }
+
+  private static boolean hasNone(Positions sources, int[] others) {
+    for (int source : others) {
+      if (sources.contains(source)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the {@linkplain Layout#steps work} that its digests have caused. */
@@ -302,9 +354,9 @@ public final class RelaySession {
     return layout.numberOf(subject);
   }
 
-  /** Returns the subject with a number if the relay leaves it out of its digests, or else null. */
-  @Nullable Subject pausedSubject(int number) {
-    return number >= 0 && layout.isPaused(number) ? layout.subject(number) : null;
+  /** Returns the subject that the relay's latest digest knew by a number, or else null. */
+  @Nullable Subject subject(int number) {
+    return number < 0 ? null : layout.subject(number);
   }
 
   private void check(Digest digest) {

@@ -341,7 +341,8 @@ public class ResolvedTerm {
   final boolean accepts(Tallies tallies, int number, int members, Zone zone) {
     Rows values = tallies.values();
     boolean speaksOfSeries = speaksOfSeriesForGauge(tallies, number);
-    if (hasOneCell && !speaksOfSeries && values.size(number) == 1) {
+    boolean hasCeilings = tallies.ceilings().size(number) > 0;
+    if (hasOneCell && !speaksOfSeries && values.size(number) == 1 && !hasCeilings) {
       return values.key(values.start(number)) == KeyTable.NONE;
     }
     if (speaksOfSeries
@@ -354,8 +355,13 @@ public class ResolvedTerm {
           || Distribution.fewestValues(values, number)
               <= (long) members + tallies.extraSeries(number);
     }
-    return keys.accepts(
-        values, number, question, zone, requireNonNull(tallies.subject(number)).sources());
+    if (keys.goesBySizeAlone(question, zone)) {
+      return keys.haveRightSize(values, tallies.ceilings(), number, question);
+    }
+    Positions sources = requireNonNull(tallies.subject(number)).sources();
+    return hasCeilings
+        ? keys.accepts(tallies.unpack(number), 0, question, zone, sources)
+        : keys.accepts(values, number, question, zone, sources);
   }
 
   /** Returns whether a member could have given these values. */

@@ -133,7 +133,9 @@ public final class Summariser {
   /** Adds a tally that has the values of so many members. */
   void add(Tallies tallies, int number, int members) {
     if (members > 0) {
-      add(tallies.values(), number, members, tallies.isSharp(number), 0, tallies.peak(number));
+      combiner.add(tallies.values(), tallies.ceilings(), number, members);
+      cellsAdded += tallies.ceilings().size(number);
+      note(tallies.values(), number, members, tallies.isSharp(number), 0, tallies.peak(number));
       extraSeries += tallies.extraSeries(number);
     }
   }
@@ -142,7 +144,8 @@ public final class Summariser {
     Remarks remarks = parts.remarks(row);
     addAbsent(remarks.absences());
     if (parts.reporting(row) > 0) {
-      add(
+      combiner.add(parts.values(), row, parts.reporting(row));
+      note(
           parts.values(),
           row,
           parts.reporting(row),
@@ -202,9 +205,9 @@ public final class Summariser {
     return combiner.summary(Listing.ALL);
   }
 
-  private void add(
+  /** Takes all that is known of a row besides its values, which have just been added. */
+  private void note(
       Rows values, int row, int members, boolean isPartSharp, double sharpPart, double partPeak) {
-    combiner.add(values, row, members);
     cellsAdded += values.size(row);
     count(members, isPartSharp, partPeak);
     if (values.size(row) == 1) {

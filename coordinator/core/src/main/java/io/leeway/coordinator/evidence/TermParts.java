@@ -32,7 +32,8 @@ final class TermParts {
   private static final int TALLY = 3;
   private static final int MEMBERS = 4;
   private static final int NEXT_LOOSE = 5;
-  private static final int PART_FIELDS = 6;
+  private static final int LIKELY_TALLY = 6;
+  private static final int PART_FIELDS = 7;
 
   /* These are the fields of a term, which fill one line of the cache. */
   private static final int FIRST = 0;
@@ -92,6 +93,7 @@ final class TermParts {
       int tally = ofZone.findTally(entry, evidence);
       Combination how = ofZone.ofOneCell(entry);
       link(term, zone, tally, ofZone.members(entry), ofZone.subject(entry));
+      parts[PART_FIELDS * (size - 1) + LIKELY_TALLY] = ofZone.likelyTally(entry);
       changed.set(term);
       if (how != null && tally >= 0 && evidence.isPlain(tally)) {
         addToTotal(term, how, evidence.tallies(), tally, ofZone.members(entry));
@@ -170,8 +172,17 @@ final class TermParts {
   int findTally(int part, ZoneEvidence evidence) {
     int at = PART_FIELDS * part + TALLY;
     if (amendedZones.get(zone(part)) && !evidence.has(parts[at], subjects[part])) {
-      parts[at] = evidence.numberOf(subjects[part]);
-      subjects[part] = parts[at] < 0 ? subjects[part] : evidence.subject(parts[at]);
+      // A first digest leaves out the subjects that await a report, and a later one has them.
+      int likely = parts[PART_FIELDS * part + LIKELY_TALLY];
+      if (evidence.has(likely, subjects[part])) {
+        parts[at] = likely;
+      } else {
+        parts[at] =
+            evidence.isKnownToLack(likely, subjects[part]) ? -1 : evidence.numberOf(subjects[part]);
+      }
+      if (parts[at] >= 0 && !evidence.has(parts[at], subjects[part])) {
+        subjects[part] = evidence.subject(parts[at]);
+      }
     }
     return parts[at];
   }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import static io.leeway.link.evidence.Layout.cellsOf;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -42,9 +41,6 @@ public final class ZoneEvidence {
 
   private static final int ORDINARY_KEY_LENGTH = 200;
 
-  /** So many absent sources are looked for in each group, which is quicker than the reverse. */
-  private static final int FEW_ABSENT = 4;
-
   private final RelaySession relaySession;
   private final Zone zone;
 
@@ -73,7 +69,13 @@ public final class ZoneEvidence {
   private Digest latest;
   private boolean latestHasValues;
   private long cells;
+
+  /** All the keys that have been claimed are no longer than this, together. */
+  private long mostKeyLength;
+
+  /** This is counted only once the keys may be too long, since that takes a pass over them. */
   private long keyLength;
+
   private boolean isOverLimit;
 
   /** Starts with an instant's first digest. */
@@ -84,9 +86,14 @@ public final class ZoneEvidence {
     this.latestHasValues = first.hasValues();
     this.presentAtFirst = latest.presence().present();
     Tallies claimed = first.tallies();
+    this.mostKeyLength = mostKeyLengthOf(claimed);
     if (makeRoomForAll(claimed)) {
       this.tallies = claimed;
-      noteLacking(claimed);
+      for (int number = 0; number < claimed.size(); number++) {
+        if (first.lacksAbsent(number) || !claimed.unknown(number).isEmpty()) {
+          noteLacking(number, !first.lacksAbsent(number));
+        }
+      }
     } else {
       this.tallies = new Tallies(new KeyTable());
       add(first);
@@ -136,6 +143,12 @@ public final class ZoneEvidence {
   @SuppressWarnings("ReferenceEquality")
   boolean has(int number, Subject subject) {
     return tallies.subject(number) == subject;
+  }
+
+  /** Returns whether the session has this very object at a number, of which there is no tally. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isKnownToLack(int number, Subject subject) {
+    return tallies.subject(number) == null && relaySession.subject(number) == subject;
   }
 
   /** Returns -1 unless a digest has covered exactly this question of exactly these sources. */
@@ -197,6 +210,11 @@ public final class ZoneEvidence {
     latestHasValues = claims.hasValues();
     numbers.clear();
     Tallies claimed = claims.tallies();
+    boolean wasCounting = countsKeyLength();
+    mostKeyLength += mostKeyLengthOf(claimed);
+    for (int number = 0; !wasCounting && countsKeyLength() && number < tallies.size(); number++) {
+      keyLength += keyLengthOf(tallies, number);
+    }
     if (presentAtClaim.length < claimed.size()) {
       presentAtClaim = Arrays.copyOf(presentAtClaim, claimed.size());
     }
@@ -204,11 +222,11 @@ public final class ZoneEvidence {
       if (claimed.subject(number) != null && makeRoom(claimed, number)) {
         tallies.copy(claimed, number);
         presentAtClaim[number] = latest.presence().present();
-        noteLacking(number, subject(number).sources().allIn(latest.presence().present()));
+        noteLacking(number, !claims.lacksAbsent(number));
         amended.set(number);
       }
     }
-    tallies.values().compact();
+    tallies.compact();
   }
 
   /** Returns whether the latest digest may have changed a tally's summary. */
@@ -272,7 +290,7 @@ public final class ZoneEvidence {
    * the session.
    */
   void summarise(ResolvedTerm term, int number, int members, Summariser sum) {
-    sum.keep(tallies.values().preload(number));
+    sum.keep(tallies.values().preload(number) + tallies.ceilings().preload(number));
     List<Absence> absences = lacking.get(number) ? absencesOf(number) : List.of();
     int reporting = members - Absence.count(absences);
     if (!term.accepts(tallies, number, members, zone)) {
@@ -314,30 +332,6 @@ public final class ZoneEvidence {
     return requireNonNull(tallies.subject(number));
   }
 
-  private void noteLacking(Tallies claimed) {
-    BitSet absent = zone.occupied();
-    absent.andNot(presentAtFirst);
-    int[] few = absent.cardinality() <= FEW_ABSENT ? absent.stream().toArray() : null;
-    boolean areAllPresent = absent.isEmpty();
-    for (int number = 0; number < claimed.size(); number++) {
-      if (claimed.subject(number) != null) {
-        noteLacking(number, areAllPresent || arePresent(subject(number).sources(), few));
-      }
-    }
-  }
-
-  private boolean arePresent(Positions sources, int @Nullable [] allAbsent) {
-    if (allAbsent == null) {
-      return sources.allIn(presentAtFirst);
-    }
-    for (int source : allAbsent) {
-      if (sources.contains(source)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   private void noteLacking(int number, boolean areItsSourcesPresent) {
     List<UnknownSources> unknown = tallies.unknown(number);
     // The layout has checked that they are among its sources.
@@ -355,8 +349,8 @@ public final class ZoneEvidence {
     long allCells = 0;
     long allLength = 0;
     for (int number = 0; number < claimed.size(); number++) {
-      allCells += cellsOf(claimed.values(), number);
-      allLength += keyLengthOf(claimed.values(), number);
+      allCells += cellsOf(claimed, number);
+      allLength += keyLengthOf(claimed, number);
     }
     return take(allCells, allLength);
   }
@@ -365,8 +359,8 @@ public final class ZoneEvidence {
   private boolean makeRoom(Tallies claimed, int number) {
     boolean fits =
         take(
-            cellsOf(claimed.values(), number) - cellsOf(tallies.values(), number),
-            keyLengthOf(claimed.values(), number) - keyLengthOf(tallies.values(), number));
+            cellsOf(claimed, number) - cellsOf(tallies, number),
+            keyLengthOf(claimed, number) - keyLengthOf(tallies, number));
     isOverLimit |= !fits;
     return fits;
   }
@@ -380,8 +374,30 @@ public final class ZoneEvidence {
     return fits;
   }
 
-  private static long keyLengthOf(Rows values, int row) {
-    long length = values.lengthOfKeys(row);
+  private static int cellsOf(Tallies some, int number) {
+    int packed = some.ceilings().size(number);
+    return packed > 0 && Layout.hasLargeKeys(some.values().keys())
+        ? Layout.cellsOf(some.unpack(number), 0)
+        : Layout.cellsOf(some.values(), number) + packed;
+  }
+
+  private static long mostKeyLengthOf(Tallies some) {
+    long keys = (long) some.values().cells() + some.ceilings().sizeOfAll();
+    return keys * some.values().keys().greatestLength();
+  }
+
+  private boolean countsKeyLength() {
+    return mostKeyLength > MAX_KEY_LENGTH;
+  }
+
+  private long keyLengthOf(Tallies some, int number) {
+    if (!countsKeyLength()) {
+      return 0;
+    }
+    long length =
+        some.ceilings().has(number)
+            ? some.unpack(number).lengthOfKeys(0)
+            : some.values().lengthOfKeys(number);
     return length > ORDINARY_KEY_LENGTH ? length : 0;
   }
 

@@ -83,23 +83,18 @@ final class ZoneTerms {
   }
 
   /** Returns the number of a term's tally in some evidence, or -1 if it has none. */
-  @SuppressWarnings("ReferenceEquality") // An equal subject is only searched for.
   int findTally(int entry, ZoneEvidence evidence) {
     if (evidence.has(tallyNumbers[entry], subjects[entry])) {
       return tallyNumbers[entry];
     } else if (subjects[entry].equals(evidence.tallies().subject(tallyNumbers[entry]))) {
       // A subject mostly keeps its number when its members change.
       subjects[entry] = evidence.subject(tallyNumbers[entry]);
+    } else if (evidence.isKnownToLack(tallyNumbers[entry], subjects[entry])) {
+      return -1;
     } else {
-      RelaySession session = evidence.relaySession();
-      boolean isKnownToLack =
-          evidence.tallies().subject(tallyNumbers[entry]) == null
-              && session.pausedSubject(tallyNumbers[entry]) == subjects[entry];
-      int number = isKnownToLack ? -1 : evidence.numberOf(subjects[entry]);
+      int number = evidence.numberOf(subjects[entry]);
       if (number < 0) {
-        if (!isKnownToLack) {
-          followIfPaused(entry, session);
-        }
+        followInSession(entry, evidence.relaySession());
         return -1;
       }
       tallyNumbers[entry] = number;
@@ -108,13 +103,18 @@ final class ZoneTerms {
     return tallyNumbers[entry];
   }
 
-  /** A paused subject may never have had a tally, and must not be searched for at every beat. */
-  private void followIfPaused(int entry, RelaySession session) {
+  /** Returns the number that a term's subject had when it was last found, or else -1. */
+  int likelyTally(int entry) {
+    return tallyNumbers[entry];
+  }
+
+  /** A subject that has had no tally, as a paused one, must not be searched for at every beat. */
+  private void followInSession(int entry, RelaySession session) {
     int number = session.numberOf(subjects[entry]);
-    Subject paused = session.pausedSubject(number);
-    if (paused != null) {
+    Subject known = session.subject(number);
+    if (known != null) {
       tallyNumbers[entry] = number;
-      subjects[entry] = paused;
+      subjects[entry] = known;
     }
   }
 

@@ -32,6 +32,7 @@ import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireWriter;
@@ -154,6 +155,24 @@ class HostileDigestTest {
     assertThat(summaryOf(median, relay.say(0, true, update(bins, two))).reporting()).isEqualTo(2);
     assertThat(summaryOf(median, relay.say(0, true, update(bins, three))).reporting()).isZero();
     assertThat(summaryOf(median, relay.say(0, true, update(bins, offset))).reporting()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"one, 2", "too/many, 0"})
+  void aKeyThatHasOnlyACeilingIsCheckedLikeAnyOther(String other, int reporting) {
+    LiveTerm ranking = Fixtures.termOf(registry, "topk(1, sum by (k) (m)) within 1");
+    Slack.Band band = new Slack.Band(new Range(0, 1), new Range(0, 2));
+    int ranked = relay.add(ranking, new Slack(HalfWidth.NONE, band));
+    List<KeyedValue> values =
+        Stream.of("good", other)
+            .map(key -> KeyedValue.of(new Key(List.of(key.split("/"))), 9, 9))
+            .toList();
+    relay.say(0, true, update(ranked, values));
+
+    Claims unchanged = relay.say(1_000, true);
+
+    assertThat(unchanged.tallies().ceilings().size(ranked)).isEqualTo(values.size());
+    assertThat(summaryOf(ranking, unchanged).reporting()).isEqualTo(reporting);
   }
 
   @Test

@@ -218,9 +218,9 @@ class PlantedBugsTest {
     SILENCE_IS_TAKEN_AS_INSIDE_THE_FILTER(
         "Containment|Lease|Membership",
         new Patch(
-            "coordinator.evidence.ZoneEvidence",
-            "areAllPresent ||",
-            "latest.presence().complete() ||")),
+            "coordinator.evidence.RelaySession",
+            "if (absent.isEmpty()) {",
+            "if (digest.presence().complete()) {")),
 
     /** The catalog hears of the run all the same, so only the model of the fleet can tell. */
     A_DIGEST_LISTS_NO_UNDESCRIBED_RUN(
@@ -280,16 +280,16 @@ class PlantedBugsTest {
     A_KEY_KEEPS_ITS_NUMBER_FROM_ANOTHER_TABLE(
         "AnyProposal",
         new Patch(
-            "protocol.keyed.Rows",
-            "counts[3 * cell] = known[key];",
-            "if (key >= other.size()) counts[3 * cell] = known[key];")),
+            "protocol.keyed.Renumbering",
+            "some.numbers[place] = from.numberIn(into, ~some.numbers[place]);",
+            "int own = ~some.numbers[place], right = from.numberIn(into, own); some.numbers[place] = own < into.size() ? own : right;")),
     /** A term goes on reading the number that its subject had at an earlier instant. */
     A_REMEMBERED_NUMBER_IS_NOT_CHECKED(
         "AnyProposal",
         new Patch(
             "coordinator.evidence.ZoneEvidence",
-            "subject(number) == subject",
-            "subject(number) != null")),
+            "tallies.subject(number) == subject",
+            "tallies.subject(number) != null")),
     /** A relay goes on combining the old subject's readings, until its layout next grows. */
     A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_COLUMN(
         "Containment|Membership",
@@ -379,7 +379,7 @@ layout.apply(
 
     A_RANKED_KEY_IS_TAKEN_TO_BE_UNDER_ITS_ZONES_CEILINGS(
         "FallenLeaders",
-        new Patch("model.keyed.Totals", "double excess = excesses.of(key);", "double excess = 0;")),
+        new Patch("model.keyed.Totals", "ceilings.excess(place)", "Double.MIN_VALUE")),
 
     A_TALLY_LEAVES_OUT_A_MEMBER(
         "Containment",
