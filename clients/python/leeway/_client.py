@@ -227,6 +227,7 @@ class Client:
         deadline_s = local_s() + self._timeout_s
         failures: dict[str, str] = {}
         pending: Unavailable | None = None
+        waited_s: int | None = None  # It is forgotten once a whole round has failed in time.
         extra_s = attempt_s - _ATTEMPT_S
         while local_s() < deadline_s:
             for address in self._coordinators.in_order():
@@ -248,15 +249,20 @@ class Client:
                         # The whole cluster is busy, so another coordinator would do no better.
                         if local_s() + failure.retry_after_s >= deadline_s:
                             raise
-                        time.sleep(failure.retry_after_s)
+                        waited_s = failure.retry_after_s
+                        time.sleep(waited_s)
                         break
                     self._coordinators.failed(address)
+            else:
+                waited_s = None if local_s() < deadline_s else waited_s
             attempt_s += _ATTEMPT_S
             time.sleep(_PAUSE_BETWEEN_ROUNDS_S)
         if pending is not None:
             raise pending
         details = "".join(f"\n  {address}: {why}" for address, why in failures.items())
-        raise Unavailable("no coordinator could serve the request" + details)
+        unserved = Unavailable("no coordinator could serve the request" + details)
+        unserved.retry_after_s = waited_s
+        raise unserved
 
     def _attempt(
         self,

@@ -39,6 +39,7 @@ class FakeCoordinator(ThreadingHTTPServer):
         self.sequence = 0  # A write that does not follow this many others is refused as stale.
         self.authorization: str | None = None  # Of the last request.
         self.busy_replies = 0  # So many requests are told to come back in a second.
+        self.pauses_after_busy_replies = False
         self.healthy = True
         self.paused = False
         self.hangs_on_probes = False  # Otherwise it says that it is not ready while it is paused.
@@ -73,6 +74,7 @@ class _Handler(BaseHTTPRequestHandler):
         is_busy = len(self.server.keys) <= self.server.busy_replies
         if is_busy:
             status, body = 503, {"error": {"code": "unavailable", "message": "busy"}}
+            self.server.paused = self.server.pauses_after_busy_replies
         with contextlib.suppress(ConnectionError):
             self.send_response(status)
             if is_busy:

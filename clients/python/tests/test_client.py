@@ -108,6 +108,17 @@ class RequestsTest(WithTwoCoordinators):
         self.assertEqual(self.first.keys, [self.first.keys[0]] * 2)
         self.assertEqual(self.second.keys, [])
 
+    def test_a_retry_that_the_timeout_cuts_short_still_says_when_to_try_again(self) -> None:
+        """Bug 6950."""
+        self.first.busy_replies = 1
+        self.first.pauses_after_busy_replies = True
+        self.second.paused = True
+
+        with self.assertRaises(Unavailable) as caught:
+            Client([self.first.address, self.second.address], timeout_s=2.5).delete_query("q")
+
+        self.assertEqual(caught.exception.retry_after_s, 1)
+
     def test_a_write_that_stays_pending_says_so_though_another_coordinator_is_cut_off(self) -> None:
         self.first.reply = 503, {"error": {"code": "uncertain", "message": "saved", "pending": True}}
         self.second.reply = 503, {"error": {"code": "uncertain", "message": "no quorum"}}

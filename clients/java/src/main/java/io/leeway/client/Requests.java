@@ -229,11 +229,12 @@ final class Requests {
     }
     long deadlineUs = clock.nowUs() + timeoutUs;
     try {
+      Duration waited = null;
       while (true) {
         try {
-          return tryCoordinators(request, path, type, attemptUs, deadlineUs, receiver);
+          return tryCoordinators(request, path, type, attemptUs, deadlineUs, receiver, waited);
         } catch (LeewayException refusal) {
-          awaitRetry(refusal, deadlineUs);
+          waited = awaitRetry(refusal, deadlineUs);
         }
       }
     } catch (InterruptedException e) {
@@ -242,13 +243,15 @@ final class Requests {
     }
   }
 
-  /** Waits for as long as a busy cluster has asked, or throws any refusal that is final. */
-  private void awaitRetry(LeewayException refusal, long deadlineUs) throws InterruptedException {
-    long waitUs = MICROSECONDS.convert(refusal.retryAfter().orElseThrow(() -> refusal));
+  /** Waits for as long as a busy cluster has asked and returns that, or throws a final refusal. */
+  private Duration awaitRetry(LeewayException refusal, long deadlineUs) throws InterruptedException {
+    Duration wait = refusal.retryAfter().orElseThrow(() -> refusal);
+    long waitUs = MICROSECONDS.convert(wait);
     if (waitUs >= deadlineUs - clock.nowUs()) {
       throw refusal;
     }
     MICROSECONDS.sleep(waitUs);
+    return wait;
   }
 
   private <T> Reply<T> tryCoordinators(
@@ -257,12 +260,15 @@ final class Requests {
       Class<T> type,
       long attemptUs,
       long deadlineUs,
-      BodyHandler<byte[]> receiver)
+      BodyHandler<byte[]> receiver,
+      @Nullable Duration waited)
       throws InterruptedException {
     Map<URI, String> failures = new LinkedHashMap<>();
     LeewayException pending = null;
+    int round = 0;
     try (HedgedRequest attempts = new HedgedRequest(transport.http(), clock, receiver)) {
-      for (int round = 1; clock.nowUs() < deadlineUs; round++) {
+      while (clock.nowUs() < deadlineUs) {
+        round++;
         for (URI coordinator : coordinators.inOrder()) {
           if (clock.nowUs() >= deadlineUs) {
             break;
@@ -321,7 +327,9 @@ final class Requests {
     }
     StringBuilder message = new StringBuilder("no coordinator could serve the request");
     failures.forEach((coordinator, why) -> message.append("\n  " + coordinator + ": " + why));
-    throw LeewayException.unavailable(message.toString());
+    LeewayException failure = LeewayException.unavailable(message.toString());
+    // If the time ran out in the first round after a wait, the cluster's last word still stands.
+    throw waited != null && round <= 1 ? failure.withRetryAfter(waited) : failure;
   }
 
   private HttpRequest addressed(HttpRequest.Builder request, URI coordinator, String path) {

@@ -52,6 +52,8 @@ final class FakeCoordinator implements AutoCloseable {
 
   volatile int retryAfterSeconds = 1;
 
+  volatile boolean pausesAfterBusyReplies;
+
   /** How far it seems to a probe. */
   volatile long roundTripMs;
 
@@ -143,7 +145,9 @@ final class FakeCoordinator implements AutoCloseable {
             exchange.getRequestURI().toString(),
             exchange.getRequestHeaders().getFirst("Idempotency-Key"),
             new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
-    if (paused || (ignoresFirstRequest && requests.size() == 1)) {
+    if (paused
+        || (ignoresFirstRequest && requests.size() == 1)
+        || (pausesAfterBusyReplies && requests.size() > busyReplies)) {
       return;
     }
     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(slownessMs));

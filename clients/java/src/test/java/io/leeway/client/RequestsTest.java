@@ -86,6 +86,23 @@ class RequestsTest {
         .satisfies(e -> assertThat(e.retryAfter()).hasValue(Duration.ofHours(1)));
   }
 
+  /** Bug 6950. The timeout ends the second attempt, which the coordinator never answers. */
+  @Test
+  void aRetryThatTheTimeoutCutsShortStillSaysWhenToTryAgain() {
+    first.busyReplies = 1;
+    first.retryAfterSeconds = 3;
+    first.pausesAfterBusyReplies = true;
+    second.paused = true;
+    LeewayClient impatient =
+        LeewayClient.builder(List.of(first.address(), second.address()))
+            .timeout(Duration.ofMillis(4_500))
+            .build();
+
+    assertThatExceptionOfType(LeewayException.class)
+        .isThrownBy(() -> impatient.putQuery("q", "sum(x) within 1"))
+        .satisfies(e -> assertThat(e.retryAfter()).hasValue(Duration.ofSeconds(3)));
+  }
+
   @Test
   void aSlowAttemptStillCountsAfterTheNextHasBegun() {
     first.slownessMs = 1_500;
