@@ -1,6 +1,7 @@
 package io.leeway.coordinator.load;
 
 import io.leeway.coordinator.frame.LoadReport;
+import java.util.Locale;
 
 /**
  * What one beat cost a coordinator.
@@ -37,5 +38,15 @@ record BeatLoad(double busyShare, double answeringShare, double timelyShare) {
   /** Returns whether it never rested, so that the shares do not show how much work there is. */
   boolean isSaturated() {
     return busyShare > SATURATED_SHARE;
+  }
+
+  @Override
+  public String toString() {
+    return String.format(
+        Locale.ROOT,
+        "this beat was %.0f%% busy, its answers took %.0f%% of their time, and %.0f%% were in time",
+        100 * busyShare,
+        100 * answeringShare,
+        100 * timelyShare);
   }
 }

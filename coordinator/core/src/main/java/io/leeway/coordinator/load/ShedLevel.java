@@ -3,6 +3,7 @@ package io.leeway.coordinator.load;
 import static io.leeway.coordinator.frame.LoadReport.NO_SHEDDING;
 
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, from each beat's load, the total weight of the queries that this coordinator has time
@@ -12,6 +13,11 @@ import java.util.function.Supplier;
  * <p>A level that rose after every good beat would settle where many are late, and a late beat
  * costs the alerts too. So a relapse, which is a late beat after the answers have caught up, takes
  * the level a step back. It then aims lower for a while, and for longer after each further relapse.
+ *
+ * <p>Much of the work is the same whatever is shed, and most overloads are bursts that end by
+ * themselves. So the loads at two levels are compared, and if the load has hardly followed the
+ * level, that <i>leaps</i> to where their line meets the target. A leap that fails is not soon
+ * repeated. See journal/taking-over.md.
  */
 final class ShedLevel {
   private static final int LATE_BEATS_BEFORE_SHEDDING = 3;
@@ -50,17 +56,39 @@ final class ShedLevel {
   /** Once the level is this far above that of a relapse, the relapse's cause has ended. */
   private static final double OUTGROWN = 1.1;
 
+  /** Loads are compared only if the higher of their levels is over this many times the lower. */
+  private static final double TELLING_CHANGE = 1.2;
+
+  /** While the answers need no more than this share of their time, a rise is enough to tell. */
+  private static final double AMPLE_SHARE = 0.72;
+
+  private static final double TELLING_GROWTH = 1.21;
+
+  /** A leap from a low level may add this share of the whole weight. */
+  private static final double LONGEST_LEAP = 0.4;
+
+  /** A leap has failed if the level falls within so many beats. */
+  private static final int BEATS_ON_TRIAL = 6;
+
+  private static final int BEATS_WITHOUT_A_LEAP = 200;
+
+  /** The load of a beat whose answers were in time, and the level at which it was measured. */
+  private record Sample(long level, double share) {}
+
   private long level = NO_SHEDDING;
   private long lastInForce = NO_SHEDDING;
   private int lateBeats;
   private int excusedBeats;
-  private int shortRises;
   private boolean wasOverloaded;
   private boolean hasCaughtUp;
   private double lastShare;
   private long relapsedAt;
   private int waryBeats;
   private int nextWaryBeats = FEWEST_WARY_BEATS;
+  private @Nullable Sample earlier;
+  private long beat;
+  private long onTrialUntilBeat;
+  private long mayLeapAtBeat;
 
   long get() {
     return level;
@@ -75,28 +103,33 @@ final class ShedLevel {
 
   /** Takes the load of a beat at which the cluster's level was {@code inForce}. */
   void onBeat(BeatLoad load, long inForce, Supplier<ShedOrder> order) {
+    beat++;
     if (inForce < lastInForce && inForce < level) {
       // The late beats before a peer's cut are no reason for another.
       lateBeats = 0;
+    }
+    if (inForce < lastInForce && beat <= onTrialUntilBeat) {
+      mayLeapAtBeat = beat + BEATS_WITHOUT_A_LEAP;
     }
     lastInForce = inForce;
     wasOverloaded = load.isOverloaded();
     lateBeats = wasOverloaded && excusedBeats == 0 ? lateBeats + 1 : 0;
     excusedBeats = Math.max(0, excusedBeats - 1);
     long served = Math.min(level, inForce);
-    shortRises = lateBeats == 0 && served != NO_SHEDDING ? shortRises : 0;
     if (served > OUTGROWN * relapsedAt) {
       waryBeats = 0;
       nextWaryBeats = FEWEST_WARY_BEATS;
     }
     if (served == NO_SHEDDING) {
       hasCaughtUp = false;
+      earlier = null;
     }
     if (lateBeats == 0 && served != NO_SHEDDING) {
       raise(load, served, order.get());
     } else if (lateBeats > 0 && lateBeats >= lateBeatsBeforeCutting(inForce, order.get())) {
       lateBeats = 0;
       hasCaughtUp = false;
+      earlier = null;
       cut(keptAfter(load), inForce, order.get());
     } else if (lateBeats == 1 && hasCaughtUp) {
       relapsedAt = served;
@@ -130,25 +163,48 @@ final class ShedLevel {
     level = wanted < order.weight() ? wanted : NO_SHEDDING;
   }
 
-  /**
-   * A rise starts from the level at which the load was measured, whichever coordinator set it.
-   *
-   * <p>Much of the work is the same whatever is shed. So if the load stays under the target after a
-   * rise that should have reached it, the next goes twice as far, and then three times.
-   */
+  /** A rise starts from the level at which the load was measured, whichever coordinator set it. */
   private void raise(BeatLoad load, long served, ShedOrder order) {
     double share = load.share();
-    shortRises = share < TARGET_SHARE && !load.isLate() ? shortRises + 1 : 0;
-    double aimed = Math.pow(TARGET_SHARE / share, Math.max(1, Math.min(3, shortRises)));
-    double least = !load.isLate() && share < HIGHEST_SHARE ? LEAST_GROWTH : 1;
+    boolean hasRoom = !load.isLate() && share < HIGHEST_SHARE;
+    boolean mayLeap = beat >= mayLeapAtBeat;
+    double aim = waryBeats > 0 ? WARY_SHARE : TARGET_SHARE;
+    double growth = aim / (waryBeats > 0 ? Math.max(share, lastShare) : share);
     if (waryBeats > 0) {
       waryBeats--;
-      aimed = WARY_SHARE / Math.max(share, lastShare);
-      least = 1;
+    } else if (hasRoom) {
+      boolean isAmple = mayLeap && load.answeringShare() <= AMPLE_SHARE;
+      growth = Math.max(growth, isAmple ? TELLING_GROWTH : LEAST_GROWTH);
     }
+    growth = Math.max(1, Math.min(MOST_GROWTH, growth));
+
+    double from = Math.max(served, order.unsheddableWeight());
+    double wanted = from * growth;
+    double onLine = hasRoom ? levelOnLine(new Sample(served, share), aim) : served;
     hasCaughtUp = true;
-    double growth = Math.max(least, Math.min(MOST_GROWTH, aimed));
-    double wanted = Math.max(served, order.unsheddableWeight()) * growth;
+    if (!mayLeap) {
+      wanted = Math.max(wanted, Math.min(onLine, from * Math.min(MOST_GROWTH, growth * growth)));
+    } else if (onLine > TELLING_CHANGE * wanted) {
+      wanted = Math.min(onLine, Math.max(MOST_GROWTH * from, from + LONGEST_LEAP * order.weight()));
+      onTrialUntilBeat = beat + BEATS_ON_TRIAL;
+      // Queries cost more at the beat at which they resume, so that beat is no relapse.
+      hasCaughtUp = false;
+    }
     level = wanted < order.weight() ? (long) wanted : NO_SHEDDING;
+  }
+
+  /**
+   * Returns the level at which the line from the earlier sample meets an aim, or the present one if
+   * the two are too close to tell.
+   */
+  private double levelOnLine(Sample now, double aim) {
+    Sample then = earlier == null ? now : earlier;
+    if (Math.max(now.level, then.level) <= TELLING_CHANGE * Math.min(now.level, then.level)) {
+      earlier = then;
+      return now.level;
+    }
+    earlier = now;
+    double slope = (now.share - then.share) / (now.level - then.level);
+    return slope <= 0 ? Double.POSITIVE_INFINITY : now.level + (aim - now.share) / slope;
   }
 }

@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the cluster's work within its time, by shedding whole queries.
@@ -32,6 +34,8 @@ import java.util.stream.Stream;
  * answer needs them all. A lower level takes effect at once, and a higher one at the next beat.
  */
 public final class Shedding {
+  private static final Logger LOG = LoggerFactory.getLogger(Shedding.class);
+
   /** A coordinator that has just read the catalog is slow until its code has been compiled. */
   private static final int WARM_UP_BEATS = 5;
 
@@ -144,7 +148,8 @@ public final class Shedding {
     for (Answer answer : answers) {
       if (answer.reason() != Reason.OVERLOADED && timetable.isBeat(answer.timestampUs())) {
         given++;
-        late += answer.timestampUs() < lateBeforeUs ? 1 : 0;
+        // Shedding would make no answer usable whose windows are still filling.
+        late += answer.timestampUs() < lateBeforeUs && answer.reason() != Reason.WARMING_UP ? 1 : 0;
       }
     }
     meter.onAnswers(given, late, nowUs);
@@ -206,6 +211,9 @@ public final class Shedding {
       level.onBeat(load, levelInForce, ranks::recentOrder);
     } else if (isLoaded) {
       warmBeats++;
+    }
+    if (load.isOverloaded() || !shed.isEmpty()) {
+      LOG.info("{} of {} queries are shed; {}", shed.size(), registry.queries().size(), load);
     }
     own = new LoadReport(load.headroomPercent(), level.get());
     if (own.isStrained() || worst.isStrained() || levelInForce != NO_SHEDDING) {

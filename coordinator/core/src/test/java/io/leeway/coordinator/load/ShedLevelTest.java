@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** There are 1,000 queries of equal weight, and 600 of them are critical. */
 class ShedLevelTest {
@@ -110,15 +109,30 @@ class ShedLevelTest {
     }
   }
 
-  /** The last loads are those of a replay, in which plans filled the beats after a surge. */
+  /** Bug 3961. The last loads are those of a replay, in which plans filled the beats after a surge. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 3961: queries stay shed for several beats after a burst has ended",
-      withExceptions = AssertionError.class)
   void allAreServedTwoBeatsAfterABurst() {
     after(3, SATURATED);
 
     assertThat(after(2, new BeatLoad(0.84, 0.43, 0.99))).isEqualTo(NO_SHEDDING);
+  }
+
+  @Test
+  void aLongBurstEndsSoonThoughMostOfTheLoadIsNotTheQueries() {
+    assertThat(after(12, SATURATED)).isLessThan(50);
+
+    assertThat(after(7, new BeatLoad(0.78, 0.7, 1))).isEqualTo(NO_SHEDDING);
+  }
+
+  @Test
+  void aLeapThatFailsIsNotSoonRepeated() {
+    BeatLoad flat = new BeatLoad(0.8, 0.5, 1);
+    after(3, SATURATED);
+    assertThat(after(2, flat)).isEqualTo(NO_SHEDDING);
+
+    after(3, SATURATED);
+
+    assertThat(after(8, flat)).isLessThan(800);
   }
 
   private long after(int beats, BeatLoad load) {
