@@ -37,6 +37,12 @@ public final class Buyer {
   /** The slack of a whole number is rounded down to a whole number while it is under this. */
   private static final double ROUNDED_BELOW = 16;
 
+  /** A borrower gets at most this share of what its lender bought, since it may be quieter. */
+  private static final double LENT_SHARE = 0.7;
+
+  /** A lender's noise counts for as much as the borrower's own moves in this time. */
+  private static final double LENT_NOISE_US = 3_000_000;
+
   /** Its place in the arrays of the last market that it entered. */
   int place;
 
@@ -54,6 +60,7 @@ public final class Buyer {
   private boolean isWhole;
   private double granted;
   private boolean isRelative;
+  private boolean knowsItsNoise;
 
   /* These repeat the parts of its subject's rule that give a move its unit. */
   private Slack others = Slack.NONE;
@@ -76,7 +83,31 @@ public final class Buyer {
     copy.isWhole = isWhole;
     copy.granted = granted;
     copy.isRelative = isRelative;
+    copy.knowsItsNoise = knowsItsNoise;
     return copy;
+  }
+
+  /**
+   * Returns one for a subject of another zone, which has not been measured yet.
+   *
+   * @param likeness the smaller subject's size, as a share of the larger's
+   */
+  Buyer lend(double likeness, long nowUs) {
+    // The best slack grows as the cube root of the size, and its share of the value falls faster.
+    double scale = Math.cbrt(likeness * likeness);
+    double weight = observedUs <= LENT_NOISE_US ? 1 : LENT_NOISE_US / observedUs;
+    Buyer lent = copy();
+    lent.reportedAtUs = nowUs;
+    lent.squaredMoves *= weight;
+    lent.observedUs *= weight;
+    lent.slack *= scale;
+    lent.granted *= held() > 0 ? scale * Math.min(1, LENT_SHARE * slack / held()) : 0;
+    return lent;
+  }
+
+  /** Returns whether any time had passed between its creation and its last plan. */
+  boolean knowsItsNoise() {
+    return knowsItsNoise;
   }
 
   /** Returns the deviation of its move from one beat to the next, as of its last plan. */
@@ -168,6 +199,7 @@ public final class Buyer {
     double unseen = Math.min(perUs * silentUs, held() * held() / 4);
     double decay = Math.exp(-silentUs / (double) PlanningTimes.NOISE_MEMORY_US);
     double spanUs = decay * observedUs + silentUs;
+    knowsItsNoise = spanUs > 0;
     noise = Math.sqrt(beatUs * (spanUs == 0 ? perUs : (decay * squaredMoves + unseen) / spanUs));
   }
 
@@ -197,7 +229,8 @@ public final class Buyer {
     return new Stretch((float) (granted / weight), isRelative ? Growth.PROPORTIONAL : growth);
   }
 
-  private double held() {
+  /** Returns the half-width that it has been granted. */
+  double held() {
     return isRelative ? granted * magnitude : granted;
   }
 }

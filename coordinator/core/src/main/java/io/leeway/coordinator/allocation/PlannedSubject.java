@@ -194,6 +194,27 @@ public final class PlannedSubject {
     }
   }
 
+  /** Returns the smaller of its size and another, as a share of the larger. */
+  double likenessTo(int otherMembers) {
+    return (double) Math.min(members, otherMembers) / Math.max(members, otherMembers);
+  }
+
+  boolean canLend() {
+    return buyer != null && buyer.knowsItsNoise();
+  }
+
+  /** Takes a slack like that of a subject in another zone, unless it has borrowed a tighter one. */
+  void borrowFrom(PlannedSubject lender) {
+    Buyer lent =
+        requireNonNull(lender.buyer)
+            .lend(lender.likenessTo(members), lender.zone.session().instantUs());
+    if (buyer == null || lent.held() < buyer.held()) {
+      setBuyer(lent);
+      growth = lender.growth;
+      onShapeChanged();
+    }
+  }
+
   /** Takes it out of its group, as it leaves the layout. */
   void leaveGroup() {
     if (buyer != null) {

@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * changed.
  */
 public final class Planner {
-  /** After a zone has come without rules, so many plans in a row are of all sums. */
-  private static final int FULL_PLANS_AT_FIRST = 3;
-
   static final int TERMS_PER_TASK = 200;
   static final int ZONES_PER_TASK = 16;
 
@@ -47,8 +44,7 @@ public final class Planner {
 
   private long closedBeatUs = Long.MIN_VALUE;
   private long plannedBeatUs = Long.MIN_VALUE;
-  private long zonesGained;
-  private long plansSinceGain;
+  private long plansMade;
   private long sweptVersion;
   private long sweptRemovals;
 
@@ -92,14 +88,11 @@ public final class Planner {
   private void plan(Roster roster, Settings settings) {
     planned.clear();
     plans.noteEndedSessions();
-    plansSinceGain = plans.zonesGained() == zonesGained ? plansSinceGain + 1 : 0;
-    zonesGained = plans.zonesGained();
-    boolean isFull = plansSinceGain < FULL_PLANS_AT_FIRST;
-    boolean isReview = plansSinceGain % PlanningTimes.BEATS_PER_REVIEW == 0;
+    boolean isReview = plansMade++ % PlanningTimes.BEATS_PER_REVIEW == 0;
     Timetable timetable = settings.timetable();
     Predicate<LiveTerm> hasTurn =
         term ->
-            isFull || term.hasTurnBetween(term.statistics().plannedUs(), plannedBeatUs, timetable);
+            term.hasTurnBetween(term.statistics().plannedUs(), plannedBeatUs, timetable);
     if (registry.index().removals() != sweptRemovals) {
       sweptRemovals = registry.index().removals();
       tasks.then(plans.ofTerms()::releaseUnused);

@@ -109,7 +109,7 @@ final class SumRules {
       watched = watchlist.keys();
       term.measureOnly(watched);
       Rule shape = shapeOfKeys(Slack.NONE);
-      all.requireOfEach(term, subject -> watchlist.ruleOf(subject.members(), shape));
+      all.requireOfEach(term, size -> watchlist.ruleOf(size, shape));
       term.statistics().onListingChosen(watchlist.ownListing());
     } else {
       all.requireOfAll(term, commonShape());

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.model.keyed.Combination;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -186,11 +187,28 @@ public final class ZonePlan {
       if (before != null) {
         subject.inherit(term, before);
       }
-      Rule common = ofTerms.commonRuleOf(term);
-      if (common != null || before == null) {
-        subject.require(term, common == null ? Rule.exact(term.firstListing()) : common);
+      Rule planned = ofTerms.ruleOf(term, sources.size());
+      if (planned != null || before == null) {
+        subject.require(term, planned == null ? Rule.exact(term.firstListing()) : planned);
       }
       ofTerms.add(term, subject);
+    }
+  }
+
+  /**
+   * Adds a term in a zone that has been taken over. It is filtered as the term's other subjects
+   * here are, until the term's next turn. A term that has no such filters is planned at once.
+   */
+  void adopt(LiveTerm term, Positions sources) {
+    boolean isSum = term.combination() == Combination.SUM;
+    PlannedSubject lender = isSum ? ofTerms.lenderOf(term, sources.size(), zone.number()) : null;
+    if (isSum ? lender == null : ofTerms.ruleOf(term, sources.size()) == null) {
+      term.statistics().onUnplannedZone();
+    }
+    add(term, sources, null);
+    PlannedSubject subject = byTerm.get(term);
+    if (lender != null && subject != null) {
+      subject.borrowFrom(lender);
     }
   }
 

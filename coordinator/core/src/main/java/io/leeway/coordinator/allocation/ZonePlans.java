@@ -69,7 +69,6 @@ public final class ZonePlans implements SubjectNumbers {
   private final BitSet zones = new BitSet();
   private boolean hasNewSessions;
   private boolean hasEndedSessions;
-  private long zonesGained;
   private long addedVersion;
   private long addedSerial;
   private Set<Expression> lookingBack = Set.of();
@@ -194,11 +193,6 @@ public final class ZonePlans implements SubjectNumbers {
     return zones.stream().mapToObj(number -> requireNonNull(byZone.get(number))).toList();
   }
 
-  /** Returns how many times a zone has come without any rules, as it does in a failover. */
-  long zonesGained() {
-    return zonesGained;
-  }
-
   TermSubjects ofTerms() {
     return ofTerms;
   }
@@ -267,17 +261,17 @@ public final class ZonePlans implements SubjectNumbers {
     byZone.values().forEach(zone -> zone.planWarmups(this::queriesLookingBack));
   }
 
-  /** Gives a new session the terms that the others have, with the rules of its zone's last one. */
+  /** Gives a new session the terms that the others have, with the rules of its last one if any. */
   private void adopt(RelaySession session, Roster roster) {
     ZonePlan zone = new ZonePlan(session, ofTerms);
     Zone next = session.zone();
     ZonePlan last = byZone.put(next.number(), zone);
-    membersChangedBetween(Zone.empty(next.number(), next.name()), next, roster)
-        .forEach(
-            (term, sources) -> zone.add(term, sources, last == null ? null : last.subjectOf(term)));
+    Map<LiveTerm, Positions> members =
+        membersChangedBetween(Zone.empty(next.number(), next.name()), next, roster);
     if (last == null) {
-      zonesGained++;
+      members.forEach(zone::adopt);
     } else {
+      members.forEach((term, sources) -> zone.add(term, sources, last.subjectOf(term)));
       last.end();
     }
   }

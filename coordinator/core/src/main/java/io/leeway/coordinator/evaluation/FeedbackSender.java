@@ -12,6 +12,7 @@ import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.QuantileWindows;
 import io.leeway.coordinator.terms.TermStatistics;
+import io.leeway.coordinator.terms.TermStatistics.Told;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.roster.Roster;
@@ -61,11 +62,11 @@ final class FeedbackSender {
     if (!isSenderFor(term)) {
       return;
     }
-    int hash = hashOfPlanners(term);
-    if (tooWide.isEmpty() && canWait(term, hash)) {
+    boolean hasNewPlanner = followPlanners(term);
+    if (tooWide.isEmpty() && !hasNewPlanner && canWait(term)) {
       return;
     }
-    term.statistics().onTold(instantUs, hash);
+    term.statistics().onTold(instantUs);
     Set<String> peers = planners(term);
     if (peers.isEmpty()) {
       return;
@@ -121,7 +122,7 @@ final class FeedbackSender {
     byPeer.clear();
   }
 
-  private boolean canWait(LiveTerm term, int peers) {
+  private boolean canWait(LiveTerm term) {
     Timetable timetable = context.catalog().settings().timetable();
     boolean isDue =
         term.combination() == Combination.SUM
@@ -129,12 +130,23 @@ final class FeedbackSender {
             : term.statistics().hasNewsOf(instantUs);
     return !isDue
         && !term.statistics().needsPlan()
-        && term.statistics().hasToldBefore(instantUs, peers);
+        && term.statistics().hasToldBefore(instantUs);
   }
 
-  /** Returns a number that changes with its {@link #planners}, and is quicker to find. */
-  private int hashOfPlanners(LiveTerm term) {
-    return context.subscribers().changesOfSharers() + merger.hashOfContributors(term);
+  /**
+   * Notes who plans a term now, and returns whether any of them has not been told of it. When a
+   * coordinator fails, the heirs of its zones have mostly been told already.
+   */
+  private boolean followPlanners(LiveTerm term) {
+    Told told = term.statistics().told();
+    int links = context.subscribers().changesOfSharers();
+    int hash = merger.hashOfContributors(term);
+    if (links == told.links() && hash == told.hash()) {
+      return false;
+    }
+    Set<String> peers = planners(term);
+    term.statistics().setTold(new Told(links, hash, List.copyOf(peers)));
+    return links != told.links() || !told.peers().containsAll(peers);
   }
 
   /** Of a quantile's bins, a plan needs only those that the result may be in. */

@@ -37,6 +37,16 @@ public final class TermStatistics {
     public static final Headroom NONE = new Headroom(0, 0);
   }
 
+  /**
+   * The peers that have had feedback from a term's home.
+   *
+   * @param links a number that changes whenever a peer may have forgotten what it was told
+   * @param hash a number that changes with the peers, and is quicker to find
+   */
+  public record Told(int links, int hash, List<String> peers) {
+    static final Told NOBODY = new Told(-1, 0, List.of());
+  }
+
   private static final int BEATS_KEPT = 16;
 
   /** A new term is planned at so many beats in a row, while its noise is learned. */
@@ -77,7 +87,7 @@ public final class TermStatistics {
   private boolean hasUnaimedResult;
   private boolean isOnlyTold;
   private long toldUs = Long.MIN_VALUE;
-  private int toldPeers;
+  private Told told = Told.NOBODY;
   private boolean wasTooWide;
   private double trust = MOST_TRUST;
   private final Overbooking overbooking = new Overbooking();
@@ -278,6 +288,11 @@ public final class TermStatistics {
     return plans < FIRST_PLANS || wasTooWide;
   }
 
+  /** Has it planned as a new term is, since a zone has come with no filters to go by. */
+  public void onUnplannedZone() {
+    plans = 0;
+  }
+
   /** One of its queries has come, gone or changed its bound. */
   void onQueriesChanged() {
     allowance = null;
@@ -356,17 +371,21 @@ public final class TermStatistics {
     return new Untold(untoldBeats, untoldWidest, pivots);
   }
 
-  /**
-   * Returns whether feedback has gone to the peers that have this hash, and was of an earlier beat
-   * than this.
-   */
-  public boolean hasToldBefore(long beatUs, int peers) {
-    return toldUs < beatUs && toldPeers == peers;
+  /** Returns whether the last feedback was of an earlier beat than this. */
+  public boolean hasToldBefore(long beatUs) {
+    return toldUs < beatUs;
   }
 
-  public void onTold(long beatUs, int peers) {
+  public void onTold(long beatUs) {
     toldUs = beatUs;
-    toldPeers = peers;
+  }
+
+  public Told told() {
+    return told;
+  }
+
+  public void setTold(Told peers) {
+    told = peers;
   }
 
   private void learn(boolean fitted, double shareOfAllowed) {
