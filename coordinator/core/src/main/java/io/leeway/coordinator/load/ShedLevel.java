@@ -3,6 +3,7 @@ package io.leeway.coordinator.load;
 import static io.leeway.coordinator.frame.LoadReport.NO_SHEDDING;
 
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +74,7 @@ final class ShedLevel {
   private static final int BEATS_WITHOUT_A_LEAP = 200;
 
   /** The load of a beat whose answers were in time, and the level at which it was measured. */
-  private record Sample(long level, double share) {}
+  private record Sample(long level, BeatLoad load) {}
 
   private long level = NO_SHEDDING;
   private long lastInForce = NO_SHEDDING;
@@ -180,7 +181,7 @@ final class ShedLevel {
 
     double from = Math.max(served, order.unsheddableWeight());
     double wanted = from * growth;
-    double onLine = hasRoom ? levelOnLine(new Sample(served, share), aim) : served;
+    double onLine = hasRoom ? compare(new Sample(served, load), aim) : served;
     hasCaughtUp = true;
     if (!mayLeap) {
       wanted = Math.max(wanted, Math.min(onLine, from * Math.min(MOST_GROWTH, growth * growth)));
@@ -197,14 +198,23 @@ final class ShedLevel {
    * Returns the level at which the line from the earlier sample meets an aim, or the present one if
    * the two are too close to tell.
    */
-  private double levelOnLine(Sample now, double aim) {
+  private double compare(Sample now, double aim) {
     Sample then = earlier == null ? now : earlier;
     if (Math.max(now.level, then.level) <= TELLING_CHANGE * Math.min(now.level, then.level)) {
       earlier = then;
       return now.level;
     }
     earlier = now;
-    double slope = (now.share - then.share) / (now.level - then.level);
-    return slope <= 0 ? Double.POSITIVE_INFINITY : now.level + (aim - now.share) / slope;
+    // A backlog can hide the growth of the busy share, so each share has a line of its own.
+    return Math.min(
+        levelOnLine(then, now, BeatLoad::busyShare, aim),
+        levelOnLine(then, now, BeatLoad::answeringShare, aim));
+  }
+
+  private static double levelOnLine(
+      Sample then, Sample now, ToDoubleFunction<BeatLoad> share, double aim) {
+    double present = share.applyAsDouble(now.load);
+    double slope = (present - share.applyAsDouble(then.load)) / (now.level - then.level);
+    return slope <= 0 ? Double.POSITIVE_INFINITY : now.level + (aim - present) / slope;
   }
 }
