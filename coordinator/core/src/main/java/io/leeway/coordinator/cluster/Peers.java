@@ -148,12 +148,12 @@ public final class Peers {
     return worst;
   }
 
-  /** Returns the headroom of this coordinator and of each peer that is in touch, by their ids. */
-  public Map<String, Integer> headroomPercents(long nowUs) {
-    Map<String, Integer> byId = new TreeMap<>(Map.of(self, load.headroomPercent()));
+  /** Returns the load of this coordinator and of each peer that is in touch, by their ids. */
+  public Map<String, LoadReport> loads(long nowUs) {
+    Map<String, LoadReport> byId = new TreeMap<>(Map.of(self, load));
     peers.keySet().stream()
         .filter(id -> isInTouch(id, nowUs))
-        .forEach(id -> byId.put(id, peer(id).load().headroomPercent()));
+        .forEach(id -> byId.put(id, peer(id).load()));
     return byId;
   }
 

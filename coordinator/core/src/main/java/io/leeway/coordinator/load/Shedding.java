@@ -21,6 +21,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -90,10 +91,12 @@ public final class Shedding {
   public LoadStatus status() {
     Map<Rank, Integer> byRank = new EnumMap<>(Rank.class);
     shed.forEach(entry -> byRank.merge(entry.rank(), 1, Integer::sum));
+    Map<String, Integer> headrooms = new TreeMap<>();
+    peers.loads(clock.monotonicUs()).forEach((id, one) -> headrooms.put(id, one.headroomPercent()));
     return new LoadStatus(
         worst.headroomPercent(),
         strainedBeats >= LASTING_BEATS,
-        peers.headroomPercents(clock.monotonicUs()),
+        headrooms,
         byRank);
   }
 

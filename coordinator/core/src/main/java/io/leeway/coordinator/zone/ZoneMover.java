@@ -43,12 +43,16 @@ final class ZoneMover {
   /** A plan weighs every zone against every coordinator, which takes 3 ms for so many. */
   private static final int ZONES_PLANNED_PER_BEAT = 500;
 
+  /** A slow coordinator loses about one of its zones in this many at a beat. */
+  private static final int STEPS_OF_RELIEF = 8;
+
   private final String self;
   private final CatalogReplica replica;
   private final Peers peers;
   private final Decisions decisions;
   private final RelayConnections connections;
   private final Predicate<Zone> wasHeard;
+  private final SlowOwners slowOwners;
   private final Set<String> adopting = new HashSet<>();
   private Map<Integer, String> plan = Map.of();
 
@@ -70,6 +74,7 @@ final class ZoneMover {
     this.decisions = decisions;
     this.connections = connections;
     this.wasHeard = wasHeard;
+    this.slowOwners = new SlowOwners(self);
   }
 
   List<String> addresses() {
@@ -102,6 +107,10 @@ final class ZoneMover {
     zones().stream()
         .filter(zone -> placement().owns(self, zone.number()))
         .forEach(zone -> maybeReplaceSuccessor(zone, now));
+    slowOwners.onBeat(peers.loads(now.monotonicUs()));
+    zones().stream()
+        .filter(zone -> isToRelieve(zone, now))
+        .forEach(zone -> adopt(zone, "queries are shed because its owner is slow", now));
     if (isPlanDue(now)) {
       plan = placement().plannedMoves(zones(), now.time().earliestUs());
       if (!peers.isLate(now.monotonicUs()) || isAnyDraining()) {
@@ -124,8 +133,20 @@ final class ZoneMover {
    * are.
    */
   private boolean isTurn(int lot, TimeFix now) {
-    long beat = now.time().earliestUs() / replica.catalog().settings().timetable().beatUs();
-    return Math.floorMod(beat + lot, 1 + zones().size() / ZONES_PLANNED_PER_BEAT) == 0;
+    return Math.floorMod(beatOf(now) + lot, 1 + zones().size() / ZONES_PLANNED_PER_BEAT) == 0;
+  }
+
+  private long beatOf(TimeFix now) {
+    return now.time().earliestUs() / replica.catalog().settings().timetable().beatUs();
+  }
+
+  /** Returns whether to take a zone now from a slow owner, whose successor this coordinator is. */
+  private boolean isToRelieve(Zone zone, TimeFix now) {
+    ZonePlacement placed = placement().of(zone);
+    return slowOwners.isHoldingBack(placed.owner())
+        && placed.successor().equals(self)
+        && Math.floorMod(beatOf(now) + zone.number(), STEPS_OF_RELIEF) == 0
+        && isLinked(zone, Long.MIN_VALUE);
   }
 
   /** Adopts a zone that is silent because its relays cannot reach an owner that is running. */
@@ -133,14 +154,20 @@ final class ZoneMover {
     String owner = placement().of(zone).owner();
     if (cannotReach(zone, owner, now.monotonicUs())
         && !wasHeard.test(zone)
-        && placement().isServing(self)
-        && peers.isInTouch(owner, now.monotonicUs())
+        && peers.isInTouch(owner, now.monotonicUs())) {
+      adopt(zone, "its relays cannot reach " + owner, now);
+    }
+  }
+
+  /** The zone then avoids its old owner for some minutes. */
+  private void adopt(Zone zone, String why, TimeFix now) {
+    if (placement().isServing(self)
         && placement().of(zone).mayBeAdopted(now.time().earliestUs())
         && adopting.add(zone.name())) {
       decisions.propose(
-          new Adopt(self, owner, zone.number()),
+          new Adopt(self, placement().of(zone).owner(), zone.number()),
           "adopted zone " + zone.name(),
-          "its relays cannot reach " + owner,
+          why,
           () -> adopting.remove(zone.name()));
     }
   }
@@ -236,7 +263,11 @@ final class ZoneMover {
     List<Zone> taken = placement().worthMoving(ready, self, zones(), now.time().earliestUs());
     boolean draining = taken.stream().anyMatch(this::isDraining);
     if (!draining && !replica.catalog().queries().isEmpty()) {
-      taken = taken.stream().limit(1 + zones().size() / STEPS).toList();
+      taken =
+          taken.stream()
+              .filter(zone -> !slowOwners.lacksTimeForAZoneOf(placement().of(zone).owner()))
+              .limit(1 + zones().size() / STEPS)
+              .toList();
     }
     if (!taken.isEmpty()) {
       decisions.propose(
@@ -246,14 +277,14 @@ final class ZoneMover {
     }
   }
 
-  /** Whether the zone's active relay has said since the beat that its link here works. */
-  private boolean isLinked(Zone zone, long beatAtUs) {
+  /** Whether the zone's active relay has said since some time that its link here works. */
+  private boolean isLinked(Zone zone, long sinceUs) {
     return connections.of(zone.name()).stream()
         .anyMatch(
             relay ->
                 relay.status().active()
                     && relay.roundTripUs() != null
-                    && relay.heardAtUs() >= beatAtUs);
+                    && relay.heardAtUs() >= sinceUs);
   }
 
   private boolean isDraining(Zone zone) {

@@ -30,7 +30,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Coordinators that have more work than processor time. */
 class OverloadTest {
@@ -137,8 +136,8 @@ class OverloadTest {
     assertThat(loaded.evictions()).isZero();
   }
 
+  /** Bug 4301. */
   @Test
-  @ExpectedToFail("Bug 4301: zones do not leave a slow coordinator for peers with time to spare")
   void oneSlowCoordinatorCostsNoQueryThatItsPeersCouldServe() {
     starveOneOfThreeThatAreHalfIdle();
 

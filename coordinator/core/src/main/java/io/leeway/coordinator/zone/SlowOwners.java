@@ -1,0 +1,65 @@
+package io.leeway.coordinator.zone;
+
+import io.leeway.coordinator.frame.LoadReport;
+import java.util.Comparator;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the coordinators' loads, which the catalog does not know. Every query is shed for the
+ * slowest coordinator, so one on a starved machine must lose zones, and must not take them back.
+ */
+final class SlowOwners {
+  /** A peer is slow if its load is this many times this coordinator's. */
+  private static final double MUCH_SLOWER = 1.8;
+
+  /** A burst, or code that is being compiled, has mostly ended by then. */
+  private static final int BEATS_OF_PATIENCE = 8;
+
+  /** With this much headroom a coordinator may take any zone. */
+  private static final int AMPLE_PERCENT = 35;
+
+  /** Headrooms that differ by no more than this count as alike. */
+  private static final int ALIKE_PERCENT = 20;
+
+  private final String self;
+  private Map<String, LoadReport> loads = Map.of();
+  private @Nullable String slowest;
+  private int beats;
+
+  SlowOwners(String self) {
+    this.self = self;
+  }
+
+  /** Takes the latest loads of this coordinator and of the peers that are in touch, once a beat. */
+  void onBeat(Map<String, LoadReport> latest) {
+    loads = latest;
+    String found =
+        loads.keySet().stream()
+            .min(Comparator.comparingLong(id -> loadOf(id).level()))
+            .filter(id -> loadOf(id).level() != LoadReport.NO_SHEDDING)
+            .filter(id -> percentUsedBy(id) > MUCH_SLOWER * percentUsedBy(self))
+            .orElse(null);
+    beats = found != null && found.equals(slowest) ? beats + 1 : 0;
+    slowest = found;
+  }
+
+  /** Returns whether queries have long been shed for a peer that is much slower than this one. */
+  boolean isHoldingBack(String peer) {
+    return beats >= BEATS_OF_PATIENCE && peer.equals(slowest);
+  }
+
+  /** Returns whether a zone would only make this coordinator the one that holds the others back. */
+  boolean lacksTimeForAZoneOf(String owner) {
+    return loadOf(self).headroomPercent() < AMPLE_PERCENT
+        && percentUsedBy(self) > percentUsedBy(owner) + ALIKE_PERCENT;
+  }
+
+  private int percentUsedBy(String id) {
+    return 100 - loadOf(id).headroomPercent();
+  }
+
+  private LoadReport loadOf(String id) {
+    return loads.getOrDefault(id, LoadReport.IDLE);
+  }
+}
