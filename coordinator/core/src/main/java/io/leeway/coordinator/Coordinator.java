@@ -459,7 +459,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));
     boolean isStalled =
         health.isLoaded() && (health.lacksQuorum(now.monotonicUs()) || replica.isStalled());
-    splits.follow(catalog(), peers, rounds::wasHeard, isStalled, now.monotonicUs());
+    splits.follow(catalog(), peers, rounds::heardZones, isStalled, now.monotonicUs());
     updateSubscription(now);
     updateEvaluators(now);
 

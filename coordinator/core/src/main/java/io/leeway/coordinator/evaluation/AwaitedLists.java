@@ -84,8 +84,8 @@ final class AwaitedLists {
     onNews();
   }
 
-  boolean isDark(int zone) {
-    return dark.get(zone);
+  BitSet darkZones() {
+    return (BitSet) dark.clone();
   }
 
   void onUnserved(BitSet zones) {

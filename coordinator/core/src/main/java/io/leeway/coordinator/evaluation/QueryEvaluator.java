@@ -233,9 +233,9 @@ public final class QueryEvaluator {
     }
   }
 
-  /** Returns whether the evidence is due, and a zone's owner has stopped waiting for it. */
-  public boolean isDark(int zone) {
-    return deadline.isEvidenceDue() && lists.isDark(zone);
+  /** Returns the zones whose owners have stopped waiting for them, once the evidence is due. */
+  public BitSet darkZones() {
+    return deadline.isEvidenceDue() ? lists.darkZones() : new BitSet();
   }
 
   /** These zones have no relay, so their lists are not waited for. */

@@ -157,11 +157,6 @@ final class Round {
     return byZone;
   }
 
-  /** Queries that lack only the zone's list can keep a beat open after its owner has given up. */
-  boolean hasStoppedWaitingFor(Zone zone) {
-    return isClosed() || (isBeat() && evaluator.isDark(zone.number()));
-  }
-
   long awaitsMoreZonesUntilUs(int zones) {
     return isBeat() && !isClosed()
         ? Math.min(own.awaitsMoreZonesUntilUs(zones), zoneTimeouts.checkAtUs())
@@ -170,6 +165,20 @@ final class Round {
 
   boolean hasHeard(Zone zone) {
     return merger.covers(zone.number());
+  }
+
+  /**
+   * Returns the zones that were heard when the last wait for each ended, given what an earlier
+   * round returned, which it may change. Queries that lack only a zone's list can keep a beat open after its owner has
+   * given up.
+   */
+  BitSet heardZonesAfter(BitSet earlier) {
+    if (isClosed()) {
+      return merger.coveredZones();
+    } else if (isBeat()) {
+      evaluator.darkZones().stream().forEach(zone -> earlier.set(zone, merger.covers(zone)));
+    }
+    return earlier;
   }
 
   @Nullable Partial ownPartial(LongPredicate terms) {

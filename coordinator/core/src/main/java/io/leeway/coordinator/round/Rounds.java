@@ -315,12 +315,16 @@ public final class Rounds {
 
   /** Returns whether any coordinator had a digest of a zone when the last wait for one ended. */
   public boolean wasHeard(Zone zone) {
-    for (Round round : rounds.descendingMap().values()) {
-      if (round.hasStoppedWaitingFor(zone)) {
-        return round.hasHeard(zone);
-      }
+    return heardZones().get(zone.number());
+  }
+
+  /** Returns the numbers of all the zones that {@linkplain #wasHeard were heard}. */
+  public BitSet heardZones() {
+    BitSet heard = new BitSet();
+    for (Round round : rounds.values()) {
+      heard = round.heardZonesAfter(heard);
     }
-    return false;
+    return heard;
   }
 
   public UnwrittenNames unwrittenNames() {
