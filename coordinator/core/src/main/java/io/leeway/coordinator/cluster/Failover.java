@@ -158,7 +158,7 @@ public final class Failover {
   }
 
   private void evictFailed(long nowUs) {
-    if (peers.areAllSound(nowUs)) {
+    if (peers.areActiveSound(replica.catalog().placement(), nowUs)) {
       troubledSinceUs.clear();
       return;
     }

@@ -215,10 +215,13 @@ public final class Peers {
 
   /** To the farthest coordinator that is out of touch or has left, as last measured, or zero. */
   public long longestLostRoundTripUs(long nowUs) {
-    return peers.keySet().stream()
-        .filter(id -> !isInTouch(id, nowUs))
-        .mapToLong(id -> peer(id).measuredRoundTripUs())
-        .reduce(departed.roundTripUs(), Math::max);
+    long longestUs = departed.roundTripUs();
+    for (Peer peer : peers.values()) {
+      if (peer.state(listenedUntil(nowUs)) != State.IN_TOUCH) {
+        longestUs = Math.max(longestUs, peer.measuredRoundTripUs());
+      }
+    }
+    return longestUs;
   }
 
   State state(String id, long nowUs) {
@@ -281,11 +284,25 @@ public final class Peers {
   /** Whether every peer is in touch and healthy, as at nearly every poll. */
   boolean areAllSound(long nowUs) {
     for (Peer peer : peers.values()) {
-      if (peer.state(listenedUntil(nowUs)) != State.IN_TOUCH || !peer.isHealthy()) {
+      if (!isSound(peer, nowUs)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Whether every active peer is, as at nearly every poll even while an evicted one is down. */
+  boolean areActiveSound(Placement placement, long nowUs) {
+    for (Map.Entry<String, Peer> one : peers.entrySet()) {
+      if (!isSound(one.getValue(), nowUs) && placement.isActive(one.getKey())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isSound(Peer peer, long nowUs) {
+    return peer.state(listenedUntil(nowUs)) == State.IN_TOUCH && peer.isHealthy();
   }
 
   /** Whether a peer is healthy, or may be since it is out of touch. */

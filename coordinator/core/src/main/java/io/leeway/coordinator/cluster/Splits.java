@@ -24,6 +24,7 @@ public final class Splits {
     stalledUntilUs = isStalled ? atUs + CatalogTimes.LATE_ROWS_US : stalledUntilUs;
     // A region answers alone only with a coordinator, and with a pinned zone's witnesses.
     if (catalog.pending().hasWitnesses()
+        && !peers.areAllSound(atUs)
         && !peers.ids().stream().allMatch(peer -> peers.isInTouch(peer, atUs))
         && isAnyPinnedZoneUnheard(catalog, heardZones.get())) {
       splitUntilUs = atUs + CatalogTimes.LATE_ROWS_US;
