@@ -40,9 +40,6 @@ public final class Buyer {
   /** A borrower gets at most this share of what its lender bought, since it may be quieter. */
   private static final double LENT_SHARE = 0.7;
 
-  /** A lender's noise counts for as much as the borrower's own moves in this time. */
-  private static final double LENT_NOISE_US = 3_000_000;
-
   /** Its place in the arrays of the last market that it entered. */
   int place;
 
@@ -95,7 +92,7 @@ public final class Buyer {
   Buyer lend(double likeness, long nowUs) {
     // The best slack grows as the cube root of the size, and its share of the value falls faster.
     double scale = Math.cbrt(likeness * likeness);
-    double weight = observedUs <= LENT_NOISE_US ? 1 : LENT_NOISE_US / observedUs;
+    double weight = Math.min(1, PlanningTimes.LENT_NOISE_US / Math.max(1, observedUs));
     Buyer lent = copy();
     lent.reportedAtUs = nowUs;
     lent.squaredMoves *= weight;
