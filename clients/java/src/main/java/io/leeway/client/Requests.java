@@ -244,7 +244,8 @@ final class Requests {
   }
 
   /** Waits for as long as a busy cluster has asked and returns that, or throws a final refusal. */
-  private Duration awaitRetry(LeewayException refusal, long deadlineUs) throws InterruptedException {
+  private Duration awaitRetry(LeewayException refusal, long deadlineUs)
+      throws InterruptedException {
     Duration wait = refusal.retryAfter().orElseThrow(() -> refusal);
     long waitUs = MICROSECONDS.convert(wait);
     if (waitUs >= deadlineUs - clock.nowUs()) {

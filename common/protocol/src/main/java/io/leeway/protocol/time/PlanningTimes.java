@@ -31,7 +31,9 @@ public final class PlanningTimes {
   /** In a cell's noise, the weight of a move falls by a factor of e in this time. */
   public static final long NOISE_MEMORY_US = 90_000_000;
 
-  /** The noise that a cell borrows from another zone weighs as much as its own moves in this time. */
+  /**
+   * The noise that a cell borrows from another zone weighs as much as its own moves in this time.
+   */
   public static final long LENT_NOISE_US = 3_000_000;
 
   /** A term that is no sum is planned, and a layout is swept, at least once in so many beats. */

@@ -91,8 +91,7 @@ public final class Planner {
     boolean isReview = plansMade++ % PlanningTimes.BEATS_PER_REVIEW == 0;
     Timetable timetable = settings.timetable();
     Predicate<LiveTerm> hasTurn =
-        term ->
-            term.hasTurnBetween(term.statistics().plannedUs(), plannedBeatUs, timetable);
+        term -> term.hasTurnBetween(term.statistics().plannedUs(), plannedBeatUs, timetable);
     if (registry.index().removals() != sweptRemovals) {
       sweptRemovals = registry.index().removals();
       tasks.then(plans.ofTerms()::releaseUnused);

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ public final class Peers {
   private static final int GREETING_FRAMES_PER_POLL = 1_000;
 
   private final String self;
+  private final SlowOwners slowOwners;
   private final Link.Dialer dialer;
   private final SortedMap<String, Peer> peers = new TreeMap<>();
   private final Map<Link, String> senders = new IdentityHashMap<>();
@@ -66,6 +68,7 @@ public final class Peers {
 
   public Peers(String self, Link.Dialer dialer) {
     this.self = self;
+    this.slowOwners = new SlowOwners(self);
     this.dialer = dialer;
   }
 
@@ -146,6 +149,16 @@ public final class Peers {
       worst = placement.isActive(peer.getKey()) ? worst.worst(peer.getValue().load()) : worst;
     }
     return worst;
+  }
+
+  public SlowOwners slowOwners() {
+    return slowOwners;
+  }
+
+  /** Returns whether the peers are about to take some of this coordinator's zones. */
+  public boolean willRelieve(Placement placement, int zones) {
+    return slowOwners.isToBeRelieved()
+        && IntStream.range(0, zones).anyMatch(zone -> placement.owns(self, zone));
   }
 
   /** Returns the load of this coordinator and of each peer that is in touch, by their ids. */

@@ -128,9 +128,7 @@ final class FeedbackSender {
         term.combination() == Combination.SUM
             ? term.isToldBeforeTurn(instantUs, timetable) || term.hasUnwatchedLeader()
             : term.statistics().hasNewsOf(instantUs);
-    return !isDue
-        && !term.statistics().needsPlan()
-        && term.statistics().hasToldBefore(instantUs);
+    return !isDue && !term.statistics().needsPlan() && term.statistics().hasToldBefore(instantUs);
   }
 
   /**

@@ -73,6 +73,9 @@ final class ShedLevel {
 
   private static final int BEATS_WITHOUT_A_LEAP = 200;
 
+  /** While its zones are being taken, a coordinator aims at this load. */
+  private static final double ROOMY_SHARE = 0.55;
+
   /** The load of a beat whose answers were in time, and the level at which it was measured. */
   private record Sample(long level, BeatLoad load) {}
 
@@ -82,6 +85,7 @@ final class ShedLevel {
   private int excusedBeats;
   private boolean wasOverloaded;
   private boolean hasCaughtUp;
+  private boolean isMakingRoom;
   private double lastShare;
   private long relapsedAt;
   private int waryBeats;
@@ -100,6 +104,11 @@ final class ShedLevel {
     if (!wasOverloaded && level == NO_SHEDDING) {
       excusedBeats = BEATS_EXCUSED_BY_A_PAUSE;
     }
+  }
+
+  /** Says whether to leave time for handing zones over. */
+  void setMakingRoom(boolean isNow) {
+    isMakingRoom = isNow;
   }
 
   /** Takes the load of a beat at which the cluster's level was {@code inForce}. */
@@ -125,7 +134,10 @@ final class ShedLevel {
       hasCaughtUp = false;
       earlier = null;
     }
-    if (lateBeats == 0 && served != NO_SHEDDING) {
+    if (lateBeats == 0 && served != NO_SHEDDING && isMakingRoom) {
+      double wanted = served * Math.min(MOST_GROWTH, ROOMY_SHARE / load.share());
+      setLevel(Math.max(wanted, Math.min(served, order.get().criticalWeight())), order.get());
+    } else if (lateBeats == 0 && served != NO_SHEDDING) {
       raise(load, served, order.get());
     } else if (lateBeats > 0 && lateBeats >= lateBeatsBeforeCutting(inForce, order.get())) {
       lateBeats = 0;
@@ -160,8 +172,12 @@ final class ShedLevel {
   private void cut(double kept, long inForce, ShedOrder order) {
     long served = Math.min(inForce, order.weight());
     long least = served > order.criticalWeight() ? order.criticalWeight() : 0;
-    long wanted = Math.max((long) (served * kept), Math.max(least, order.unsheddableWeight()));
-    level = wanted < order.weight() ? wanted : NO_SHEDDING;
+    setLevel(Math.max(served * kept, least), order);
+  }
+
+  private void setLevel(double wanted, ShedOrder order) {
+    long possible = Math.max((long) wanted, order.unsheddableWeight());
+    level = possible < order.weight() ? possible : NO_SHEDDING;
   }
 
   /** A rise starts from the level at which the load was measured, whichever coordinator set it. */
@@ -191,7 +207,7 @@ final class ShedLevel {
       // Queries cost more at the beat at which they resume, so that beat is no relapse.
       hasCaughtUp = false;
     }
-    level = wanted < order.weight() ? (long) wanted : NO_SHEDDING;
+    setLevel(wanted, order);
   }
 
   /**

@@ -94,10 +94,7 @@ public final class Shedding {
     Map<String, Integer> headrooms = new TreeMap<>();
     peers.loads(clock.monotonicUs()).forEach((id, one) -> headrooms.put(id, one.headroomPercent()));
     return new LoadStatus(
-        worst.headroomPercent(),
-        strainedBeats >= LASTING_BEATS,
-        headrooms,
-        byRank);
+        worst.headroomPercent(), strainedBeats >= LASTING_BEATS, headrooms, byRank);
   }
 
   public EnrolmentPacer enrolments() {
@@ -171,7 +168,7 @@ public final class Shedding {
     spare.onPoll(registry.queryChanges(), nowUs);
     boolean isNewBeat = presentBeatUs != beatUs;
     if (!isBeatMeasured && (isNewBeat || nowUs >= measureAtUs())) {
-      measure(isLoaded, nowUs);
+      measure(catalog, isLoaded, nowUs);
     }
     worst = own.worst(peers.worstLoad(catalog.placement()));
     if (isNewBeat || worst.level() < levelInForce) {
@@ -181,6 +178,7 @@ public final class Shedding {
       beatUs = presentBeatUs;
       beatAtUs = nowUs - (now.time().earliestUs() - beatUs);
       isBeatMeasured = false;
+      peers.slowOwners().onBeat(peers.loads(nowUs));
       strainedBeats = worst.isStrained() ? strainedBeats + 1 : 0;
       expectedAnswers = countServedHere();
       meter.onBeat(beatAtUs, nowUs);
@@ -202,7 +200,7 @@ public final class Shedding {
     return beatAtUs + timetable.beatUs() - LivenessTimes.LOAD_NOTICE_US;
   }
 
-  private void measure(boolean isLoaded, long nowUs) {
+  private void measure(Catalog catalog, boolean isLoaded, long nowUs) {
     isBeatMeasured = true;
     long beat = beatUs / timetable.beatUs();
     ranks.onBeat(beat);
@@ -211,6 +209,8 @@ public final class Shedding {
     }
     BeatLoad load = meter.measure(expectedAnswers, busiestEvaluatorUs.getAsLong(), nowUs);
     if (warmBeats == WARM_UP_BEATS) {
+      level.setMakingRoom(
+          peers.willRelieve(catalog.placement(), catalog.rosters().latest().zones().size()));
       level.onBeat(load, levelInForce, ranks::recentOrder);
     } else if (isLoaded) {
       warmBeats++;

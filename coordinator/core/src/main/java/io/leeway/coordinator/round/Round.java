@@ -169,8 +169,8 @@ final class Round {
 
   /**
    * Returns the zones that were heard when the last wait for each ended, given what an earlier
-   * round returned, which it may change. Queries that lack only a zone's list can keep a beat open after its owner has
-   * given up.
+   * round returned, which it may change. Queries that lack only a zone's list can keep a beat open
+   * after its owner has given up.
    */
   BitSet heardZonesAfter(BitSet earlier) {
     if (isClosed()) {

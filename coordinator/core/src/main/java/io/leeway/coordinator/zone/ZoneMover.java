@@ -52,7 +52,6 @@ final class ZoneMover {
   private final Decisions decisions;
   private final RelayConnections connections;
   private final Predicate<Zone> wasHeard;
-  private final SlowOwners slowOwners;
   private final Set<String> adopting = new HashSet<>();
   private Map<Integer, String> plan = Map.of();
 
@@ -74,7 +73,6 @@ final class ZoneMover {
     this.decisions = decisions;
     this.connections = connections;
     this.wasHeard = wasHeard;
-    this.slowOwners = new SlowOwners(self);
   }
 
   List<String> addresses() {
@@ -107,7 +105,6 @@ final class ZoneMover {
     zones().stream()
         .filter(zone -> placement().owns(self, zone.number()))
         .forEach(zone -> maybeReplaceSuccessor(zone, now));
-    slowOwners.onBeat(peers.loads(now.monotonicUs()));
     zones().stream()
         .filter(zone -> isToRelieve(zone, now))
         .forEach(zone -> adopt(zone, "queries are shed because its owner is slow", now));
@@ -143,7 +140,7 @@ final class ZoneMover {
   /** Returns whether to take a zone now from a slow owner, whose successor this coordinator is. */
   private boolean isToRelieve(Zone zone, TimeFix now) {
     ZonePlacement placed = placement().of(zone);
-    return slowOwners.isHoldingBack(placed.owner())
+    return peers.slowOwners().isHoldingBack(placed.owner())
         && placed.successor().equals(self)
         && Math.floorMod(beatOf(now) + zone.number(), STEPS_OF_RELIEF) == 0
         && isLinked(zone, Long.MIN_VALUE);
@@ -265,7 +262,7 @@ final class ZoneMover {
     if (!draining && !replica.catalog().queries().isEmpty()) {
       taken =
           taken.stream()
-              .filter(zone -> !slowOwners.lacksTimeForAZoneOf(placement().of(zone).owner()))
+              .filter(zone -> !peers.slowOwners().lacksTimeForAZoneOf(placement().of(zone).owner()))
               .limit(1 + zones().size() / STEPS)
               .toList();
     }

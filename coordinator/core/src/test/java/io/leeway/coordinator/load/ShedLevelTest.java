@@ -109,7 +109,9 @@ class ShedLevelTest {
     }
   }
 
-  /** Bug 3961. The last loads are those of a replay, in which plans filled the beats after a surge. */
+  /**
+   * Bug 3961. The last loads are those of a replay, in which plans filled the beats after a surge.
+   */
   @Test
   void allAreServedTwoBeatsAfterABurst() {
     after(3, SATURATED);
