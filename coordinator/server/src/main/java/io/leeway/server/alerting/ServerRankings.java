@@ -184,7 +184,7 @@ final class ServerRankings {
           && result.alert() == AlertState.FIRING
           && rows.size() < MAX_ROWS_PER_WRITE) {
         List<String> servers =
-            serversOf(query.query(), result, ranked.get(page.labels()), page.servers());
+            serversOf(query.query(), result, ranked.get(page.labels()), page);
         if (mayReorder
             ? !servers.equals(page.servers())
             : !Set.copyOf(servers).equals(Set.copyOf(page.servers()))) {
@@ -204,10 +204,12 @@ final class ServerRankings {
 
   /**
    * Returns the servers at fault, the worst first. A server that was named before and is now
-   * missing comes last, since nothing shows that it is no longer at fault.
+   * missing comes last, since nothing shows that it is no longer at fault. An older
+   * ranking may list a server that the page excuses, which the page would not wait for.
    */
   private static List<String> serversOf(
-      Query alert, Result result, @Nullable Result ranked, List<String> namedBefore) {
+      Query alert, Result result, @Nullable Result ranked, Page page) {
+    List<String> namedBefore = page.servers();
     if (blamesTheMissing(alert, result)) {
       return result.missingSources().stream().limit(ServerRanking.SERVERS).toList();
     } else if (ranked == null || ranked.range() == null) {
@@ -221,7 +223,7 @@ final class ServerRankings {
                 named ->
                     Stream.of(result, ranked)
                         .anyMatch(either -> either.coverage().missing().mayInclude(named)));
-    return Stream.concat(heard, unheard).distinct().limit(MAX_SERVERS_NAMED).toList();
+    return Stream.concat(heard, unheard).filter(server -> !page.excused().ids().contains(server)).distinct().limit(MAX_SERVERS_NAMED).toList();
   }
 
   private static List<Ranked> culpritsIn(Query alert, Result ranked) {

@@ -50,6 +50,14 @@ class ServerRankingsTest {
     assertThat(namesIn(rankings.changes(snapshot))).isEqualTo("a dead");
   }
 
+  /** Bug 4423. The page excuses c, which fell silent just before it opened. */
+  @Test
+  void aServerThatThePageDoesNotWaitForIsNotNamed() {
+    AlertSnapshot snapshot = snapshot(0, "max(load) > 90", List.of("c"), 99, 10, "c");
+
+    assertThat(namesIn(rankings.changes(snapshot))).isEqualTo("a");
+  }
+
   @ParameterizedTest
   @CsvSource({"max(heat) > 90, true", "max(load) > 80, false"})
   void aRankingOfAFormerExpressionIsDeleted(String alert, boolean isDeleted) {
