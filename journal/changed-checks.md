@@ -915,3 +915,8 @@ They now demand the narrower widths that round trips prove, to two decimals, sin
 
 The test of [bug 6252](bugs/bug-6252-a-window-overlooks-a-living-server.md), which had never passed, demanded that the alert's own answer be unknown or name the server. The bug was the lack of `LeewayAlertUnknown`, which the simulation does not send.
 `WindowPagesTest.anAlertThatIsClearWithoutALivingServerSaysSo` now demands that the alert stay clear, as a plain one does, and that the sender be given the server's name. `OwnAlertsTest.aClearWindowThatLongLacksOneLivingServerIsAnAlert` demands the page.
+
+## Awaiting a second reader: a restore that begins and finishes
+
+`PagesWithoutRowsTest.aRestoredPageWaitsForAServerThatWasLastHeardAtFault`, which had never passed, wrote a restore's pages without its beginning and its end. It now writes those too, as `leeway restore` does, since [the mend](bugs/bug-6200-a-restored-page-keeps-old-excuses.md) goes by them.
+It demands the same, and also that the page end once the server is well.

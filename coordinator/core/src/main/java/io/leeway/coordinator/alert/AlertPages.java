@@ -35,6 +35,10 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import io.leeway.catalog.state.Origin;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Silence;
+import io.leeway.coordinator.answer.MissingMembers;
 import org.jspecify.annotations.Nullable;
 
 /** Holds one alert's latest answer against its rows, and says what to tell and what to write. */
@@ -371,7 +375,7 @@ final class AlertPages {
     private AlertDecision decide(Answer.Group group) {
       Page row = pages.rowOf(query.id(), group.labels());
       Sighting seen =
-          ownServers.outlastsLastReport(row) && group.result().alert() != AlertState.FIRING
+          (ownServers.outlastsLastReport(row) || holdsByRestoredExcuses(row, group.result())) && group.result().alert() != AlertState.FIRING
               ? sightings.undecided()
               : sightings.of(group.result());
       if (awaitsMaintenance(row, seen)) {
@@ -420,6 +424,23 @@ final class AlertPages {
                   || sightings.failsAsLastReported(row, seen))
           ? OptionalLong.of(seen.instantUs())
           : ownServers.endOf(row);
+    }
+
+    /**
+     * A server that a restored page excuses may have come back since the backup, and died at fault.
+     * So any that has a last report counts.
+     */
+    private boolean holdsByRestoredExcuses(Page row, Result result) {
+      Origin origin = catalog.origin();
+      if (!row.isActive()
+          || row.excused().ids().isEmpty()
+          || !(origin.isRestoring() || row.sinceUs() < origin.restoredAtUs())) {
+        return false;
+      }
+      Finding found = Finding.of(requireNonNull(result.alertDecision()));
+      Silence silence = found.silence();
+      return silence != null
+          && silence.byKnownReportsWithout(MissingMembers.NONE).of(found.series()) == Truth.TRUE;
     }
 
     private boolean awaitsMaintenance(Page row, Sighting seen) {

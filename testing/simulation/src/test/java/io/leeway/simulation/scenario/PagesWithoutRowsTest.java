@@ -1,7 +1,6 @@
 package io.leeway.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Excused;
@@ -29,8 +28,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import io.leeway.catalog.state.OriginChange;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Alerts page while the catalog takes no writes, and get their rows when it is back. */
 class PagesWithoutRowsTest {
@@ -322,7 +321,6 @@ class PagesWithoutRowsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 6200: a restored page excuses a server that was at fault after its backup")
   void aRestoredPageWaitsForAServerThatWasLastHeardAtFault() {
     String rule = "max(heat) > 80 tolerate 1 missing";
     beginOutageWith(rule).run();
@@ -333,12 +331,19 @@ class PagesWithoutRowsTest {
     StandingQuery saved = new StandingQuery("saved", Query.parse(rule), 1, 0, "", Metadata.NONE);
     Page page = Page.none(new TreeMap<>()).opened(1, Excused.of(List.of("a")), 2);
 
+    OriginChange.BeginRestore begun = new OriginChange.BeginRestore(0, 1, 2);
+    fleet.submit(begun);
     fleet.submit(new PageChange.Restore(saved, List.of(page)));
     fleet.submit(new Command.RestoreQueries(1, List.of(saved)));
-    assumeThat(fleet.activePages("saved")).hasSize(1);
+    fleet.submit(new OriginChange.FinishRestore(begun));
+    assertThat(fleet.activePages("saved")).hasSize(1);
     fleet.runBeats(10);
 
     assertThat(fleet.activePages("saved")).hasSize(1);
+    server.start();
+    show(50);
+    fleet.runBeats(10);
+    assertThat(fleet.activePages("saved")).isEmpty();
   }
 
   private void restartAll() {
