@@ -262,7 +262,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.pages =
         new PageKeeper(replica, config.id(), wiring, lastReports, wiring::latestTimeUs, failures);
     this.latestAnswers = new LatestAnswers(estimator, clock, wallClock::steps);
-    latestAnswers.setCaveats(new UnreadInputs(replica, registry.unwrittenNames(), clock)::addTo);
+    UnreadInputs unreadInputs = new UnreadInputs(replica, registry.unwrittenNames(), clock);
+    latestAnswers.setCaveats(unreadInputs::addTo);
     this.lookups = new Lookups(new AlertSeries(pages.firings(), splits::mayRowsBeLacking));
     this.alerts = new Alerts(replica, pages, latestAnswers);
     this.sharing =
@@ -292,6 +293,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             replica,
             peers,
             sharing.answered()::isAtHome,
+            unreadInputs::isInDoubt,
             evaluators::onFolded,
             failures);
     latestAnswers.addObserver(shedding::onAnswers);

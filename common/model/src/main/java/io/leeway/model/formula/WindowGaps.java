@@ -14,10 +14,12 @@ import java.util.stream.Stream;
  * @param undefinedUs the time of those that were 0 / 0, and are left out
  * @param earlyUs the time before the steps began
  * @param doubt why the window's value is not certain
+ * @param hasStepsInDoubt whether a step may have lacked an input that had never been read. Clients
+ *     are shown that, but no decision goes by it
  */
 public record WindowGaps(
-    long lengthUs, long missingUs, long incompleteUs, long undefinedUs, long earlyUs, Doubt doubt) {
-  public static final WindowGaps NONE = new WindowGaps(0, 0, 0, 0, 0, Doubt.NONE);
+    long lengthUs, long missingUs, long incompleteUs, long undefinedUs, long earlyUs, Doubt doubt, boolean hasStepsInDoubt) {
+  public static final WindowGaps NONE = new WindowGaps(0, 0, 0, 0, 0, Doubt.NONE, false);
 
   private static final Comparator<WindowGaps> BY_GRAVITY =
       Comparator.comparing(WindowGaps::doubt)
@@ -36,7 +38,8 @@ public record WindowGaps(
   }
 
   public WindowGaps orWorse(WindowGaps other) {
-    return !other.equals(NONE) && BY_GRAVITY.compare(other, this) > 0 ? other : this;
+    WindowGaps worse = !other.equals(NONE) && BY_GRAVITY.compare(other, this) > 0 ? other : this;
+    return hasStepsInDoubt == other.hasStepsInDoubt ? worse : worse.with(worse.doubt, true);
   }
 
   public boolean leaveDoubt() {
@@ -75,6 +78,11 @@ public record WindowGaps(
 
   /** Returns the same times, for a value that is certain in spite of them. */
   public WindowGaps withoutDoubt() {
-    return new WindowGaps(lengthUs, missingUs, incompleteUs, undefinedUs, earlyUs, Doubt.NONE);
+    return with(Doubt.NONE, hasStepsInDoubt);
+  }
+
+  private WindowGaps with(Doubt other, boolean areStepsInDoubt) {
+    return new WindowGaps(
+        lengthUs, missingUs, incompleteUs, undefinedUs, earlyUs, other, areStepsInDoubt);
   }
 }

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.answer;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
@@ -78,10 +80,17 @@ public final class UnreadMembers {
       }
     }
     boolean lacksAll = result.coverage().members() <= missing.count();
-    return (parts.isEmpty() && !isFull()) || (lacksAll && result.status() == Status.UNAVAILABLE)
+    if (lacksAll && result.status() == Status.UNAVAILABLE) {
+      return result;
+    } else if (!parts.isEmpty() || isFull()) {
+      return result.withUnreadInputs(
+          parts.isEmpty() ? MissingMembers.NONE : new MissingMembers(parts.size(), parts));
+    }
+    return result.coverage().gaps().hasStepsInDoubt()
         ? result
-        : result.withUnreadInputs(
-            parts.isEmpty() ? MissingMembers.NONE : new MissingMembers(parts.size(), parts));
+            .withUnreadInputs(MissingMembers.NONE)
+            .withReason(requireNonNullElse(result.reason(), Reason.WINDOW_INCOMPLETE))
+        : result;
   }
 
   private static boolean mayHave(List<Map.Entry<String, String>> labels, Member member) {

@@ -89,7 +89,7 @@ final class GroupTurnouts {
     List<Step.Group> groups = new ArrayList<>();
     unknown.forEach(labels -> groups.add(new Step.Group(labels, Step.Value.UNKNOWN)));
     step.groups().stream().filter(group -> !unknown.contains(group.labels())).forEach(groups::add);
-    return new Step(groups, step.unlisted());
+    return step.with(groups);
   }
 
   private char codeAt(char @Nullable [] codes, int place) {

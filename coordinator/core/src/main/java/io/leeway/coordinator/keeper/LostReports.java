@@ -55,7 +55,7 @@ final class LostReports {
             groups.add(new Group(labels, value));
           }
         });
-    return new Step(groups, step.unlisted());
+    return step.with(groups);
   }
 
   private static Value carriedInto(Value value, Value last, boolean isExtreme) {

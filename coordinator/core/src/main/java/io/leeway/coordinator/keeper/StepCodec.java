@@ -20,7 +20,7 @@ import java.util.SortedMap;
  * steps that it decodes share their labels.
  *
  * <pre>
- * step:  | unlisted value | count | labels' length, labels, value | ... |
+ * step:  | 15, if it is in doubt | unlisted value | count | labels' length, labels, value | ... |
  * value: | 7, if it is disputed | 11, count, flag and any effect (16), if some are unreported | 3 and last heard (16), if it has that | flags | certain (16), unless all | reported (16), unless the same | members | missing |
  * flags: | is NaN | reported differs | certain is not all | tolerated | reported exists (2) | exists (2) |
  * </pre>
@@ -38,6 +38,7 @@ final class StepCodec {
   private static final int IS_DISPUTED = 7;
 
   private static final int HAS_UNREPORTED = 11;
+  private static final int IS_IN_DOUBT = 15;
 
   private static final int TOLERATED = 1 << 4;
   private static final int HAS_CERTAIN = 1 << 5;
@@ -56,6 +57,9 @@ final class StepCodec {
     WireWriter out = new WireWriter();
     if (!isGap(step)) {
       WireWriter labels = new WireWriter();
+      if (step.isInDoubt()) {
+        out.octet(IS_IN_DOUBT);
+      }
       write(step.unlisted(), out);
       out.list(
           step.groups(),
@@ -66,7 +70,7 @@ final class StepCodec {
   }
 
   static int groupsIn(byte[] step) {
-    WireReader in = WireReader.ofTrusted(step);
+    WireReader in = readerOfValues(step);
     readValue(in);
     return in.length();
   }
@@ -77,11 +81,20 @@ final class StepCodec {
     } else if (labelsByBytes.size() > MOST_LABELS_SHARED) {
       labelsByBytes.clear();
     }
-    WireReader in = WireReader.ofTrusted(bytes);
+    WireReader in = readerOfValues(bytes);
     Value unlisted = readValue(in);
     return new Step(
         List.copyOf(in.list(from -> new Group(labelsOf(from.bytes()), readValue(from)))),
-        unlisted.equals(Value.ABSENT) ? Value.ABSENT : unlisted);
+        unlisted.equals(Value.ABSENT) ? Value.ABSENT : unlisted,
+        bytes[0] == IS_IN_DOUBT);
+  }
+
+  private static WireReader readerOfValues(byte[] step) {
+    WireReader in = WireReader.ofTrusted(step);
+    if (step[0] == IS_IN_DOUBT) {
+      in.octet();
+    }
+    return in;
   }
 
   private SortedMap<String, String> labelsOf(byte[] bytes) {

@@ -115,6 +115,7 @@ public final class Steps {
   private final CatalogReplica replica;
   private final Peers peers;
   private final Predicate<String> isAtHome;
+  private final Predicate<Answer> isInDoubt;
   private final Consumer<FoldedWindows> listener;
   private final FailureListener failures;
   private Map<String, StepKey> keysByQuery = Map.of();
@@ -138,6 +139,7 @@ public final class Steps {
    *
    * @param own the mailbox of the coordinator's thread
    * @param isAtHome says of a query's id whether this coordinator is its home
+   * @param isInDoubt says of an answer whether it may lack an input that has never been read
    * @param listener is told whenever the windows have been folded anew
    */
   public Steps(
@@ -147,6 +149,7 @@ public final class Steps {
       CatalogReplica replica,
       Peers peers,
       Predicate<String> isAtHome,
+      Predicate<Answer> isInDoubt,
       Consumer<FoldedWindows> listener,
       FailureListener failures) {
     this.host = host;
@@ -155,6 +158,7 @@ public final class Steps {
     this.replica = replica;
     this.peers = peers;
     this.isAtHome = isAtHome;
+    this.isInDoubt = isInDoubt;
     this.listener = listener;
     this.failures = failures;
   }
@@ -345,6 +349,7 @@ public final class Steps {
     long first = key.firstFrom(answer.timestampUs());
     long until = key.firstFrom(answer.timestampUs() + beatUs);
     Step step = first < until ? StepMaker.of(answer) : null;
+    step = step != null && isInDoubt.test(answer) ? step.inDoubt() : step;
     for (long number = first; step != null && number < until; number++) {
       made.add(new Made(key, number * key.stepUs(), step, isAtHome.test(id), isExtreme(id)));
     }

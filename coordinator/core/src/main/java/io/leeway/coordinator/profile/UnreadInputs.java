@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import java.util.function.BiConsumer;
 
 /**
@@ -78,18 +79,35 @@ public final class UnreadInputs {
 
   /** Returns the same object unless the answer may lack such an exporter. */
   public Answer addTo(Answer answer) {
+    StandingQuery query = queryIfInAnyDoubt(answer);
+    return query == null || query.isOfSteps() ? answer : addTo(answer, query);
+  }
+
+  /** Returns whether the answer of a hidden query may lack one, which its step then says. */
+  public boolean isInDoubt(Answer answer) {
+    StandingQuery query = queryIfInAnyDoubt(answer);
+    return query != null && !addTo(answer, query).result().equals(answer.result());
+  }
+
+  private @Nullable StandingQuery queryIfInAnyDoubt(Answer answer) {
+    follow(replica.catalog(), answer.timestampUs());
+    return byInput.isEmpty() && !hasStepsInDoubt(answer)
+        ? null
+        : replica.catalog().queryOrQuestion(answer.query());
+  }
+
+  private static boolean hasStepsInDoubt(Answer answer) {
+    return answer.result().coverage().gaps().hasStepsInDoubt();
+  }
+
+  private Answer addTo(Answer answer, StandingQuery query) {
     Catalog catalog = replica.catalog();
-    follow(catalog, answer.timestampUs());
-    StandingQuery query = byInput.isEmpty() ? null : catalog.queryOrQuestion(answer.query());
-    if (query == null || query.isOfSteps()) {
-      return answer;
-    }
     if (jobs.follow(profiles, clock.monotonicUs())
         || byQuery.size() > 2 * (catalog.queries().size() + catalog.questions().size())) {
       byQuery.clear();
     }
     UnreadMembers unread = byQuery.computeIfAbsent(query, this::find);
-    return unread.isEmpty() ? answer : answer.withUnreadInputs(unread);
+    return unread.isEmpty() && !hasStepsInDoubt(answer) ? answer : answer.withUnreadInputs(unread);
   }
 
   private void follow(Catalog catalog, long instantUs) {

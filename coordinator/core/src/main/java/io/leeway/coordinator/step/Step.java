@@ -14,8 +14,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param groups a query without groups has at most one, which has no labels
  * @param unlisted stands for each group that is not among those
+ * @param isInDoubt whether a member may have had more series, in an input that had never been read
  */
-public record Step(List<Group> groups, Value unlisted) {
+public record Step(List<Group> groups, Value unlisted, boolean isInDoubt) {
+  public Step(List<Group> groups, Value unlisted) {
+    this(groups, unlisted, /* isInDoubt= */ false);
+  }
+
+  public Step with(List<Group> otherGroups) {
+    return new Step(otherGroups, unlisted, isInDoubt);
+  }
+
+  public Step inDoubt() {
+    return new Step(groups, unlisted, /* isInDoubt= */ true);
+  }
+
   /** One of a step's values, with its labels. */
   public record Group(SortedMap<String, String> labels, Value value) {}
 
@@ -168,6 +181,7 @@ public record Step(List<Group> groups, Value unlisted) {
     others.forEach((labels, value) -> merged.putIfAbsent(labels, value.merge(unlisted)));
     return new Step(
         merged.entrySet().stream().map(one -> new Group(one.getKey(), one.getValue())).toList(),
-        unlisted.merge(other.unlisted));
+        unlisted.merge(other.unlisted),
+ isInDoubt || other.isInDoubt);
   }
 }

@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param others stands for each group that no step of the run lists
  * @param hasCutStep whether some step had more groups than its answer could list
  * @param overflows whether the steps have too many groups among them, so that none is kept
+ * @param isInDoubt whether {@linkplain Step#isInDoubt some step is}
  */
-record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean overflows) {
-  static final Fold EMPTY = new Fold(Map.of(), Group.EMPTY, false, false);
-  private static final Fold OVERFLOWING = new Fold(Map.of(), Group.EMPTY, true, true);
+record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean overflows, boolean isInDoubt) {
+  static final Fold EMPTY = new Fold(Map.of(), Group.EMPTY, false, false, false);
+  private static final Fold OVERFLOWING = new Fold(Map.of(), Group.EMPTY, true, true, false);
 
   /**
    * One group over the run.
@@ -125,7 +126,7 @@ record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean
   Fold beside(Fold partner) {
     Map<Labels, Group> even = new HashMap<>(groups);
     even.replaceAll((labels, group) -> group.beside(partner.groups.get(labels)));
-    return new Fold(even, others, hasCutStep, overflows);
+    return new Fold(even, others, hasCutStep, overflows, isInDoubt);
   }
 
   /** Folds steps for the readers that have one tolerance. */
@@ -149,14 +150,14 @@ record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean
         groups.replaceAll((labels, past) -> past.then(run.groups.getOrDefault(labels, run.others)));
         others = others.then(run.others);
       }
-      return new Fold(groups, others, runs.stream().anyMatch(Fold::hasCutStep), false);
+      return new Fold(groups, others, runs.stream().anyMatch(Fold::hasCutStep), false, runs.stream().anyMatch(Fold::isInDoubt));
     }
 
     private Fold ofOne(Step step) {
       Map<Labels, Group> groups = new HashMap<>();
       step.groups()
           .forEach(it -> groups.put(Labels.of(it.labels()), Group.of(it.value(), tolerance)));
-      return new Fold(groups, Group.of(step.unlisted(), tolerance), step.isCut(), false);
+      return new Fold(groups, Group.of(step.unlisted(), tolerance), step.isCut(), false, step.isInDoubt());
     }
   }
 }

@@ -234,7 +234,8 @@ final class WindowValue {
         incomplete * stepUs,
         most(Group::undefined) * stepUs,
         folded.early() * stepUs,
-        doubt);
+        doubt,
+        fold.isInDoubt());
   }
 
   private int most(ToIntFunction<Group> count) {

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import io.leeway.coordinator.answer.Reason;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a job gives on other servers says whether an exporter that never answered has a metric. */
@@ -310,7 +311,6 @@ class UnreadInputsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 4321: a step does not say that a server was in doubt")
   void aWindowIsNotBoundedWhileItHasStepsThatWereInDoubt() {
     SourceHost both = fleet.addServer("both", "a");
     fleet.show(both, "sessions", "job", Map.of("edge", 10.0));
@@ -322,6 +322,10 @@ class UnreadInputsTest {
     fleet.show(both, "sessions", "job", Map.of("edge", 10.0, "shop", 90.0));
 
     assertThat(fleet.answers("least", 10)).noneMatch(answer -> answer.status() == Status.BOUNDED);
+    assertThat(fleet.latest("least").mayBeActedOn()).isTrue();
+    assertThat(fleet.latest("least").reason()).isEqualTo(Reason.WINDOW_INCOMPLETE);
+    fleet.runBeats(20);
+    assertThat(fleet.latest("least").status()).isEqualTo(Status.BOUNDED);
   }
 
   @Test
