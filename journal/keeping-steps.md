@@ -29,7 +29,7 @@ A step that is not on the disk may never have been made, which may be tolerated,
 | **Store each confirmed gap, and a mark.** Before the mark, absence is loss. | It needs no knowledge of what went wrong. A write that fails deletes the mark, which works on a full disk. |
 
 A keeper vouches only for the time after its mark. One voucher is not enough: a coordinator that was down would confirm a gap for steps that its peer made and then lost with its disk.
-All would be too many, since then an outage and one lost disk would spoil a month. So a gap needs over half of those that reply. A disk that hangs cannot delete its mark, which is bug 3900.
+All would be too many, since then an outage and one lost disk would spoil a month. So a gap needs over half of those that reply. A disk that hangs cannot delete its mark, which is bug 3900. Only the catalog could tell that from a crash, and it does not know when each coordinator last ran.
 
 ## Wrong guesses
 

@@ -830,7 +830,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [4181](bug-4181-the-level-settled-where-beats-were-late.md) | In a lasting overload, the level settled where many beats were late. |
 | [4300](bug-4300-history-prefers-an-unusable-answer.md) | The history gave the unusable one of two answers for an instant. |
 | [4320](bug-4320-a-pushed-metric-was-never-in-doubt.md) | A sum of a pushed metric was bounded beside an exporter that nobody had read. |
-| [4321](bug-4321-steps-forget-a-doubt.md) | A window over answers forgets that its steps were in doubt. *Open.* |
+| [4321](bug-4321-steps-forget-a-doubt.md) | A window over answers forgets that its steps were in doubt. |
 | [4322](bug-4322-a-shared-metric-loses-pages.md) | An exporter that is down costs its neighbour's pages of a metric that both have. *Open.* |
 | [4162](bug-4162-a-backlog-of-dead-connections.md) | A busy coordinator could accept no new link, for good. |
 | [4201](bug-4201-unread-exporter-widens-gauges.md) | An exporter that had never answered widened the queries of plain gauges. |
@@ -853,7 +853,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [4381](bug-4381-a-move-from-a-slot-that-came-and-went.md) | A move from a position that its session had just gained threw an exception. |
 | [4260](bug-4260-clear-in-a-surge.md) | An alert was clear in a surge, and the judge says that it held. |
 | [4203](bug-4203-a-change-counts-early.md) | A slow change of the roster counts before its reply says. |
-| [4420](bug-4420-faults-from-the-last-check.md) | A coordinator that returned from a cut closed another region's page. The entry has 4421 to 4423 too, which are *open.* |
+| [4420](bug-4420-faults-from-the-last-check.md) | A coordinator that returned from a cut closed another region's page. The entry has 4421 to 4423 too, of which 4422 is *open.* |
 | [5360](bug-5360-a-server-that-gets-no-replies.md) | With security on, a server that got no replies was left out of bounded answers. |
 | [5409](bug-5409-beyond-max-servers.md) | A server beyond the limit of its join token was left out of bounded answers. |
 | [5357](bug-5357-a-delayed-hello-enrolled-again.md) | One delayed hello enrolled a server again after its goodbye. |
@@ -900,7 +900,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5005](bug-5005-windows-in-a-cut-region.md) | With over 500 queries, a cut-off region did not page for its alerts on windows. The entry has 5058 too. |
 | [5061](bug-5061-steps-of-both-sides-of-a-cut.md) | After a cut, coordinators gave bounded answers that contradicted each other. The entry has 5062 too. |
 | [5110](bug-5110-a-lost-last-report.md) | A window's page ended when the last report of the server at fault was lost. The entry has 5259 too. |
-| [5260](bug-5260-clear-without-seeing.md) | A window was clear over a server that was beyond a limit. The entry has 5261 and 6252 too, which are *open*. |
+| [5260](bug-5260-clear-without-seeing.md) | A window was clear over a server that was beyond a limit. The entry has 5261 too, which is *open*. |
+| [6252](bug-6252-a-window-overlooks-a-living-server.md) | A window's alert was clear for good without a living server, and nobody was told. |
+| [6253](bug-6253-a-groups-uneven-step.md) | A step that one side of a share's group lacked stayed in the other side. |
 | [5262](bug-5262-a-windows-absence-in-maintenance.md) | `absent_over_time` of a recorded name paged while its last holder was in maintenance. |
 | [5106](bug-5106-a-trial-under-a-rules-name.md) | A trial query under a rule's name left its values in the rule's window. |
 | [5107](bug-5107-one-of-two-confirms-a-gap.md) | One coordinator of two took the other's lost steps for a gap, and ended a page. |
@@ -912,7 +914,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [5001](bug-5001-senders-ended-pages-that-they-did-not-know.md) | Senders ended the pages of a cut-off region, of a restore and of another cluster. The entry has 5054, 5056, 5151, 5307, 5312, 5314 and 6002 too. |
 | [5053](bug-5053-alerts-lacked-pages-without-rows.md) | `ALERTS` lacked the pages of an outage. The entry has 5102 and 5304 too. |
 | [5310](bug-5310-a-new-server-was-forgotten-with-its-relay.md) | A server that joined and died in an outage was forgotten with its relay, and its page ended. |
-| [6200](bug-6200-a-restored-page-keeps-old-excuses.md) | A restored page excuses a server that was at fault after its backup. *Open.* |
+| [6200](bug-6200-a-restored-page-keeps-old-excuses.md) | A restored page excuses a server that was at fault after its backup. |
 | [5455, 5153](bug-5455-large-backups.md) | A backup failed once profiles passed 15 MB, and one from an incident could not be restored. |
 | [5452, 5104](bug-5452-the-clusters-name.md) | The right backup after a wrong one, or deleting `timeline` after a restore, lost the history and the steps. |
 | [5453](bug-5453-two-backups-were-mixed.md) | The right backup after an older one left the older fleet in force. |
@@ -950,13 +952,13 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6600](bug-6600-namesakes-of-all-admit-themselves.md) | Namesakes of all the coordinators acknowledge writes while the old ones answer without them. |
 | [6601](bug-6601-a-spare-waiver-ends-a-later-wait.md) | A spare `skip-witnesses` file stayed, and ended a later wait on old disks. |
 | [6700](bug-6700-a-left-out-metric-was-unknown.md) | A failed flag made a metric unknown for good, though `keep` or `drop` left it out. |
-| [6701](bug-6701-a-share-of-good-requests-is-never-clear.md) | An alert on 99.9% of good requests is unknown for good, though nothing fails. *Open.* |
+| [6701](bug-6701-a-share-of-good-requests-is-never-clear.md) | An alert on 99.9% of good requests is unknown for good, though nothing fails. The entry has 6980 too, which is *open.* |
 | [5652](bug-5652-a-fleet-window-does-not-page-in-a-cut.md) | A rule of the whole fleet on a window, by region, does not page inside a cut. *Open.* |
-| [5265](bug-5265-a-long-ratio-names-no-server.md) | The page of a long ratio names no server. *Open.* |
+| [5265](bug-5265-a-long-ratio-names-no-server.md) | The page of a long ratio names no server. |
 | [6003](bug-6003-an-edit-in-a-one-way-cut.md) | One edit at the start of a one-way cut stops the region's answers until it heals. |
 | [6063](bug-6063-a-zookeeper-that-refuses-entries.md) | An own ZooKeeper that refuses entries is called healthy. |
 | [6064](bug-6064-a-lost-revision-stays-in-the-history.md) | After an own ZooKeeper has lost writes, one revision names two expressions in the history. *Open.* |
-| [6067](bug-6067-a-full-disk-makes-an-upgrade-a-loss.md) | One full disk of two turns the seconds of an upgrade into lost steps. *Open.* |
+| [6067](bug-6067-a-full-disk-makes-an-upgrade-a-loss.md) | One full disk of two turns the seconds of an upgrade into lost steps. |
 | [5108 and 5156](bug-5108-restored-steps.md) | After a restore, a slow disk hid steps for good, and a window was bounded across the outage. |
 | [6351](bug-6351-a-test-leaked-its-udp-ports.md) | A test of links leaked its UDP ports, and timed out now and then. |
 | [6030](bug-6030-a-restarted-histogram-replayed.md) | A restarted OpenTelemetry application replayed its old exponential histogram. |
@@ -967,14 +969,14 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6630](bug-6630-a-page-of-an-outage-beside-a-dead-region.md) | Beside a dead region, a page that came and went in an outage of the catalog never ended. |
 | [6632](bug-6632-a-dead-zone-pauses-a-wait-after-a-restart.md) | After a restart during a `for`, a long dead zone keeps a healthy alert unknown. It is open. |
 | [6660](bug-6660-days-of-loading.md) | An SLO's windows of days were unknown beside a dead server. |
-| [6661](bug-6661-long-rates-take-more-room.md) | The agents' own long windows take the room of needed ones. *Open.* |
+| [6661](bug-6661-long-rates-take-more-room.md) | The agents' own long windows take the room of needed ones. |
 | [6352](bug-6352-a-test-ordered-from-an-ended-run.md) | A test's relay gave its order to an agent's run that had ended. |
 | [6353, 6354, 6355 and 6356](bug-6353-what-four-mends-left.md) | Four mends each left a narrower case. *Open.* |
 | [6357](bug-6357-show-pressed-early-lost-the-query.md) | The console's history lost its query and span if Show was pressed before the first reply. |
 | [6760, 6761](bug-6760-unlike-servers-in-maintenance-hang.md) | Maintenance of servers with unlike profiles hung the coordinators. One case is open. |
 | [6762](bug-6762-a-second-window-pages-an-absent.md) | An `absent` paged in the second of two maintenance windows. |
-| [6763](bug-6763-an-empty-window-restarts-a-wait.md) | A window that has lost all its steps starts its wait again. It is open. |
+| [6763](bug-6763-an-empty-window-restarts-a-wait.md) | A window that has lost all its steps starts its wait again. |
 | [6790](bug-6790-a-cut-list-dropped-later-transitions.md) | A cut list of transitions left out later ones. |
 | [6358](bug-6358-a-page-changed-its-number-with-its-row.md) | A page that was sent without its row could get another number with it, and so page twice. |
 | [6359](bug-6359-the-bench-lacked-two-new-settings.md) | The bench gave relays and coordinators other JVM options than a release does. |
-| [6360](bug-6360-a-late-write-lacks-its-pages-number.md) | Open. A page that was sent without its row can still get another number with it. |
+| [6360](bug-6360-a-late-write-lacks-its-pages-number.md) | A page that was sent without its row can still get another number with it. |

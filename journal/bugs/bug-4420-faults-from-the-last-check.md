@@ -1,6 +1,6 @@
 # Bugs 4420 to 4423: faults that the last check of version 14 found
 
-[That check](../last-check-of-version-14.md) found them on real processes, after the last change of the product. 4420 has [been mended](bug-5001-senders-ended-pages-that-they-did-not-know.md). The others are open, and have no test. Times are from the start of the faults.
+[That check](../last-check-of-version-14.md) found them on real processes, after the last change of the product. 4420 has [been mended](bug-5001-senders-ended-pages-that-they-did-not-know.md). So have 4421 and 4423. Times are from the start of the faults.
 
 ## 4420: a returning coordinator ends another region's page
 
@@ -16,7 +16,11 @@ it does not ask whether Alertmanager holds a later page. The record does not sho
 
 In seed 755209, all of the catalog was paused from 78.3 to 101.2 s. An alert with `keep_firing_for 12s` was clear at 79.4 s and at 86.6 s, and otherwise fired until 99.2 s. Its page ended at 104.4 s, only 5.2 s after the last firing.
 
-**A guess.** The closing of 79.4 s was written when the catalog woke, and the firings after it never were. `PageRules.next` measures the time from the row, so it had passed.
+**Cause.** The closing of 79.4 s was written when the catalog woke, and the firings after it never were. `PageRules.next` measures the time from the row, so it had passed.
+
+**Mend.** The store of firings had since mended that case. But an alert with a `for` can hold again without firing, which left no trace. `AlertPages` now remembers when each kept page last held, and dates its closing after that.
+
+**Test.** `PagesWithoutRowsTest.aPageIsKeptFromItsLastFailureThoughItHeldOnlyDuringAnOutage`, whose case with a `for` failed. The audit's seed was not run again.
 
 ## 4422: a returning server is both down and up
 
@@ -30,4 +34,8 @@ Each time a coordinator answered `leeway_source_up == 0` as bounded and firing f
 In seed 755206, b8 was last heard at 1,315 and was paused at 58.6 s. A page for `quantile(0.5, g) by (site) > 1100` opened for the beat of 60.2 s, and named it among the servers at fault. It ended at 64.2 s, with b8 still silent.
 With b8 as it was last heard, the condition held.
 
-The end follows [the manual's table](../../docs/alerting.md), which excuses a member that has given no value since the page opened. But the manual also says that a dead server at fault holds its page open, and the page called it one. The cause of the naming was not traced.
+The end follows [the manual's table](../../docs/alerting.md), which excuses a member that has given no value since the page opened. But the manual also says that a dead server at fault holds its page open, and the page called it one. The naming was not traced, but a ranking can be a beat older than the page, and a server that is once named stays so while it is missing.
+
+**Mend.** A ranking names no server that the page excuses.
+
+**Test.** `ServerRankingsTest.aServerThatThePageDoesNotWaitForIsNotNamed`. The audit's seed was not run again.

@@ -14,6 +14,6 @@
 
 **Cost.** A block keeps 2 kB more. A divisor is folded once for each of its numerators, though closed blocks share their folds.
 
-**Still open, as 6253.** Steps are compared whole, so in a share that is grouped by a label of servers, one group's uneven step stays in the other side.
+Steps were at first compared whole, which was [bug 6253](bug-6253-a-groups-uneven-step.md).
 
 **Tests.** `WindowEditsTest`, `WindowStoriesTest`, `KeeperTest.theSidesOfAShareHaveTheSameStepsAtEveryMoment`, and `WindowPagesTest.aShareOfGoodRequestsIsClearBesideADeadServer`.

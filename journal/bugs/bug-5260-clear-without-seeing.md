@@ -11,9 +11,9 @@ That also keeps a month's alert from being clear in the middle of an outage, whi
 
 **Cost.** A window's alert is unknown from the second step of an outage until the first after it.
 
-**Still open.** Both need the servers' names, which steps do not have.
+[Bug 6252](bug-6252-a-window-overlooks-a-living-server.md) was found by reading for this mend.
 
-- **6252.** A living server whose exporter stays down is tolerated, as in a plain alert, but `OverlookedServers` cannot see it, and raises no `LeewayAlertUnknown`.
-- **5261.** A forgotten sender's page ends, since `ForgottenSenders` asks only about an alert's own terms. No mend was tried. The one to try gives an alert the terms of its hidden queries, outside its formula and its tolerance.
+**Still open, as 5261.** A forgotten sender's page ends, since `ForgottenSenders` asks only about an alert's own terms. No mend was built. The one to try gives an alert the terms of its hidden queries, outside its formula and its tolerance.
+By reading, that is not enough: the condition cannot be replayed through a window, so any sender that left during a page would hold it, whether or not it was at fault.
 
 **Tests.** `WindowPagesTest.aLivingServerThatIsOverALimitLeavesTheAlertUnknownWhileItIs` and `WindowPagesTest.aLongWindowThatSeesNothingNowIsNotClear`.

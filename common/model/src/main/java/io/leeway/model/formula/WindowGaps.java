@@ -18,7 +18,13 @@ import java.util.stream.Stream;
  *     are shown that, but no decision goes by it
  */
 public record WindowGaps(
-    long lengthUs, long missingUs, long incompleteUs, long undefinedUs, long earlyUs, Doubt doubt, boolean hasStepsInDoubt) {
+    long lengthUs,
+    long missingUs,
+    long incompleteUs,
+    long undefinedUs,
+    long earlyUs,
+    Doubt doubt,
+    boolean hasStepsInDoubt) {
   public static final WindowGaps NONE = new WindowGaps(0, 0, 0, 0, 0, Doubt.NONE, false);
 
   private static final Comparator<WindowGaps> BY_GRAVITY =

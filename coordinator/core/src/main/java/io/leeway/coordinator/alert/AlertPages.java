@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.Firing;
+import io.leeway.catalog.state.Origin;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.Pages;
 import io.leeway.catalog.state.SenderCount;
@@ -15,7 +16,10 @@ import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.UnlistedAlerts;
 import io.leeway.coordinator.evidence.LastReportStore;
 import io.leeway.link.evidence.SeriesTold;
@@ -35,10 +39,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import io.leeway.catalog.state.Origin;
-import io.leeway.coordinator.answer.Result;
-import io.leeway.coordinator.answer.Silence;
-import io.leeway.coordinator.answer.MissingMembers;
 import org.jspecify.annotations.Nullable;
 
 /** Holds one alert's latest answer against its rows, and says what to tell and what to write. */
@@ -375,7 +375,8 @@ final class AlertPages {
     private AlertDecision decide(Answer.Group group) {
       Page row = pages.rowOf(query.id(), group.labels());
       Sighting seen =
-          (ownServers.outlastsLastReport(row) || holdsByRestoredExcuses(row, group.result())) && group.result().alert() != AlertState.FIRING
+          (ownServers.outlastsLastReport(row) || holdsByRestoredExcuses(row, group.result()))
+                  && group.result().alert() != AlertState.FIRING
               ? sightings.undecided()
               : sightings.of(group.result());
       if (awaitsMaintenance(row, seen)) {

@@ -182,6 +182,6 @@ public record Step(List<Group> groups, Value unlisted, boolean isInDoubt) {
     return new Step(
         merged.entrySet().stream().map(one -> new Group(one.getKey(), one.getValue())).toList(),
         unlisted.merge(other.unlisted),
- isInDoubt || other.isInDoubt);
+        isInDoubt || other.isInDoubt);
   }
 }

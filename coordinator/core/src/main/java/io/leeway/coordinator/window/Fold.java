@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param overflows whether the steps have too many groups among them, so that none is kept
  * @param isInDoubt whether {@linkplain Step#isInDoubt some step is}
  */
-record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean overflows, boolean isInDoubt) {
+record Fold(
+    Map<Labels, Group> groups,
+    Group others,
+    boolean hasCutStep,
+    boolean overflows,
+    boolean isInDoubt) {
   static final Fold EMPTY = new Fold(Map.of(), Group.EMPTY, false, false, false);
   private static final Fold OVERFLOWING = new Fold(Map.of(), Group.EMPTY, true, true, false);
 
@@ -150,14 +155,20 @@ record Fold(Map<Labels, Group> groups, Group others, boolean hasCutStep, boolean
         groups.replaceAll((labels, past) -> past.then(run.groups.getOrDefault(labels, run.others)));
         others = others.then(run.others);
       }
-      return new Fold(groups, others, runs.stream().anyMatch(Fold::hasCutStep), false, runs.stream().anyMatch(Fold::isInDoubt));
+      return new Fold(
+          groups,
+          others,
+          runs.stream().anyMatch(Fold::hasCutStep),
+          false,
+          runs.stream().anyMatch(Fold::isInDoubt));
     }
 
     private Fold ofOne(Step step) {
       Map<Labels, Group> groups = new HashMap<>();
       step.groups()
           .forEach(it -> groups.put(Labels.of(it.labels()), Group.of(it.value(), tolerance)));
-      return new Fold(groups, Group.of(step.unlisted(), tolerance), step.isCut(), false, step.isInDoubt());
+      return new Fold(
+          groups, Group.of(step.unlisted(), tolerance), step.isCut(), false, step.isInDoubt());
     }
   }
 }

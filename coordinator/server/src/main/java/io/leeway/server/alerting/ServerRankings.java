@@ -183,8 +183,7 @@ final class ServerRankings {
       if (result != null
           && result.alert() == AlertState.FIRING
           && rows.size() < MAX_ROWS_PER_WRITE) {
-        List<String> servers =
-            serversOf(query.query(), result, ranked.get(page.labels()), page);
+        List<String> servers = serversOf(query.query(), result, ranked.get(page.labels()), page);
         if (mayReorder
             ? !servers.equals(page.servers())
             : !Set.copyOf(servers).equals(Set.copyOf(page.servers()))) {
@@ -204,8 +203,8 @@ final class ServerRankings {
 
   /**
    * Returns the servers at fault, the worst first. A server that was named before and is now
-   * missing comes last, since nothing shows that it is no longer at fault. An older
-   * ranking may list a server that the page excuses, which the page would not wait for.
+   * missing comes last, since nothing shows that it is no longer at fault. An older ranking may
+   * list a server that the page excuses, which the page would not wait for.
    */
   private static List<String> serversOf(
       Query alert, Result result, @Nullable Result ranked, Page page) {
@@ -223,7 +222,11 @@ final class ServerRankings {
                 named ->
                     Stream.of(result, ranked)
                         .anyMatch(either -> either.coverage().missing().mayInclude(named)));
-    return Stream.concat(heard, unheard).filter(server -> !page.excused().ids().contains(server)).distinct().limit(MAX_SERVERS_NAMED).toList();
+    return Stream.concat(heard, unheard)
+        .filter(server -> !page.excused().ids().contains(server))
+        .distinct()
+        .limit(MAX_SERVERS_NAMED)
+        .toList();
   }
 
   private static List<Ranked> culpritsIn(Query alert, Result ranked) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Alerts on 99.9% of requests or more, which is closer than a rate is known (bug 6701). */
 class AvailabilityRuleTest {
@@ -72,6 +73,16 @@ class AvailabilityRuleTest {
           .isEqualTo(isLow ? AlertState.FIRING : AlertState.CLEAR);
       assertThat(fleet.activePages("q")).hasSize(isLow ? 1 : 0);
     }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 6980: the doubt about time does not cancel between two windows")
+  void aShareOfTwoWindowsIsClearToo() {
+    String mean = "avg_or_zero_over_time(sum(rate(requests#[20s]))[2m:10s])";
+
+    assertThat(
+            stateOf(mean.replace("#", "{k=\"good\"}") + " / " + mean.replace("#", "") + " < 0.999"))
+        .isEqualTo(AlertState.CLEAR);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.OriginChange;
 import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.PageEnds;
@@ -28,7 +29,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.leeway.catalog.state.OriginChange;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Alerts page while the catalog takes no writes, and get their rows when it is back. */

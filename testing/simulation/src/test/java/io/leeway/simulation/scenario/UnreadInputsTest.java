@@ -15,6 +15,7 @@ import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.answer.UnreadMembers;
 import io.leeway.coordinator.question.QuestionResult;
@@ -34,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.leeway.coordinator.answer.Reason;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a job gives on other servers says whether an exporter that never answered has a metric. */
