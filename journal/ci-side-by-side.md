@@ -23,3 +23,7 @@ With the redesigns' 360 more tests, on an idle machine, it took 12 min 58 s. The
 
 At f40e6863 a run took 21 minutes. `PlantedBugsTest` took 881 s and `TrialTest` 396 s, each on half of its job's cores, in shards that began after others had ended.
 They are now four jobs that start first and use all their cores. With every script after the benches a run took 16.7 minutes, and ended with only those cores busy. Now only the new job `rules` follows them.
+
+## The benches' cores
+
+With 6,600 tests a run took 29 minutes, and the benches' eight cores were idle for the last twelve. They now take jobs from the common list once the benches have ended.
