@@ -8,21 +8,24 @@ import java.util.List;
 /** Makes a server's profile from its feeds. Only the thread that reports may use it. */
 public final class ProfileBuilder {
   private List<Job> jobs = List.of();
+  private boolean listedAll = true;
   private Profile profile = Profile.EMPTY;
 
   /** It leaves the declared gauges out, since the roster lists them. */
   public Profile of(List<Feed> feeds, Labels server) {
     List<Job> present = new ArrayList<>();
+    boolean listsAll = true;
     for (Feed feed : feeds) {
       if (feed.hasHadTooManyMetrics()) {
-        return Profile.UNLISTED;
+        listsAll = false;
       } else if (!feed.isOfGauges() && !feed.isOfEarlierRun()) {
         present.addAll(feed.jobs().of(feed, server));
       }
     }
-    if (!present.equals(jobs)) {
+    if (!present.equals(jobs) || listsAll != listedAll) {
       jobs = present;
-      profile = Profile.of(present);
+      listedAll = listsAll;
+      profile = listsAll ? Profile.of(present) : Profile.unlisted(present);
     }
     return profile;
   }

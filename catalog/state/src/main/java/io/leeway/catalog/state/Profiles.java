@@ -24,6 +24,7 @@ public final class Profiles implements ProfileView {
   private final NameCounts pushedNames = new NameCounts(this::distinct, Profiles::mayBePushed);
   private final ProfileTable table = new ProfileTable(this::count);
   private final ZoneProfiles none = ZoneProfiles.none();
+  private int unlisted;
   private long edition;
 
   @Override
@@ -43,7 +44,12 @@ public final class Profiles implements ProfileView {
 
   /** Returns whether some server has a name, or cannot list its names and so may have it. */
   public boolean mayIncludeName(String name) {
-    return names.includes(name) || includes(Profile.UNLISTED);
+    return names.includes(name) || includeUnlisted();
+  }
+
+  /** Returns whether some server cannot list its names. */
+  public boolean includeUnlisted() {
+    return unlisted > 0;
   }
 
   /**
@@ -65,6 +71,7 @@ public final class Profiles implements ProfileView {
   }
 
   private void count(Profile profile, int sign) {
+    unlisted += profile.isListed() ? 0 : sign;
     names.add(profile, sign);
     pushedNames.add(profile, sign);
   }

@@ -27,6 +27,9 @@ public final class Profile {
 
   public static final int MAX_JOBS = 500;
 
+  /** An unlisted profile takes no share of any table's room, so it must be small. */
+  private static final int MAX_UNLISTED_BYTES = 2_000;
+
   /** The profile of a server whose agent is too old to list its names, or has too many. */
   public static final Profile UNLISTED = new Profile(false, List.of());
 
@@ -41,7 +44,7 @@ public final class Profile {
 
   private Profile(boolean isListed, List<Job> jobs) {
     this.isListed = isListed;
-    this.jobs = jobs;
+    this.jobs = isListed ? jobs : List.of();
     this.unreadJobs = jobs.stream().filter(Job::isUnread).toList();
     byte[] encoded = toBytes();
     this.key = ByteBuffer.wrap(Sha256.of(encoded)).getLong();
@@ -50,13 +53,13 @@ public final class Profile {
 
   /**
    * Joins the jobs that have the same labels. Beyond the limits it leaves out the values of labels,
-   * or else returns {@link #UNLISTED}.
+   * or else returns an {@linkplain #unlisted unlisted} one.
    */
   public static Profile of(Collection<Job> jobs) {
     Map<SortedMap<String, String>, Job> byLabels = new HashMap<>();
     jobs.forEach(job -> byLabels.merge(job.labels(), job, Job::union));
     if (byLabels.size() > MAX_JOBS) {
-      return UNLISTED;
+      return unlisted(byLabels.values());
     }
     Profile profile =
         new Profile(
@@ -65,7 +68,28 @@ public final class Profile {
                 .sorted(Comparator.comparing(job -> job.labels().toString()))
                 .toList());
     Profile fitted = profile.bytes > MAX_BYTES ? profile.withoutValues() : profile;
-    return fitted.bytes > MAX_BYTES ? UNLISTED : fitted;
+    return fitted.bytes > MAX_BYTES ? unlisted(profile.jobs) : fitted;
+  }
+
+  /**
+   * Returns a profile that lists no names, and still says which of some jobs are unread. If those
+   * are too many, one job that may have any labels stands for them.
+   */
+  public static Profile unlisted(Collection<Job> jobs) {
+    List<Job> unread =
+        jobs.stream()
+            .filter(Job::isUnread)
+            .map(Job::withoutValues)
+            .sorted(Comparator.comparing(job -> job.labels().toString()))
+            .toList();
+    if (unread.isEmpty()) {
+      return UNLISTED;
+    }
+    Profile whole = new Profile(false, unread);
+    Job any = new Job(Collections.emptySortedMap(), NameList.of(List.of()), /* isUnread= */ true);
+    return whole.bytes > MAX_UNLISTED_BYTES || unread.size() > MAX_JOBS
+        ? new Profile(false, List.of(any))
+        : whole;
   }
 
   /** Returns the profile of names alone, which many more servers share. */
@@ -179,6 +203,9 @@ public final class Profile {
   }
 
   public Profile withoutUnreadJobs() {
+    if (!isListed) {
+      return UNLISTED;
+    }
     return unreadJobs.isEmpty() ? this : of(jobs.stream().filter(job -> !job.isUnread()).toList());
   }
 
@@ -196,13 +223,13 @@ public final class Profile {
 
   /** Writes each list of names only once in a message. */
   public void write(WireWriter out) {
-    out.flag(isListed).list(jobs, Job::write);
+    out.flag(isListed).list(isListed ? jobs : unreadJobs, Job::write);
   }
 
   public static Profile read(WireReader in) {
     boolean isListed = in.flag();
     List<Job> jobs = in.list(MAX_JOBS, Job::read);
-    return isListed ? of(jobs) : UNLISTED;
+    return isListed ? of(jobs) : unlisted(jobs);
   }
 
   @Override

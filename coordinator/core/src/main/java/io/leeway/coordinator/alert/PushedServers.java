@@ -20,7 +20,7 @@ final class PushedServers {
   private PushedServers() {}
 
   static boolean mayAnyBe(Query alert, Profiles profiles) {
-    return profiles.includes(Profile.UNLISTED)
+    return profiles.includeUnlisted()
         || metricsOf(alert).stream().anyMatch(profiles::mayPushName);
   }
 

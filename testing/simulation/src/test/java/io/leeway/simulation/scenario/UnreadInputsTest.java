@@ -341,8 +341,8 @@ class UnreadInputsTest {
     assertThat(fleet.activePages("q")).hasSize(1);
   }
 
+  /** Bug 4120. */
   @Test
-  @ExpectedToFail("Bug 4120: a profile with too many names lists no unread input")
   void aServerWithTooManyNamesShowsItsUnreadInputToo() {
     SourceHost both = fleet.addServer("both", "a");
     String[] names = IntStream.range(0, 9_000).mapToObj(n -> "m" + n).toArray(String[]::new);
