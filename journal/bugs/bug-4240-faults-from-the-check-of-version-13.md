@@ -22,3 +22,11 @@ That needs no new frame, and does not depend on whether the partial came before 
 
 **Not reproduced.** In seed 30011 the server died together with its relays, so it had no last report, and the coordinators differed for three beats. They may have had different profiles of it, since its zone's owner hears a new one first.
 The case of the server that was silent for one beat was not looked at.
+
+## 4242
+
+The guess was right. A relay that may have been cut off calls nobody silent while it lacks a crowd. Once most of the crowd had been heard again, the last of them was no crowd, and was given up on.
+
+**Fix.** An instant remembers that a digest has lacked a crowd (`ReportCollector`). **Cost.** At that one beat a server that is really dead is unknown, and tolerant answers wait until their evidence is due.
+
+**Test.** `ReturningServersTest.relaysThatWereCutOffCallNoHealthyServerSilent`, which failed at four of its seven moments without the fix.

@@ -29,6 +29,14 @@ Each time a coordinator answered `leeway_source_up == 0` as bounded and firing f
 
 **A guess.** A relay does not wait for a server that it has given up on, so the first answers go without its report. The guarantees allow a 0 "once its relay has given up", but two bounded answers cannot both be true.
 
+**The guess was right.** `ReturningServersTest.aServerIsNotBothDownAndUpAtOneBeat` shows it, and is expected to fail. The report comes within the beat's first 200 ms, so it is not even marked as late.
+
+| mend | why not yet |
+| --- | --- |
+| Wait for dead servers as for living ones. | Every tolerant answer of a living fleet would be 200 ms older, and a later report would still race. |
+| Count a late server as unknown in terms of leases. | Every server of a slow zone would be unknown, just when pages are wanted. |
+| A server that a digest has called silent stays 0 at that instant. | It is the right one. The owner must keep that set apart from the late, and its partials must carry it. |
+
 ## 4423: a page names a server that it does not wait for
 
 In seed 755206, b8 was last heard at 1,315 and was paused at 58.6 s. A page for `quantile(0.5, g) by (site) > 1100` opened for the beat of 60.2 s, and named it among the servers at fault. It ended at 64.2 s, with b8 still silent.

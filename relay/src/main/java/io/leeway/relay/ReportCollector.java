@@ -116,8 +116,8 @@ final class ReportCollector {
   private @Nullable Begun begun;
   private boolean isZoneSlow;
 
-  /** Whether a crowd of leases had run out by this beat, so that nobody waits for their reports. */
-  private boolean hasCrowdLapsed;
+  /** Whether a crowd of leases had run out by this beat, or some digest has lacked a crowd. */
+  private boolean hasLackedCrowd;
 
   /**
    * Whether a digest is held back for the session's first plan, without which it could cover
@@ -189,7 +189,7 @@ final class ReportCollector {
     long delayUs = current.slots().delayUs();
     slotsEndAtUs = atUs + delayUs + ReportTimes.SPREAD_US;
     expect(current, all, delayUs + lagUs, nowUs);
-    hasCrowdLapsed = isCrowd(countAbsent() - awaited.cardinality());
+    hasLackedCrowd |= isCrowd(countAbsent() - awaited.cardinality());
     askAtUs = Math.max(nowUs, slotsEndAtUs + ReportTimes.SITE_ROUND_TRIP_US);
     if (filed.present().equals(all)) {
       digestAtUs = nowUs;
@@ -521,11 +521,10 @@ final class ReportCollector {
     filed.expected().stream()
         .filter(position -> !filed.isPresent(position) && isExcused(sourceAt(position)))
         .forEach(unusable::set);
-    // A relay that was cut off cannot say that the crowd which it has not heard is silent.
-    boolean wasDeaf =
-        countAbsent() > 0
-            && (hasCrowdLapsed || isCrowd(countAbsent()))
-            && mayHaveBeenCutOff.test(atUs);
+    // A relay that was cut off cannot say that the crowd which it has not heard is silent. That
+    // holds of the last of the crowd too, once the others have been heard again.
+    hasLackedCrowd |= isCrowd(countAbsent());
+    boolean wasDeaf = countAbsent() > 0 && hasLackedCrowd && mayHaveBeenCutOff.test(atUs);
     Presence presence = filed.presence((BitSet) twins.clone(), unusable, complete && !wasDeaf);
     Digest digest = digests().next(presence, likely, nowUs);
     UndescribedRuns undescribed =
