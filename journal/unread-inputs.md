@@ -36,7 +36,7 @@ The first build looked only among registered queries, so questions stayed bounde
 
 **What it costs.** A job that is configured everywhere before it exists widens every query of pages' metrics, though all stay usable. To bound the work, an answer counts at most 100 such servers, and then has every group in doubt.
 A change in which inputs are unread is written to the catalog at once, and not in its zone's turn. While that write waits, the zone's owner tells every coordinator once a beat, in the frame for new recorded names.
-A server with no profile is [still left out](bugs/bug-4120-unlisted-server-is-never-in-doubt.md). The cost at 60,000 servers has not been measured.
+A server with no profile was [left out at first](bugs/bug-4120-unlisted-server-is-never-in-doubt.md). The cost at 60,000 servers has not been measured.
 
 **On real processes,** the trial of [bug 4000](bugs/bug-4000-unread-exporter-costs-other-pages.md) was written again, with three agents, a real Prometheus and one Alertmanager. Each row is one run.
 

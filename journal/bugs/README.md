@@ -809,7 +809,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [3972](bug-3972-a-returning-relay-remembers-a-twin.md) | A relay that returns takes a lone agent for a twin. |
 | [4000](bug-4000-unread-exporter-costs-other-pages.md) | An exporter that no server has read costs the pages of its server's other exporters. |
 | [4001](bug-4001-early-receipt-through-a-new-link.md) | A relay that connects can give a goodbye's receipt early, and the server is then named as missing. |
-| [4120](bug-4120-unlisted-server-is-never-in-doubt.md) | A server with too many names does not show its unread exporter in answers. *Open.* |
+| [4120](bug-4120-unlisted-server-is-never-in-doubt.md) | A server with too many names did not show its unread exporter in answers. |
 | [4121](bug-4121-focus-moves-with-the-list.md) | The console's focus moved to another query when the list changed. |
 | [3980](bug-3980-maintenance-within-a-pending-window.md) | A maintenance window was acknowledged while a region still counted its server. |
 | [3981](bug-3981-apply-waits-for-each-pending-write.md) | `leeway apply` waited 2 s for each pending change. |
@@ -835,7 +835,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [4162](bug-4162-a-backlog-of-dead-connections.md) | A busy coordinator could accept no new link, for good. |
 | [4201](bug-4201-unread-exporter-widens-gauges.md) | An exporter that had never answered widened the queries of plain gauges. |
 | [4202](bug-4202-server-in-doubt-is-no-member.md) | A server in doubt can be missing and yet no member. |
-| [4240](bug-4240-faults-from-the-check-of-version-13.md) | A tolerance covered a group's last server for a few beats. One cause is mended. The rest, and 4242, are *open*. |
+| [4240](bug-4240-faults-from-the-check-of-version-13.md) | A tolerance covered a group's last server for a few beats. One cause is mended, and so is 4242. The rest is *open*. |
 | [5461](bug-5461-two-histories-are-spliced.md) | After a rollback, two coordinators spliced histories and disagreed for good. |
 | [5459](bug-5459-a-dropped-entry-showed-nothing.md) | A coordinator gave up the only copy of writes, once the old catalog had been compacted. |
 | [5454](bug-5454-witnesses-were-not-believed.md) | Old disks were served if they were from before a restore, or at a new address. The entry has 5457 too. |
@@ -971,7 +971,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6660](bug-6660-days-of-loading.md) | An SLO's windows of days were unknown beside a dead server. |
 | [6661](bug-6661-long-rates-take-more-room.md) | The agents' own long windows take the room of needed ones. |
 | [6352](bug-6352-a-test-ordered-from-an-ended-run.md) | A test's relay gave its order to an agent's run that had ended. |
-| [6353, 6354, 6355 and 6356](bug-6353-what-four-mends-left.md) | Four mends each left a narrower case. *Open.* |
+| [6353, 6354, 6355 and 6356](bug-6353-what-four-mends-left.md) | Four mends each left a narrower case. All but 6353 are *open*. |
 | [6357](bug-6357-show-pressed-early-lost-the-query.md) | The console's history lost its query and span if Show was pressed before the first reply. |
 | [6760, 6761](bug-6760-unlike-servers-in-maintenance-hang.md) | Maintenance of servers with unlike profiles hung the coordinators. One case is open. |
 | [6762](bug-6762-a-second-window-pages-an-absent.md) | An `absent` paged in the second of two maintenance windows. |

@@ -8,6 +8,6 @@
 
 **Mend.** It waits for the latest roster's beat. That is not taken from its own commands, since a retry may have none left to make.
 
-**Cost.** A load takes a beat or two longer. A metric's new range is still acknowledged before its beat: a wait would outlast the attempts of clients, and would slow an `apply` by a beat or two for each metric.
+**Cost.** A load takes a beat or two longer. A metric's wider range [now waits too](bug-6353-what-four-mends-left.md#6353).
 
 **Test.** `TruthfulRepliesTest.aListedServerIsMissingFromTheFirstAnswerAfterTheLoad`.

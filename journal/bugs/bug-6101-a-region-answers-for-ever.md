@@ -11,4 +11,7 @@
 **What was considered.** A lease on that right would end a region's answers and pages in every long cut, and make each forced forgetting wait as long. For a restore, the backup could carry each zone's witnesses, and the restore
 could stay pending until one of each had been told of the new catalog. Neither was built.
 
+For `--force` no design can do better without that lease. Outside the cut, a region that is dead and one that is cut off send the same, which is nothing, and no word can reach the second. So either the write waits, as it does without `--force`,
+or the region stops by its own clock in every long cut. The restore could be mended, but a backup would have to carry the witnesses.
+
 **Test.** `PendingWritesTest.aCoordinatorThatIsForgottenByForceStopsAnsweringByAReplacedQuery`, which is expected to fail.

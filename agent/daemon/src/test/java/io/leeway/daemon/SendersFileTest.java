@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The next run learns of a sender, however this one ends (bug 6060). */
 class SendersFileTest {
@@ -78,6 +79,19 @@ class SendersFileTest {
 
     assertThat(awaits(nextRun(), "backlog")).isTrue();
     assertThat(awaits(nextRun(), "other")).isFalse();
+  }
+
+  /** As on a read-only disk, not even the mark of a failed save can be made. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 6355: a disk that takes nothing looks like one of a run with no senders",
+      withExceptions = AssertionError.class)
+  void aDiskThatTookNoWriteCostsNoSender() throws IOException {
+    block("senders");
+    Files.createSymbolicLink(folder.resolve("senders-unsaved"), folder.resolve("no/such/folder"));
+    pushAndStop();
+
+    assertThat(awaits(nextRun(), "backlog")).isTrue();
   }
 
   @Test

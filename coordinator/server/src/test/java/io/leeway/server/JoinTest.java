@@ -344,6 +344,32 @@ class JoinTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 6354: nothing that it sends is authentic once its token has been dropped",
+      withExceptions = AssertionError.class)
+  void aRefusedServerWithOnlyATokenStaysMissingThroughARotation() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.start(cluster.config("other", cluster.relay.address()), 1);
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      awaitAnswer(cluster, 1);
+      writeToken(cluster, null);
+      cluster.own(Agent.start(config(cluster, "own.key").label("site", "lon").build()));
+      await(() -> cluster.admin.answer("all").missingSources(), List.of(ID)::equals);
+      List<Answer> answers = new CopyOnWriteArrayList<>();
+      cluster.admin.watch(List.of("all"), answers::add);
+
+      for (Rotation step : List.of(Rotation.ADD, Rotation.SWITCH, Rotation.DROP)) {
+        cluster.authority.rotateZone(ZONE, step);
+      }
+      await(
+          () -> answers,
+          seen -> seen.size() > 15 || seen.stream().anyMatch(JoinTest::countsAServer));
+
+      assertThat(answers).noneMatch(JoinTest::countsAServer);
+    }
+  }
+
   /** Bug 6066. */
   @Test
   void anEnrolledServerRejoinsWithItsLabelsAfterThePinsHaveBeenNarrowed() throws Exception {

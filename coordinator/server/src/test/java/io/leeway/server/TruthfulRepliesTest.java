@@ -65,6 +65,19 @@ class TruthfulRepliesTest {
     assertThat(client.freshAnswer("all").missingSources()).containsExactlyInAnyOrder("s1", "s2");
   }
 
+  /** Bug 6353. */
+  @Test
+  void aWiderRangeIsAssumedByTheFirstAnswerAfterItsReply() throws Exception {
+    startAgents(2).gauge(Cluster.LOAD.name()).clear();
+    await(() -> client.answer("all"), all -> all.members() == 2 && all.missing() == 1);
+    await(() -> client.answer("all"), all -> all.hi() != null && all.hi() < 2 * Cluster.LOAD.max());
+
+    client.putMetricRange(Cluster.LOAD.name(), 0, 10 * Cluster.LOAD.max(), 1);
+
+    assertThat(client.freshAnswer("all").hi())
+        .isBetween(10 * Cluster.LOAD.max(), 11 * Cluster.LOAD.max());
+  }
+
   @Test
   void serversThatAreUnlistedButAliveCountAgainstOnlyOneLoad() throws Exception {
     startAgents(9);

@@ -20,8 +20,7 @@ final class PushedServers {
   private PushedServers() {}
 
   static boolean mayAnyBe(Query alert, Profiles profiles) {
-    return profiles.includeUnlisted()
-        || metricsOf(alert).stream().anyMatch(profiles::mayPushName);
+    return profiles.includeUnlisted() || metricsOf(alert).stream().anyMatch(profiles::mayPushName);
   }
 
   static Set<Profile> profilesOf(Query alert, Profiles profiles) {

@@ -57,15 +57,13 @@ class ReturningServersTest {
     scene.run(9 * BEAT_US);
     scene.runPastBeat(BEAT_US - 1_000);
     CoordinatorHost slow = scene.ownerOf("a");
-    scene
-        .world
-        .log()
-        .impair((host, way) -> host == slow, Conditions.delayed(200_000, 0));
+    scene.world.log().impair((host, way) -> host == slow, Conditions.delayed(200_000, 0));
     scene
         .world
         .network()
         .impair(
-            (from, to) -> to == slow && from instanceof CoordinatorHost && from != scene.ownerOf("b"),
+            (from, to) ->
+                to == slow && from instanceof CoordinatorHost && from != scene.ownerOf("b"),
             Conditions.delayed(400_000, 0));
     scene.world.timeline().after(49_000, resume);
 

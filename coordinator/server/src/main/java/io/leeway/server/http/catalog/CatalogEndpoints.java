@@ -23,6 +23,7 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.LabelWarnings;
+import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiException;
@@ -36,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes what users register: queries, metrics and settings. All are linearizable, but
@@ -411,11 +413,29 @@ public final class CatalogEndpoints {
                             changed.isEmpty()
                                 ? gateway
                                     .write(request, new Command.DeclareMetric(metric))
+                                    .compose(done -> awaitWiderRange(metric))
                                     .map(Reply.json(metric))
                                 : Future.failedFuture(
                                     ApiException.badRequest(
                                         "declaring %s would make the label id mean the server in the queries %s; leave it undeclared, or write instance there if they mean the server"
                                             .formatted(name, changed)))));
+  }
+
+  /**
+   * Waits until answers assume no narrower range than a metric's. A new metric or a narrower range
+   * makes no earlier answer false, so those are not held up. A retry finds what is left to wait.
+   */
+  private Future<Void> awaitWiderRange(Metric metric) {
+    return gateway
+        .ask(api -> assumesLessThan(metric, api.catalog().rosters().inForceAt(api.nowUs())))
+        .compose(isNarrower -> isNarrower ? gateway.awaitLatestRoster() : Future.succeededFuture());
+  }
+
+  private static boolean assumesLessThan(Metric metric, @Nullable Roster roster) {
+    return roster == null
+        || roster.declaredMetrics().stream()
+            .anyMatch(
+                old -> old.name().equals(metric.name()) && !old.range().contains(metric.range()));
   }
 
   /**
