@@ -18,13 +18,10 @@ record JvmOptions(int cores, boolean hasSeries) {
 
   private static final List<String> OF_EVERY_SERVER =
       List.of(
-          "-Dfile.encoding=UTF-8",
-          "-XX:-UsePerfData",
-          "-XX:MaxHeapFreeRatio=90",
-          "-XX:InlineSmallCode=500",
-          "-XX:FreqInlineSize=80",
-          "-XX:MaxInlineLevel=6",
-          "-XX:LoopUnrollLimit=0");
+          "-Dfile.encoding=UTF-8", "-XX:-UsePerfData", "-XX:MaxHeapFreeRatio=90", "-XX:LoopUnrollLimit=0");
+
+  private static final List<String> LITTLE_INLINING =
+      List.of("-XX:InlineSmallCode=500", "-XX:FreqInlineSize=80", "-XX:MaxInlineLevel=6");
 
   private static final List<String> OF_A_COORDINATOR_ON_JAVA_17 =
       List.of(
@@ -40,7 +37,10 @@ record JvmOptions(int cores, boolean hasSeries) {
           "-XX:MetaspaceSize=64m",
           "-XX:Tier3InvocationThreshold=30",
           "-XX:Tier3MinInvocationThreshold=16",
-          "-XX:Tier0InvokeNotifyFreqLog=4");
+          "-XX:Tier0InvokeNotifyFreqLog=4",
+          "-XX:InlineSmallCode=1200",
+          "-XX:FreqInlineSize=200",
+          "-XX:MaxInlineLevel=9");
 
   /**
    * Agents with series hold too many objects for ZGC to mark again and again. G1 scans changed
@@ -125,6 +125,9 @@ record JvmOptions(int cores, boolean hasSeries) {
       options.addAll(OF_A_RELAY);
       options.addAll(hugePages());
     }
+    if (duty != ProcessRole.RELAYS && duty != ProcessRole.LONE_RELAYS) {
+      options.addAll(LITTLE_INLINING);
+    }
     if (duty != ProcessRole.CATALOG) {
       options.add("--add-exports=java.base/sun.nio.ch=ALL-UNNAMED");
     }
@@ -138,6 +141,7 @@ record JvmOptions(int cores, boolean hasSeries) {
    */
   private List<String> ofTheLoad(ProcessRole duty, int heapMegabytes) {
     List<String> options = new ArrayList<>(OF_EVERY_SERVER);
+    options.addAll(LITTLE_INLINING);
     options.add("-Xms" + size(heapMegabytes));
     if (duty == ProcessRole.FLEET && hasSeries) {
       options.addAll(OF_A_FLEET_WITH_SERIES);
