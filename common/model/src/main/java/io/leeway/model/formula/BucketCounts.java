@@ -114,7 +114,7 @@ final class BucketCounts {
     doubtful.clear();
     hasAddedCounts = false;
     for (int index = 0; index < counts.size(); index++) {
-      int bucket = result.bucketsBelow(given.upper(index));
+      int bucket = bucketOf(index);
       if (Double.isNaN(sums.lo(bucket))) {
         sums.set(bucket, 0, 0);
       } else {
@@ -132,6 +132,16 @@ final class BucketCounts {
         doubtful.set(bucket);
       }
     }
+  }
+
+  /** Counts mostly come in order, with a bucket each. */
+  private int bucketOf(int index) {
+    double upper = given.upper(index);
+    boolean isInOrder =
+        index < result.size()
+            && result.upper(index) == upper
+            && (index == 0 || result.upper(index - 1) < upper);
+    return isInOrder ? index : result.bucketsBelow(upper);
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.leeway.model.formula;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.model.formula.BucketCounts.Kind;
 import io.leeway.model.keyed.KeyedSummary;
@@ -30,14 +33,23 @@ public final class CellWriter {
   private static final double INFINITY = Double.POSITIVE_INFINITY;
 
   /** What a key says, if its bucket's label is at an index: its histogram's key, and its edges. */
-  private record Label(int index, boolean isExponential, int histogram, Range span) {}
+  private record Label(int index, boolean isExponential, int histogram, Range span, int octile) {}
+
+  /** Edges are first sorted by the eighth of a doubling in which they lie, of so many. */
+  private static final int OCTILES = 512;
 
   private final BucketCounts counts = new BucketCounts();
   private final double[] edges = new double[CellKeys.EDGES];
 
-  /**
-   * Each cell of the row, after its histogram's key, so that sorting puts a histogram's together.
-   */
+  /* The octiles that the row has, the last cell in each, and by cell the one before it there. */
+  private final BitSet octiles = new BitSet();
+  private final int[] lastInOctile = new int[OCTILES];
+  private int[] earlierInOctile = {};
+
+  /** The cells of the row, roughly in the order of their edges. */
+  private final IntArrayList rising = new IntArrayList();
+
+  /** Each place among those, after its histogram's key, so that sorting puts a histogram's together. */
   private final LongArrayList byHistogram = new LongArrayList();
 
   private KeyTable keys = new KeyTable();
@@ -221,14 +233,40 @@ public final class CellWriter {
       keys = buckets.keys();
       labels = new Label[0];
     }
+    sortByOctile(buckets, row, index, kind);
     byHistogram.clear();
-    for (int cell = buckets.start(row); cell < buckets.end(row); cell++) {
-      if (buckets.possibly(cell) > 0) {
-        byHistogram.add(
-            (long) labelOf(buckets.key(cell), index, kind).histogram << Integer.SIZE | cell);
-      }
+    for (int place = 0; place < rising.size(); place++) {
+      int histogram = labels[buckets.key(rising.getInt(place))].histogram;
+      byHistogram.add((long) histogram << Integer.SIZE | place);
     }
     Arrays.sort(byHistogram.elements(), 0, byHistogram.size());
+  }
+
+  /** Nothing relies on this order, but with it {@link Buckets} seldom has to compare and sort. */
+  private void sortByOctile(Rows buckets, int row, int index, Kind kind) {
+    int start = buckets.start(row);
+    earlierInOctile = IntArrays.grow(earlierInOctile, buckets.size(row));
+    for (int cell = buckets.end(row) - 1; cell >= start; cell--) {
+      if (buckets.possibly(cell) > 0) {
+        int octile = labelOf(buckets.key(cell), index, kind).octile;
+        earlierInOctile[cell - start] = octiles.get(octile) ? lastInOctile[octile] : Rows.ABSENT;
+        lastInOctile[octile] = cell;
+        octiles.set(octile);
+      }
+    }
+    rising.clear();
+    for (int octile = octiles.nextSetBit(0); octile >= 0; octile = octiles.nextSetBit(octile + 1)) {
+      int cell = lastInOctile[octile];
+      for (; cell != Rows.ABSENT; cell = earlierInOctile[cell - start]) {
+        rising.add(cell);
+      }
+    }
+    octiles.clear();
+  }
+
+  private static int octileOf(double edge) {
+    double octile = OCTILES / 2.0 + Math.rint(8 * Buckets.log2(Math.max(0, edge)));
+    return (int) Math.max(0, Math.min(OCTILES - 1, octile));
   }
 
   private Label labelOf(int key, int index, Kind kind) {
@@ -239,12 +277,9 @@ public final class CellWriter {
     Label known = labels[key];
     if (known == null || known.index != index || known.isExponential != isExponential) {
       Key bucket = keys.key(key);
-      labels[key] =
-          new Label(
-              index,
-              isExponential,
-              keys.numberOf(bucket.with(index, "")),
-              kind.spanOf(bucket.values().get(index)));
+      Range span = kind.spanOf(bucket.values().get(index));
+      int histogram = keys.numberOf(bucket.with(index, ""));
+      labels[key] = new Label(index, isExponential, histogram, span, octileOf(span.hi()));
     }
     return labels[key];
   }
@@ -254,6 +289,6 @@ public final class CellWriter {
   }
 
   private int cellAt(int place) {
-    return (int) byHistogram.getLong(place);
+    return rising.getInt((int) byHistogram.getLong(place));
   }
 }
