@@ -152,6 +152,7 @@ public final class Columns {
   private final BitSet fresh = new BitSet();
 
   private @Nullable ReadingSlots slots;
+  private @Nullable KeyValidator[] validatorsByColumn = {};
   private boolean hasNewOverflow;
   private long memberBytes;
 
@@ -321,6 +322,7 @@ public final class Columns {
   ReadingSlots slots() {
     if (slots == null) {
       slots = new ReadingSlots(orderedByColumn, orderedCounts.length);
+      validatorsByColumn = columns.stream().map(Column::validator).toArray(KeyValidator[]::new);
     }
     return slots;
   }
@@ -332,6 +334,11 @@ public final class Columns {
   int columnOf(int subject) {
     Choice[] choices = choicesBySubject[subject];
     return choices[choices.length - 1].column;
+  }
+
+  /** Returns the {@link Column#validator} of a column. The {@link #slots} must be at hand. */
+  @Nullable KeyValidator validatorOf(int column) {
+    return validatorsByColumn[column];
   }
 
   Column get(int index) {

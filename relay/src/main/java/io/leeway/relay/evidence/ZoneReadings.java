@@ -6,6 +6,7 @@ import io.leeway.link.Assignment;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.PlainRows;
@@ -14,7 +15,6 @@ import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.keyed.Rows;
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -71,8 +71,9 @@ final class ZoneReadings {
   private final Rows passing = new Rows(kept.keys());
 
   /* The readings with values of the report that is being decoded, and how many values the tallies want of each. */
-  private final IntArrayList ofReport = new IntArrayList();
-  private final IntArrayList demands = new IntArrayList();
+  private final int[] ofReport = new int[EncodedReadings.MAX_EXPRESSIONS];
+  private final int[] demands = new int[ofReport.length];
+  private int readingsOfReport;
 
   /**
    * The columns that have been demanded. The slots of any other are left over from earlier digests.
@@ -251,15 +252,14 @@ final class ZoneReadings {
   }
 
   private void decode(int source) {
-    ofReport.clear();
-    demands.clear();
+    readingsOfReport = 0;
     Columns columns = inputs().columns;
     for (Extreme extreme : columns.extremes()) {
       demandOnce(source, extreme.column());
     }
     boolean keeps = kept.cells() + compact.values() < inputs().budget.cells() && hasRoomForKeys();
     if (!inputs().reports.readingsOf(source).read(emptyPassing(), new Filer(source, keeps))) {
-      ofReport.clear();
+      readingsOfReport = 0;
       for (int column = 0; column < columns.all().size(); column++) {
         fields[FIELDS * slots.of(source, column) + STATE] = LACKING;
       }
@@ -295,12 +295,12 @@ final class ZoneReadings {
    * first use of each is free.
    */
   private int shareOut(int most) {
-    int share = FairShare.of(demands.elements(), 0, demands.size(), most);
+    int share = FairShare.of(demands, 0, readingsOfReport, most);
     int spent = 0;
-    for (int index = 0; index < ofReport.size(); index++) {
-      spent += Math.min(share, demands.getInt(index));
-      if (demands.getInt(index) > share) {
-        int at = FIELDS * ofReport.getInt(index);
+    for (int index = 0; index < readingsOfReport; index++) {
+      spent += Math.min(share, demands[index]);
+      if (demands[index] > share) {
+        int at = FIELDS * ofReport[index];
         fields[at + USES] = 1 + share / fields[at + SIZE];
         fields[at + STATE] = Math.min(KEPT, fields[at + STATE]);
       }
@@ -356,7 +356,7 @@ final class ZoneReadings {
 
     @Override
     public @Nullable KeyValidator testOfKeys() {
-      return columns.get(column).validator();
+      return columns.validatorOf(column);
     }
 
     @Override
@@ -367,19 +367,31 @@ final class ZoneReadings {
     @Override
     public void end(@Nullable Unknown given, int offset, int size, boolean isPlain) {
       Unknown reason = given == null && isAsEnrolled ? null : reasonFor(given);
-      int at = FIELDS * slot;
       if (reason != null) {
-        fields[at + STATE] = ~reason.ordinal();
+        fields[FIELDS * slot + STATE] = ~reason.ordinal();
         return;
       }
-      fields[at + STATE] = !keeps ? ENCODED : isPlain ? PLAIN : KEPT;
+      file(!keeps ? ENCODED : isPlain ? PLAIN : KEPT, offset, size, keeps ? keep() : 0);
+    }
+
+    @Override
+    public @Nullable PlainRows plainRows() {
+      return keeps && isAsEnrolled ? compact : null;
+    }
+
+    @Override
+    public void endPlain(int offset) {
+      file(PLAIN, offset, compact.close(slot), COMPACT);
+    }
+
+    private void file(int state, int offset, int size, int row) {
+      int at = FIELDS * slot;
+      fields[at + STATE] = state;
       fields[at + OFFSET] = offset;
       fields[at + SIZE] = size;
-      ofReport.add(slot);
-      demands.add(size * fields[at + USES]);
-      if (keeps) {
-        fields[at + ROW] = isPlain && compact.put(slot, passing, size) ? COMPACT : keep();
-      }
+      fields[at + ROW] = row;
+      ofReport[readingsOfReport] = slot;
+      demands[readingsOfReport++] = size * fields[at + USES];
     }
 
     private int keep() {

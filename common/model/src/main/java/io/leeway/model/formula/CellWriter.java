@@ -1,8 +1,5 @@
 package io.leeway.model.formula;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.model.formula.BucketCounts.Kind;
 import io.leeway.model.keyed.KeyedSummary;
@@ -18,8 +15,11 @@ import it.unimi.dsi.fastutil.doubles.DoubleList;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,7 +49,9 @@ public final class CellWriter {
   /** The cells of the row, roughly in the order of their edges. */
   private final IntArrayList rising = new IntArrayList();
 
-  /** Each place among those, after its histogram's key, so that sorting puts a histogram's together. */
+  /**
+   * Each place among those, after its histogram's key, so that sorting puts a histogram's together.
+   */
   private final LongArrayList byHistogram = new LongArrayList();
 
   private KeyTable keys = new KeyTable();

@@ -93,6 +93,37 @@ record PackedCells(FloatGrid grid, long first) {
     return end;
   }
 
+  /** Returns whether every point that a cell can reach is a normal float. */
+  boolean hasFloats() {
+    return grain() >= Float.MIN_NORMAL && ceiling() <= Float.MAX_VALUE;
+  }
+
+  /** Returns a power of two of which every point of the window is a multiple. */
+  double grain() {
+    return grid.magnitudeAt(first + 1) - grid.magnitudeAt(first);
+  }
+
+  /** Returns the greatest end that a cell can have. */
+  double ceiling() {
+    return grid.magnitudeAt(first + POINTS + WIDEST);
+  }
+
+  /** Does as {@link #read} for cells of {@link PlainRows}. The window must {@link #hasFloats}. */
+  int readFloats(WireReader in, int[] cells, int start, int end) {
+    int base = Float.floatToRawIntBits((float) grid.magnitudeAt(first));
+    int shift = PlainRows.BITS_OF_A_FLOAT - grid.bits();
+    for (int at = start; at < end; at += PlainRows.INTS_PER_CELL) {
+      int packed = in.threeOctetsOrZero();
+      if (packed == 0) {
+        return at;
+      }
+      int lo = base + (packed >> WIDTH_BITS << shift);
+      cells[at + 1] = lo;
+      cells[at + 2] = lo + ((packed & WIDEST) << shift);
+    }
+    return end;
+  }
+
   /** Returns zero if the cell does not fit. A value that is a point of the grid does not. */
   private int pack(Rows rows, int cell) {
     long point = grid.floor(rows.lo(cell));

@@ -4,8 +4,9 @@ import java.util.Arrays;
 
 /**
  * Numbered rows of {@linkplain RowCodec#readNamed plain} values, in less than half the room that
- * {@link Rows} take, so that a zone's stay in the processor's cache until they are added up. It
- * takes a row that has one value, or whose ends are all floats, as those of large reports are.
+ * {@link Rows} take, so that a zone's stay in the processor's cache until they are added up. A row
+ * has one value, or else ends that are all floats, as those of large reports are. A {@link
+ * PlainReader} writes each row, and its owner then {@linkplain #close closes} it.
  */
 public final class PlainRows {
   /* These are the fields of a row. A row of one value has its key and its ends in their places. */
@@ -17,69 +18,39 @@ public final class PlainRows {
   /** A cell is its key and the bits of its two ends. */
   static final int INTS_PER_CELL = 3;
 
-  private static final int BITS_OF_A_FLOAT = 23;
+  static final int BITS_OF_A_FLOAT = 23;
 
   private long[] heads = {};
   private int[] cells = {};
   private int next;
   private int values;
 
-  /** Forgets every row, and makes room for so many. A row must be put before it is read. */
+  /* These are of the row that has been written and not yet closed. */
+  private int openSize;
+  private int openStart;
+  private double openGrain;
+  private double openMagnitude;
+
+  /** Forgets every row, and makes room for so many. A row must be closed before it is read. */
   public void clear(int rows) {
     heads = heads.length < FIELDS * rows ? new long[FIELDS * (rows + rows / 2)] : heads;
     next = 0;
     values = 0;
   }
 
-  /** Returns how many values have been put. */
+  /** Returns how many values its rows have. */
   public int values() {
     return values;
   }
 
-  /**
-   * Makes a row of the last so many cells that were added to others, and returns whether it could.
-   */
-  public boolean put(int row, Rows from, int size) {
-    int first = from.nextCell() - size;
-    if (size == 1) {
-      setHead(row, 1, from.key(first), from.lo(first), from.hi(first));
-      return true;
-    }
-    if (cells.length < next + INTS_PER_CELL * size) {
-      cells = Arrays.copyOf(cells, 2 * next + INTS_PER_CELL * size);
-    }
-    int[] into = cells;
-    int at = next;
-    int anyBits = 1 << BITS_OF_A_FLOAT;
-    int belowLeast = Integer.MAX_VALUE - 1;
-    double magnitude = 0;
-    for (int cell = first; cell < first + size; cell++, at += INTS_PER_CELL) {
-      double lo = from.lo(cell);
-      double hi = from.hi(cell);
-      if ((float) lo != lo || (float) hi != hi) {
-        return false;
-      }
-      int loBits = Float.floatToRawIntBits((float) lo);
-      int hiBits = Float.floatToRawIntBits((float) hi);
-      into[at] = from.key(cell);
-      into[at + 1] = loBits;
-      into[at + 2] = hiBits;
-      anyBits |= loBits | hiBits;
-      // Taking one off puts zero, which is a multiple of anything, after all other magnitudes.
-      belowLeast =
-          Math.min(
-              belowLeast,
-              Math.min((loBits - 1) & Integer.MAX_VALUE, (hiBits - 1) & Integer.MAX_VALUE));
-      magnitude += Math.abs(lo) + Math.abs(hi);
-    }
-    double grain =
-        magnitude == 0
-            ? Double.MAX_VALUE
-            : (double) Math.ulp(Float.intBitsToFloat(belowLeast + 1))
-                * Integer.lowestOneBit(anyBits);
-    setHead(row, size, next, grain, magnitude);
-    next = at;
-    return true;
+  /** Gives a number to the row that has just been written, and returns its size. */
+  public int close(int row) {
+    heads[FIELDS * row + SIZE_AND_START] = (long) openSize << Integer.SIZE | openStart;
+    heads[FIELDS * row + GRAIN] = Double.doubleToRawLongBits(openGrain);
+    heads[FIELDS * row + MAGNITUDE] = Double.doubleToRawLongBits(openMagnitude);
+    next += openSize == 1 ? 0 : INTS_PER_CELL * openSize;
+    values += openSize;
+    return openSize;
   }
 
   /** Adds a row's cells to other rows that have their table. */
@@ -108,11 +79,31 @@ public final class PlainRows {
     }
   }
 
-  private void setHead(int row, int size, int start, double grain, double magnitude) {
-    heads[FIELDS * row + SIZE_AND_START] = (long) size << Integer.SIZE | start;
-    heads[FIELDS * row + GRAIN] = Double.doubleToRawLongBits(grain);
-    heads[FIELDS * row + MAGNITUDE] = Double.doubleToRawLongBits(magnitude);
-    values += size;
+  /** Returns the array in which so many cells can be written, from {@link #next} on. */
+  int[] roomFor(int size) {
+    if (cells.length < next + INTS_PER_CELL * size) {
+      cells = Arrays.copyOf(cells, 2 * next + INTS_PER_CELL * size);
+    }
+    return cells;
+  }
+
+  int next() {
+    return next;
+  }
+
+  void writeOne(int key, double lo, double hi) {
+    openSize = 1;
+    openStart = key;
+    openGrain = lo;
+    openMagnitude = hi;
+  }
+
+  /** Notes that so many cells have been written, which are not just one. */
+  void wrote(int size, double grain, double magnitude) {
+    openSize = size;
+    openStart = next;
+    openGrain = grain;
+    openMagnitude = magnitude;
   }
 
   private int size(int row) {
@@ -128,7 +119,7 @@ public final class PlainRows {
     return Double.longBitsToDouble(heads[FIELDS * row + GRAIN]);
   }
 
-  /** Returns the sum of the magnitudes of the row's ends. */
+  /** Returns a bound on the sum of the row's upper ends, none of which is negative. */
   private double magnitude(int row) {
     return Double.longBitsToDouble(heads[FIELDS * row + MAGNITUDE]);
   }

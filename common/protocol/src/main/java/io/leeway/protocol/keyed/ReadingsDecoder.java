@@ -1,5 +1,7 @@
 package io.leeway.protocol.keyed;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -45,6 +47,14 @@ public final class ReadingsDecoder {
      * @param isPlain whether the values may be added to {@link PlainSums}
      */
     void end(@Nullable Unknown reason, int offset, int size, boolean isPlain);
+
+    /** Returns the rows into which it would rather have the readings that fit them, if any. */
+    default @Nullable PlainRows plainRows() {
+      return null;
+    }
+
+    /** Takes a reading that has just been written to those rows, in place of {@link #end}. */
+    default void endPlain(int offset) {}
   }
 
   /** The dictionaries, from when the agent empties them until it next does. */
@@ -185,7 +195,7 @@ public final class ReadingsDecoder {
         return ids.length == 0
             || body.decodeFrom(
                 edition.lastHeader.length,
-                in -> read(ids, new Reader(edition.keys, into, sink), in));
+                in -> read(ids, new Reader(edition.keys, into, sink, in), in));
       } catch (MalformedMessageException e) {
         into.discard();
         return false;
@@ -252,17 +262,29 @@ public final class ReadingsDecoder {
     private final KeyTable table;
     private final Rows into;
     private final Sink sink;
+    private final @Nullable PlainReader plain;
 
-    Reader(SpeltKeys names, Rows into, Sink sink) {
+    Reader(SpeltKeys names, Rows into, Sink sink, WireReader in) {
       this.names = names;
       this.table = into.keys();
       this.into = into;
       this.sink = sink;
       names.numberIn(table);
+      PlainRows rows = sink.plainRows();
+      this.plain = rows == null ? null : new PlainReader(names, rows, in);
     }
 
     void read(boolean isWanted, WireReader in) {
       int offset = in.position();
+      if (isWanted && plain != null && plain.read(requireNonNullElse(sink.testOfKeys(), NO_TEST))) {
+        sink.endPlain(offset);
+      } else {
+        in.moveTo(offset);
+        readAny(isWanted, offset, in);
+      }
+    }
+
+    private void readAny(boolean isWanted, int offset, WireReader in) {
       int state = in.octet();
       boolean isUnknown = state > 0 && state <= REASONS.length;
       int first = into.nextCell();

@@ -38,18 +38,18 @@ public final class RowCodec {
   private static final double LARGEST_WHOLE = 0x1p53;
 
   /** No sum of {@link KeyedValue#MAX_HOLDERS} values of this size overflows. */
-  private static final double LARGEST_PLAIN = 0x1p900;
+  static final double LARGEST_PLAIN = 0x1p900;
 
   /* These are the forms of a value: a whole number, one step of the grid, several, or a double. */
-  private static final int WHOLE = 0;
-  private static final int ONE_STEP = 1;
-  private static final int STEPS = 2;
-  private static final int EXACT = 3;
+  static final int WHOLE = 0;
+  static final int ONE_STEP = 1;
+  static final int STEPS = 2;
+  static final int EXACT = 3;
 
-  private static final int IS_PACKED = 64;
-  private static final int FORM_MASK = 3;
-  private static final int NEW_HOLDERS = 4;
-  private static final int HEAD_BITS = 3;
+  static final int IS_PACKED = 64;
+  static final int FORM_MASK = 3;
+  static final int NEW_HOLDERS = 4;
+  static final int HEAD_BITS = 3;
 
   private RowCodec() {}
 

@@ -97,6 +97,32 @@ final class SpeltKeys {
     return cell;
   }
 
+  /**
+   * Returns the number of a name's key if the last test that it passed is this one, and else -1.
+   */
+  int numberIfPassed(int name, Object test) {
+    return passed[name] == test ? numbers[name] : -1;
+  }
+
+  /**
+   * Gives cells of {@link PlainRows} the numbers of a run of such names, if all of them are such.
+   */
+  boolean numberIfPassed(int first, int length, Object test, int[] cells, int start) {
+    int[] known = numbers;
+    @Nullable Object[] tests = passed;
+    if (length > known.length - first) {
+      return false;
+    }
+    for (int name = first, at = start; name < first + length; name++) {
+      if (tests[name] != test) {
+        return false;
+      }
+      cells[at] = known[name];
+      at += PlainRows.INTS_PER_CELL;
+    }
+    return true;
+  }
+
   /** Returns a number that no key's {@linkplain Key#length length} is above. */
   int longest() {
     return longest;

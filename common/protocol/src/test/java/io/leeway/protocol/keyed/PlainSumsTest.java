@@ -54,52 +54,6 @@ class PlainSumsTest {
     assertThat(result.range(result.start(0))).isEqualTo(Range.exactly(1e9 + 0.25));
   }
 
-  /** The sizes of the values spread until the sums of compact rows are no longer exact. */
-  @Test
-  void compactRowsGiveTheSameSumsAsAnyOthers() {
-    PlainRows compact = new PlainRows();
-    PlainSums ofCompact = new PlainSums();
-    Rows copy = new Rows(values.keys());
-    for (int spread = 1; spread < 140; spread++) {
-      compact.clear(20);
-      for (int server = 0; server < 20; server++) {
-        int size = random.nextInt(8) == 0 ? random.nextInt(2) : random.nextInt(2, 30);
-        values.clear();
-        for (int cell = 0; cell < size; cell++) {
-          int bits = 1 + spread % 23;
-          float lo = Math.scalb((float) random.nextInt(-3, 1 << bits), -random.nextInt(spread));
-          float hi = spread % 2 == 0 ? lo : Math.nextUp(Math.max(lo, Float.MIN_NORMAL));
-          values.add(values.keys().numberOf(Key.of("k" + random.nextInt(9))), lo, hi, 1, 1);
-        }
-        assertThat(compact.put(server, values, size)).isTrue();
-        values.close(0);
-        sums.add(values, 0);
-        ofCompact.makeRoom(values.keys());
-        compact.addTo(ofCompact, server);
-        compact.addTo(copy, server);
-        copy.close(0);
-        assertThat(copy.isSame(0, values, 0)).isTrue();
-      }
-
-      sums.moveTo(result, 0);
-      ofCompact.moveTo(result, 1);
-
-      assertThat(result.isSame(0, result, 1)).as("at a spread of %d", spread).isTrue();
-    }
-  }
-
-  @Test
-  void aRowOfSeveralValuesIsNotCompactIfAFloatWouldRoundOne() {
-    PlainRows compact = new PlainRows();
-    compact.clear(1);
-    values.add(KeyTable.NONE, 0.1, 0.1, 1, 1);
-    assertThat(compact.put(0, values, 1)).isTrue();
-
-    values.add(values.keys().numberOf(Key.of("a")), 1, 1, 1, 1);
-
-    assertThat(compact.put(0, values, 2)).isFalse();
-  }
-
   @Test
   void aValueThatIsHugeOrDoubtfulIsNotPlain() {
     assertThat(isPlain(-2.5, 3.5, 1)).isTrue();

@@ -18,7 +18,10 @@ record JvmOptions(int cores, boolean hasSeries) {
 
   private static final List<String> OF_EVERY_SERVER =
       List.of(
-          "-Dfile.encoding=UTF-8", "-XX:-UsePerfData", "-XX:MaxHeapFreeRatio=90", "-XX:LoopUnrollLimit=0");
+          "-Dfile.encoding=UTF-8",
+          "-XX:-UsePerfData",
+          "-XX:MaxHeapFreeRatio=90",
+          "-XX:LoopUnrollLimit=0");
 
   private static final List<String> LITTLE_INLINING =
       List.of("-XX:InlineSmallCode=500", "-XX:FreqInlineSize=80", "-XX:MaxInlineLevel=6");
