@@ -1,5 +1,7 @@
 package io.leeway.coordinator.allocation;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -67,8 +69,8 @@ public final class ZonePlan {
   /** The subjects of each gauge, by the session's number for it. */
   private final Map<Integer, Set<PlannedSubject>> byMetric = new HashMap<>();
 
-  /** The same subjects, by each source that they have. */
-  private final List<List<PlannedSubject>> bySource = new ArrayList<>();
+  /** The same subjects, by the gauge and each source that they have: see {@link #placeOf}. */
+ private final Long2ObjectMap<List<PlannedSubject>> bySource = new Long2ObjectOpenHashMap<>();
 
   /** The terms for whose subjects there was no room, the oldest first, with their sources. */
   private final Map<LiveTerm, Positions> waiting = new LinkedHashMap<>();
@@ -120,7 +122,6 @@ public final class ZonePlan {
     this.ofTerms = ofTerms;
     this.session = session;
     this.zone = session.zone();
-    addSlots();
     this.buyers = new Buyers(session);
     session.listen(buyers);
   }
@@ -155,14 +156,13 @@ public final class ZonePlan {
     return byMetric.getOrDefault(metric, Set.of());
   }
 
-  /** Returns the subjects that one source's gauge is in. */
+  /** Returns the subjects that one source's gauge is in. The list is not to be changed or kept. */
   public List<PlannedSubject> subjectsOf(int metric, int source) {
-    return bySource.get(source).stream().filter(planned -> planned.metric() == metric).toList();
+    return bySource.getOrDefault(placeOf(metric, source), List.of());
   }
 
-  /** Returns how many subjects a source's gauges are in. */
-  public int countSubjectsOf(int source) {
-    return bySource.get(source).size();
+  private static long placeOf(int metric, int source) {
+    return (long) metric * Zone.MAX_SLOTS + source;
   }
 
   /** Returns a negative number if the layout has no such subject. */
@@ -369,7 +369,6 @@ public final class ZonePlan {
   void reassign(Map<LiveTerm, Positions> members) {
     zone = session.zone();
     hasSentAny = false;
-    addSlots();
     Map<LiveTerm, Subject> wanted = new LinkedHashMap<>();
     members.forEach((term, sources) -> wanted.put(term, term.subjectOf(zone, sources)));
     Set<PlannedSubject> left = new LinkedHashSet<>();
@@ -408,20 +407,14 @@ public final class ZonePlan {
     Positions before = planned.subject().usualSources();
     Positions after = next.usualSources();
     if (planned.metric() >= 0) {
-      before.without(after).stream().forEach(source -> bySource.get(source).remove(planned));
-      after.without(before).stream().forEach(source -> bySource.get(source).add(planned));
-    }
+      unindex(planned, before.without(after)); index(planned, after.without(before)); }
     subjects.remove(planned.subject());
     subjects.put(next, planned);
     planned.regroup(next);
     regrouped.add(new Plan.Regrouping(planned.number(), next));
   }
 
-  private void addSlots() {
-    while (bySource.size() < zone.slots()) {
-      bySource.add(new ArrayList<>());
-    }
-  }
+  
 
   private void remove(PlannedSubject planned) {
     subjects.remove(planned.subject());
@@ -632,13 +625,22 @@ public final class ZonePlan {
 
   private void index(PlannedSubject planned) {
     byMetric.computeIfAbsent(planned.metric(), first -> new LinkedHashSet<>()).add(planned);
-    planned.subject().usualSources().stream().forEach(source -> bySource.get(source).add(planned));
+    index(planned, planned.subject().usualSources()); }
+
+  private void index(PlannedSubject planned, Positions sources) {
+    for (int at = 0; at < sources.size(); at++) {
+      bySource.computeIfAbsent(placeOf(planned.metric(), sources.get(at)), first -> new ArrayList<>()).add(planned);
+    }
   }
 
   private void unindex(PlannedSubject planned) {
     requireNonNull(byMetric.get(planned.metric())).remove(planned);
-    planned.subject().usualSources().stream()
-        .forEach(source -> bySource.get(source).remove(planned));
+    unindex(planned, planned.subject().usualSources()); }
+
+  private void unindex(PlannedSubject planned, Positions sources) {
+    for (int at = 0; at < sources.size(); at++) {
+      bySource.get(placeOf(planned.metric(), sources.get(at))).remove(planned);
+    }
   }
 
   private int metricOf(LiveTerm term) {

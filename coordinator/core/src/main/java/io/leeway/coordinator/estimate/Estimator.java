@@ -1,5 +1,7 @@
 package io.leeway.coordinator.estimate;
 
+import java.util.Optional;
+import java.util.HashMap;
 import io.leeway.coordinator.allocation.ZonePlan;
 import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.answer.Answer;
@@ -42,7 +44,13 @@ public final class Estimator implements AnswerListener {
   private final AnswerListener clients;
   private final ZonePlans plans;
   private final PeerBatches sharing;
-  private final Map<LiveTerm, TermEstimate> terms = new LinkedHashMap<>();
+  
+  /** By the numbers of their terms. One whose term has gone stays until the next plan. */
+  private final List<@Nullable TermEstimate> byNumber = new ArrayList<>();
+
+  /** This gives a number to each coordinator that has told of a part. */
+  private final Map<String, Integer> senders = new HashMap<>();
+
   private final Map<ZonePlan, ZoneMoves> zones = new LinkedHashMap<>();
   private final ShownValues shown = new ShownValues();
   private final List<Answer> newAnswers = new ArrayList<>();
@@ -51,9 +59,9 @@ public final class Estimator implements AnswerListener {
   private final Map<String, Answer> putOff = new LinkedHashMap<>();
 
   /** The terms whose own parts may have changed, and those of which any part has. */
-  private Set<TermEstimate> moved = new LinkedHashSet<>();
+  private final TermSet moved = new TermSet();
 
-  private Set<TermEstimate> changed = new LinkedHashSet<>();
+ private final TermSet changed = new TermSet();
 
   /** Whether answers were given since the last poll, so that more are probably about to be. */
   private boolean isAnswering;
@@ -70,7 +78,7 @@ public final class Estimator implements AnswerListener {
   public void onMoves(ZonePlan zone, Moves moves, boolean isLate, long nowUs) {
     zones
         .computeIfAbsent(
-            zone, first -> new ZoneMoves(zone, this::estimateOf, term -> moved.add(term), nowUs))
+            zone, first -> new ZoneMoves(zone, this::estimateOf, moved::add, nowUs))
         .apply(moves, isLate, nowUs);
   }
 
@@ -78,23 +86,63 @@ public final class Estimator implements AnswerListener {
    * Follows the terms that now have targets, and forgets the terms and sessions that have ended.
    */
   public void onPlanned() {
-    terms.keySet().removeIf(term -> term.groups().isEmpty());
     if (zones.keySet().retainAll(new HashSet<>(plans.all()))) {
       Set<ZoneMoves> current = new HashSet<>(zones.values());
-      terms.values().stream().filter(term -> term.retainZones(current)).forEach(moved::add);
+      all().stream().filter(term -> term.retainZones(current)).forEach(moved::add);
     }
     for (LiveTerm term : registry.terms()) {
       if (term.statistics().target() != null) {
-        terms.computeIfAbsent(term, TermEstimate::new);
-      }
-    }
-    for (TermEstimate term : terms.values()) {
-      if (term.aim() && !term.isSum()) {
+        findOrAdd(term); } }
+    for (TermEstimate term : all()) {
+      if (term.term().isUnused()) {
+        drop(term);
+      } else if (term.aim() && !term.isSum()) {
         zones.values().forEach(zone -> zone.catchUp(term));
         moved.add(term);
       }
     }
-    sharing.onPlanned(terms.values());
+    sharing.onPlanned(all());
+  }
+
+  private List<TermEstimate> all() {
+    List<TermEstimate> all = new ArrayList<>();
+    for (TermEstimate term : byNumber) {
+      if (term != null) {
+        all.add(term);
+      }
+    }
+    return all;
+  }
+
+  private @Nullable TermEstimate find(@Nullable LiveTerm term) {
+    TermEstimate found =
+        term != null && term.number() < byNumber.size() ? byNumber.get(term.number()) : null;
+    return found != null && found.term() == term ? found : null;
+  }
+
+  /** Takes a term that is in use. */
+  private TermEstimate findOrAdd(LiveTerm term) {
+    TermEstimate found = find(term);
+    if (found == null) {
+      while (byNumber.size() <= term.number()) {
+        byNumber.add(null);
+      }
+      Optional.ofNullable(byNumber.get(term.number())).ifPresent(this::drop);
+      found = new TermEstimate(term);
+      byNumber.set(term.number(), found);
+    }
+    return found;
+  }
+
+  private void drop(TermEstimate unused) {
+    byNumber.set(unused.number(), null);
+    moved.remove(unused);
+    changed.remove(unused);
+    sharing.forget(unused);
+  }
+
+  private int numberOf(String coordinator) {
+    return senders.computeIfAbsent(coordinator, first -> senders.size());
   }
 
   /** Tells the other coordinators of the spikes that made a notice here. */
@@ -106,16 +154,16 @@ public final class Estimator implements AnswerListener {
   public void onSubscribed(List<Long> keys) {
     keys.stream()
         .map(registry::withKey)
-        .map(terms::get)
+        .map(this::find)
         .filter(Objects::nonNull)
         .forEach(sharing::repeat);
   }
 
   public void onPeerMoves(String sender, PeerMoves moves, TimeFix now) {
-    for (PeerMoves.Part part : moves.parts()) {
+    int coordinator = numberOf(sender);
+ for (PeerMoves.Part part : moves.parts()) {
       LiveTerm live = registry.withKey(part.term());
-      TermEstimate term = live == null ? null : terms.computeIfAbsent(live, TermEstimate::new);
-      if (term != null && term.put(sender, part, now.time().latestUs())) {
+      TermEstimate term = live == null ? null : findOrAdd(live); if (term != null && term.put(coordinator, part, now.time().latestUs())) {
         changed.add(term);
       }
     }
@@ -139,16 +187,13 @@ public final class Estimator implements AnswerListener {
     } finally {
       isAnswering = false;
       newAnswers.clear();
-      // To clear a set takes as long as it has ever been large.
-      moved = moved.isEmpty() ? moved : new LinkedHashSet<>();
-      changed = changed.isEmpty() ? changed : new LinkedHashSet<>();
-    }
+      moved.clear(); changed.clear(); }
   }
 
   @Override
   public void onAnswers(List<Answer> answers) {
     clients.onAnswers(answers);
-    if (!terms.isEmpty()) {
+    if (!byNumber.isEmpty()) {
       newAnswers.addAll(answers);
       isAnswering = true;
     }
@@ -196,17 +241,18 @@ public final class Estimator implements AnswerListener {
 
   /** Returns null unless the term has estimates. */
   private @Nullable TermEstimate estimateOf(LiveTerm term) {
-    TermEstimate estimate = terms.get(term);
+    TermEstimate estimate = find(term);
     return estimate != null && estimate.isEstimated() ? estimate : null;
   }
 
   private void tellClients(long nowUs) {
-    for (TermEstimate term : moved) {
+    int self = numberOf(context.self());
+ for (TermEstimate term : moved.all()) {
       if (!term.isSum()) {
         term.findOwnExtreme();
       }
       sharing.onChanged(term);
-      if (term.put(context.self(), term.own(), nowUs)) {
+      if (term.put(self, term.own(), nowUs)) {
         changed.add(term);
       }
     }
@@ -225,9 +271,11 @@ public final class Estimator implements AnswerListener {
       putOff.values().forEach(answer -> note(answer, nowUs));
       putOff.clear();
     }
-    changed.stream()
-        .filter(TermEstimate::isEstimated)
-        .forEach(term -> shown.onChanged(term, nowUs));
+    for (TermEstimate term : changed.all()) {
+      if (term.isEstimated()) {
+        shown.onChanged(term, nowUs);
+      }
+    }
     List<Estimate> news = shown.takeNews();
     if (!news.isEmpty()) {
       clients.onEstimates(news);

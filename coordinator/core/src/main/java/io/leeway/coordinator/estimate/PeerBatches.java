@@ -20,7 +20,7 @@ final class PeerBatches {
   private static final int PLANS_PER_REPEAT = 8;
 
   private final EstimateContext context;
-  private final Set<TermEstimate> waiting = new LinkedHashSet<>();
+  private final TermSet waiting = new TermSet();
   private final List<Spike> spikes = new ArrayList<>();
   private long sendAtUs = Long.MIN_VALUE;
   private long plans;
@@ -39,7 +39,9 @@ final class PeerBatches {
     }
   }
 
-  void onPlanned(Collection<TermEstimate> terms) {
+  void forget(TermEstimate unused) { waiting.remove(unused); }
+
+ void onPlanned(Collection<TermEstimate> terms) {
     plans++;
     terms.stream()
         .filter(term -> Math.floorMod(term.term().key() + plans, PLANS_PER_REPEAT) == 0)
@@ -60,8 +62,8 @@ final class PeerBatches {
       sendAtUs =
           nowUs
               + EstimateTimes.sharingGapUs(
-                  coordinators, waiting.size(), context.longestPeerRoundTripUs());
-      List<Part> parts = waiting.stream().map(TermEstimate::share).toList();
+                  coordinators, waiting.all().size(), context.longestPeerRoundTripUs());
+      List<Part> parts = waiting.all().stream().map(TermEstimate::share).toList();
       context.subscribers().forEach((peer, wanted) -> send(peer, wanted, parts));
       waiting.clear();
       spikes.clear();
@@ -70,14 +72,12 @@ final class PeerBatches {
   }
 
   private void send(String peer, LongPredicate wanted, List<Part> parts) {
-    PeerMoves moves =
-        new PeerMoves(
-            spikes.stream()
-                .filter(noticed -> noticed.terms().stream().anyMatch(wanted::test))
-                .toList(),
-            parts.stream().filter(part -> wanted.test(part.term())).toList());
-    if (!moves.spikes().isEmpty() || !moves.parts().isEmpty()) {
-      context.subscribers().send(peer, moves);
+    List<Spike> itsSpikes = new ArrayList<>(spikes);
+    itsSpikes.removeIf(noticed -> noticed.terms().stream().noneMatch(wanted::test));
+    List<Part> itsParts = new ArrayList<>(parts);
+    itsParts.removeIf(part -> !wanted.test(part.term()));
+    if (!itsSpikes.isEmpty() || !itsParts.isEmpty()) {
+      context.subscribers().send(peer, new PeerMoves(itsSpikes, itsParts));
     }
   }
 

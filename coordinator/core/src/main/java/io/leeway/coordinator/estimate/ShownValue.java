@@ -15,7 +15,7 @@ final class ShownValue {
 
   private final LiveGroup group;
   private final Answer answer;
-  private final Result result;
+  
   private final Range range;
   private final long beatUs;
   private final TermEstimate term;
@@ -23,13 +23,20 @@ final class ShownValue {
   /** An answer for an instant between beats includes a sum's change up to then. */
   private final double changeIncluded;
 
+  /* Every move of the term reads these, and most are too small to need the rest. */
+  private final double middle;
+  private final double worthTelling;
+  private final int divisor;
+
   private double shown;
 
   ShownValue(
       LiveGroup group, Answer answer, Result result, Range range, long beatUs, TermEstimate term) {
     this.group = group;
     this.answer = answer;
-    this.result = result;
+    this.middle = range.middle();
+    this.worthTelling = WORTH_TELLING * result.allowedWidth() / 2;
+    this.divisor = group.query().standing().query().aggregate() == Aggregate.AVG ? result.members() : 1;
     this.range = range;
     this.beatUs = beatUs;
     this.term = term;
@@ -44,10 +51,8 @@ final class ShownValue {
   /** Null if what clients have is near enough, or the answer no longer stands. */
   @Nullable Estimate update(long nowUs) {
     double value = term.isSum() ? sum() : term.extremeAfter(range, answer.timestampUs());
-    boolean isNews = Math.abs(value - shown) > WORTH_TELLING * result.allowedWidth() / 2;
-    boolean stands =
-        nowUs < answer.expiresUs() && group.query().standing().revision() == answer.revision();
-    if (!isNews || !stands || !Double.isFinite(value)) {
+    boolean isNews = Math.abs(value - shown) > worthTelling && Double.isFinite(value);
+    if (!isNews || nowUs >= answer.expiresUs() || group.query().standing().revision() != answer.revision()) {
       return null;
     }
     shown = value;
@@ -56,8 +61,5 @@ final class ShownValue {
   }
 
   private double sum() {
-    boolean isAverage = group.query().standing().query().aggregate() == Aggregate.AVG;
-    double change = term.changeSince(beatUs) - changeIncluded;
-    return range.middle() + change / (isAverage ? result.members() : 1);
-  }
+    return middle + (term.changeSince(beatUs) - changeIncluded) / divisor; }
 }

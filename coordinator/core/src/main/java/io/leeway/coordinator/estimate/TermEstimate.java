@@ -1,5 +1,8 @@
 package io.leeway.coordinator.estimate;
 
+import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.frame.PeerMoves.Part;
@@ -21,10 +24,13 @@ final class TermEstimate {
   /** The other coordinators are not told of a change smaller than this share of the bound. */
   private static final double WORTH_SHARING = 0.05;
 
-  private record Held(Part part, long changedAtUs) {}
+  
 
   private final LiveTerm term;
-  private final Map<String, Held> byCoordinator = new HashMap<>();
+  private final int number;
+ private final int direction;
+ private final boolean isSum;
+ private final HeldParts parts = new HeldParts();
 
   /** Of a max, or of a min with signs turned, each own zone's extreme. */
   private final Object2DoubleMap<ZoneMoves> byZone = new Object2DoubleLinkedOpenHashMap<>(2);
@@ -32,13 +38,19 @@ final class TermEstimate {
   /** The zone whose extreme is the own part. */
   private @Nullable ZoneMoves leader;
 
-  private final Set<ShownValue> shown = new LinkedHashSet<>(2);
+  /** The version of that zone in which the term was last known to have members. */
+  private @Nullable Zone leadersZone;
+
+  private final List<ShownValue> shown = new ArrayList<>(0);
   private @Nullable Target target;
   private Part own;
   private Part shared;
 
   TermEstimate(LiveTerm term) {
     this.term = term;
+    this.number = term.number();
+    this.direction = term.question().combination().direction();
+    this.isSum = term.question().combination() == Combination.SUM;
     this.own = new Part(term.key(), 0, isSum() ? 0 : Double.NEGATIVE_INFINITY);
     this.shared = own;
     byZone.defaultReturnValue(Double.NEGATIVE_INFINITY);
@@ -48,18 +60,22 @@ final class TermEstimate {
     return term;
   }
 
+  /** Returns the number that its term had while it was in use. */
+  int number() {
+    return number;
+  }
+
   /** A term that is not estimated only keeps what peers send, in case it is estimated soon. */
   boolean isEstimated() {
     return target != null;
   }
 
   /** Returns the values of answers that follow it, which {@link ShownValues} keeps. */
-  Set<ShownValue> shown() {
+  List<ShownValue> shown() {
     return shown;
   }
 
-  boolean isSum() {
-    return term.question().combination() == Combination.SUM;
+  boolean isSum() { return isSum;
   }
 
   /** Takes the term's latest target, and returns whether it has just begun to be estimated. */
@@ -83,7 +99,16 @@ final class TermEstimate {
   boolean setExtreme(ZoneMoves zone, double extreme) {
     double before = byZone.put(zone, extreme);
     return (extreme != before && Math.max(extreme, before) >= own.value())
-        || (leader != null && !leader.has(term));
+        || hasLostLeader(); }
+
+  private boolean hasLostLeader() {
+    if (leader == null || leader.zone() == leadersZone) {
+      return false;
+    } else if (!leader.has(term)) {
+      return true;
+    }
+    leadersZone = leader.zone();
+    return false;
   }
 
   /** Forgets the zones whose sessions have ended, and returns whether it had any. */
@@ -94,13 +119,14 @@ final class TermEstimate {
   /** Works out its own part again, after its zones' extremes have changed. */
   void findOwnExtreme() {
     double extreme = Double.NEGATIVE_INFINITY;
+    ZoneMoves kept = hasLostLeader() ? null : leader;
     leader = null;
     for (Object2DoubleMap.Entry<ZoneMoves> zone : Object2DoubleMaps.fastIterable(byZone)) {
-      if (zone.getDoubleValue() > extreme && !zone.getKey().has(term)) {
+      if (zone.getDoubleValue() > extreme && zone.getKey() != kept && !zone.getKey().has(term)) {
         zone.setValue(Double.NEGATIVE_INFINITY);
       } else if (zone.getDoubleValue() > extreme) {
         extreme = zone.getDoubleValue();
-        leader = zone.getKey();
+        leader = zone.getKey(); leadersZone = leader.zone();
       }
     }
     own = new Part(term.key(), 0, extreme);
@@ -127,21 +153,12 @@ final class TermEstimate {
   }
 
   /** Returns whether that is news. */
-  boolean put(String coordinator, Part part, long nowUs) {
-    Held last = byCoordinator.get(coordinator);
-    if (last != null && last.part().equals(part)) {
-      return false;
-    }
-    byCoordinator.put(coordinator, new Held(part, nowUs));
-    return true;
-  }
+  boolean put(int coordinator, Part part, long nowUs) { return parts.put(coordinator, part, nowUs); }
 
   /** Of a sum. */
   double changeSince(long beatUs) {
     double change = 0;
-    for (Held held : byCoordinator.values()) {
-      change += held.part().beatUs() == beatUs ? held.part().value() : 0;
-    }
+    for (int part = 0; part < parts.size(); part++) { change += parts.beatUs(part) == beatUs ? parts.value(part) : 0; }
     return change;
   }
 
@@ -150,14 +167,11 @@ final class TermEstimate {
    * disagrees, such as that of a coordinator which has died.
    */
   double extremeAfter(Range answer, long answerUs) {
-    int direction = term.question().combination().direction();
     double middle = direction * answer.middle();
     double reach = answer.width() / 2;
     double extreme = Math.min(requireNonNull(target).floor(), middle);
     boolean changed = false;
-    for (Held held : byCoordinator.values()) {
-      boolean isNewer = held.changedAtUs() > answerUs;
-      double value = held.part().value();
+    for (int part = 0; part < parts.size(); part++) { boolean isNewer = parts.changedAtUs(part) > answerUs; double value = parts.value(part);
       extreme = Math.max(extreme, isNewer || value <= middle + reach ? value : middle);
       changed |= isNewer;
     }

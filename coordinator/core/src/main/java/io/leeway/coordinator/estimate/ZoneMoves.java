@@ -1,5 +1,7 @@
 package io.leeway.coordinator.estimate;
 
+import io.leeway.protocol.keyed.KeyedValue;
+import java.util.List;
 import io.leeway.coordinator.allocation.PlannedSubject;
 import io.leeway.coordinator.allocation.ZonePlan;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -88,10 +90,11 @@ final class ZoneMoves {
     followRoster();
     for (Moves.OfSource move : moves.sources()) {
       values[move.metric()][move.position()] = move.value();
-      if (isLate || !steps.tryTake(plan.countSubjectsOf(move.position()), nowUs)) {
+      List<PlannedSubject> subjects = plan.subjectsOf(move.metric(), move.position());
+      if (isLate || !steps.tryTake(subjects.size(), nowUs)) {
         continue;
       }
-      for (PlannedSubject subject : plan.subjectsOf(move.metric(), move.position())) {
+      for (PlannedSubject subject : subjects) {
         if (isSum(subject)) {
           addToSums(subject, moves.beatUs(), move.change());
         } else {
@@ -104,13 +107,19 @@ final class ZoneMoves {
         continue;
       }
       for (PlannedSubject subject : plan.subjectsOf(move.metric())) {
-        if (isSum(subject) && !subject.centres().isEmpty()) {
-          double usualTotal = subject.centres().get(0).range().middle();
+        List<KeyedValue> centres = isSum(subject) ? subject.centres() : List.of();
+        if (!centres.isEmpty()) {
+          double usualTotal = centres.get(0).range().middle();
           addToSums(subject, moves.beatUs(), move.share() * usualTotal);
         }
       }
     }
     refreshExtremes(nowUs);
+  }
+
+  /** Returns the version of the zone that its subjects are of. */
+  Zone zone() {
+    return plan.zone();
   }
 
   /** Returns whether the zone still has members of a term. */

@@ -154,6 +154,11 @@ public class ResolvedTerm {
     return serial;
   }
 
+  /** Returns a small number that no other term has while this one is registered. */
+  public final int number() {
+    return number;
+  }
+
   public final boolean hasKeys() {
     return hasKeys;
   }
