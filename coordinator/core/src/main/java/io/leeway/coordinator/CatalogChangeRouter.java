@@ -87,8 +87,9 @@ record CatalogChangeRouter(
    */
   private void followPlacement(Command command) {
     String zone = onlyZoneOf(command);
-    if (zone != null) {
-      relayManager.onZoneChanged(zone);
+    if (command instanceof Command.RecordRelays seen) {
+      seen.byZone().keySet().stream().sorted().forEach(relayManager::onZoneChanged);
+    } else if (zone != null) { relayManager.onZoneChanged(zone);
       sharing.answered().onPlacementChanged();
     } else {
       syncPlacement();

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.HashMap;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -20,7 +21,7 @@ public final class KnownRelays {
   /** No command line can put this in an id. */
   private static final char PLACE_MARK = 0;
 
-  private final SortedMap<String, List<String>> byZone = new TreeMap<>();
+  private final Map<String, List<String>> byZone = new HashMap<>();
 
   KnownRelays() {}
 
@@ -87,7 +88,7 @@ public final class KnownRelays {
   }
 
   void write(WireWriter out) {
-    writeByZone(byZone, out);
+    writeByZone(new TreeMap<>(byZone), out);
   }
 
   void read(WireReader in) {

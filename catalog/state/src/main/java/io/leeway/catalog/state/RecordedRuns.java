@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.HashMap;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.RunId;
@@ -41,8 +42,11 @@ public final class RecordedRuns {
   /** Oldest first. */
   private final Map<RunId, Long> endedAtUs = new LinkedHashMap<>();
 
-  /** By the zone's name. It is replaced whenever it changes. */
-  private SortedMap<String, Pins> pins = Collections.emptySortedMap();
+  /** By the zone's name. */
+  private final Map<String, Pins> pins = new HashMap<>();
+
+  /** A copy of those, or null if they have changed since it was made. */
+  private @Nullable SortedMap<String, Pins> sortedPins;
 
   RecordedRuns(RosterHistory rosters, Map<String, Member> inventory) {
     this.rosters = rosters;
@@ -74,7 +78,10 @@ public final class RecordedRuns {
 
   /** Returns the pins by the name of their zone. It is the same object until they change. */
   public SortedMap<String, Pins> pins() {
-    return pins;
+    if (sortedPins == null) {
+      sortedPins = Collections.unmodifiableSortedMap(new TreeMap<>(pins));
+    }
+    return sortedPins;
   }
 
   public Pins pinsOf(String zone) {
@@ -222,9 +229,7 @@ public final class RecordedRuns {
   }
 
   void pin(String zone, Pins ofZone) {
-    SortedMap<String, Pins> changed = new TreeMap<>(pins);
-    changed.put(zone, ofZone);
-    pins = Collections.unmodifiableSortedMap(changed);
+    pins.put(zone, ofZone); sortedPins = null;
   }
 
   private @Nullable Member recordIn(String zone, String source) {
@@ -250,7 +255,7 @@ public final class RecordedRuns {
           ending.getKey().write(to);
           to.signed(ending.getValue());
         });
-    out.list(pins.entrySet(), (ofZone, to) -> ofZone.getValue().write(to.text(ofZone.getKey())));
+    out.list(pins().entrySet(), (ofZone, to) -> ofZone.getValue().write(to.text(ofZone.getKey())));
   }
 
   void read(WireReader in) {
@@ -258,10 +263,6 @@ public final class RecordedRuns {
     for (int left = in.length(); left > 0; left--) {
       endedAtUs.put(RunId.read(in), in.signed());
     }
-    SortedMap<String, Pins> read = new TreeMap<>();
-    for (int left = in.length(); left > 0; left--) {
-      read.put(in.text(), Pins.read(in));
-    }
-    pins = Collections.unmodifiableSortedMap(read);
+    for (int left = in.length(); left > 0; left--) { pin(in.text(), Pins.read(in)); }
   }
 }

@@ -617,8 +617,9 @@ public final class RelayManager {
                 && health.mayAnswerFor(Reach.SILENT_ZONES)
                 && health.lacksQuorum(now.monotonicUs()));
     if (mayPropose(ownedZone) && recordPins(ownedZone)) {
-      from.link().send(rosterUpdater.answer(latest(ownedZone), claims, now));
-      rosterUpdater.propose(latest(ownedZone), claims, now);
+      List<RunClaim> news = rosterUpdater.withoutProposed(claims);
+      from.link().send(rosterUpdater.answer(latest(ownedZone), news, now));
+      rosterUpdater.propose(latest(ownedZone), news, now);
     } else if (health.mayVouch() && !health.mayWrite()) {
       // A standby tells each new session of runs that it once heard, which would stay missing.
       List<RunClaim> staying = claims.stream().filter(claim -> !claim.leaving()).toList();

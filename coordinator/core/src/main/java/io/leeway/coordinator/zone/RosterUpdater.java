@@ -141,6 +141,16 @@ public final class RosterUpdater {
   }
 
   /**
+   * Leaves out the claims that are waiting for the log. A relay repeats them at every beat while a
+   * fleet enrols, and they are answered once they have been applied.
+   */
+  List<RunClaim> withoutProposed(List<RunClaim> claims) {
+    return proposed.isEmpty()
+        ? claims
+        : claims.stream().filter(claim -> claim.leaving() || !proposed.contains(claim.run())).toList();
+  }
+
+  /**
    * Proposes those of a zone's claims that would change the catalog. This coordinator must own the
    * zone.
    */
