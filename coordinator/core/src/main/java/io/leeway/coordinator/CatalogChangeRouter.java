@@ -89,7 +89,8 @@ record CatalogChangeRouter(
     String zone = onlyZoneOf(command);
     if (command instanceof Command.RecordRelays seen) {
       seen.byZone().keySet().stream().sorted().forEach(relayManager::onZoneChanged);
-    } else if (zone != null) { relayManager.onZoneChanged(zone);
+    } else if (zone != null) {
+      relayManager.onZoneChanged(zone);
       sharing.answered().onPlacementChanged();
     } else {
       syncPlacement();

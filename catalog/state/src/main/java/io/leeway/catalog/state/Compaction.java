@@ -12,7 +12,7 @@ import java.util.Deque;
  */
 final class Compaction {
   private static final int MIN_ENTRIES = 500;
-  private static final int MAX_ENTRIES = 5_000;
+  private static final int MAX_ENTRIES = 20_000;
 
   /**
    * A coordinator that starts takes about as long to read one entry as so many of a snapshot's

@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.HashMap;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.RunId;
@@ -11,6 +10,7 @@ import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -229,7 +229,8 @@ public final class RecordedRuns {
   }
 
   void pin(String zone, Pins ofZone) {
-    pins.put(zone, ofZone); sortedPins = null;
+    pins.put(zone, ofZone);
+    sortedPins = null;
   }
 
   private @Nullable Member recordIn(String zone, String source) {
@@ -263,6 +264,8 @@ public final class RecordedRuns {
     for (int left = in.length(); left > 0; left--) {
       endedAtUs.put(RunId.read(in), in.signed());
     }
-    for (int left = in.length(); left > 0; left--) { pin(in.text(), Pins.read(in)); }
+    for (int left = in.length(); left > 0; left--) {
+      pin(in.text(), Pins.read(in));
+    }
   }
 }

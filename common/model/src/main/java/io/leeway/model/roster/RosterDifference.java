@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The sources that are in only one of two rosters. One that has changed counts as two. A hundredth
@@ -17,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * selector picks than to search the zones that have changed.
  */
 final class RosterDifference {
+  /** The changes by their values of a label, and whether any has none. */
+  private record Index(Map<String, List<SlotChange>> byValue, boolean isLacked) {}
+
   private final Roster before;
   private final Roster after;
   private final RosterScanner scanner;
 
   private final List<SlotChange> changes = new ArrayList<>();
-  private final Map<String, Map<String, List<SlotChange>>> byLabel = new HashMap<>();
-  private @Nullable CommonNames common;
+  private final Map<String, Index> byLabel = new HashMap<>();
 
   RosterDifference(Roster before, Roster after, RosterScanner scanner) {
     this.before = before;
@@ -53,36 +54,32 @@ final class RosterDifference {
     List<SlotChange> fewest = changes;
     for (Matcher matcher : selector.matchers()) {
       String value = matcher.onlyValue();
-      if (value != null
-          && !value.isEmpty()
-          && !(matcher.passesAbsent() && isLacked(matcher.label()))) {
-        List<SlotChange> having =
-            byLabel.computeIfAbsent(matcher.label(), this::index).getOrDefault(value, List.of());
+      boolean isOfServers =
+          before.labelNames().contains(matcher.label())
+              || after.labelNames().contains(matcher.label());
+      Index index =
+          value == null || value.isEmpty() || (matcher.passesAbsent() && !isOfServers)
+              ? null
+              : byLabel.computeIfAbsent(matcher.label(), this::index);
+      if (index != null && !(matcher.passesAbsent() && index.isLacked())) {
+        List<SlotChange> having = index.byValue().getOrDefault(value, List.of());
         fewest = having.size() < fewest.size() ? having : fewest;
       }
     }
     return fewest;
   }
 
-  private boolean isLacked(String label) {
-    if (before.commonNames().allHave(label) && after.commonNames().allHave(label)) {
-      return false;
-    }
-    if (common == null) {
-      common = CommonNames.ofAll(changes.stream().map(SlotChange::member).map(CommonNames::of));
-    }
-    return !common.allHave(label);
-  }
-
   /** Without the empty value, so that a name that a client has made up takes no room. */
-  private Map<String, List<SlotChange>> index(String label) {
+  private Index index(String label) {
+    boolean isLacked = false;
     Map<String, List<SlotChange>> byValue = new HashMap<>();
     for (SlotChange change : scanner.scan(changes)) {
       String value = change.member().label(label);
+      isLacked |= value.isEmpty();
       if (!value.isEmpty()) {
         byValue.computeIfAbsent(value, first -> new ArrayList<>()).add(change);
       }
     }
-    return byValue;
+    return new Index(byValue, isLacked);
   }
 }

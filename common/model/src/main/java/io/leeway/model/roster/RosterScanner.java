@@ -263,7 +263,11 @@ public final class RosterScanner {
     Map<List<Object>, Boolean> verdicts = new HashMap<>();
     List<SlotChange> passed = new ArrayList<>();
     for (SlotChange change : scan(changes)) {
-      if (matchers.stream().allMatch(matcher -> passes(change.member(), matcher, verdicts))) {
+      boolean passesAll = true;
+      for (int at = 0; passesAll && at < matchers.size(); at++) {
+        passesAll = passes(change.member(), matchers.get(at), verdicts);
+      }
+      if (passesAll) {
         passed.add(change);
       }
     }
@@ -272,8 +276,8 @@ public final class RosterScanner {
 
   private static boolean passes(
       Member member, Matcher matcher, Map<List<Object>, Boolean> verdicts) {
-    String value = member.label(matcher.label());
-    return value.isEmpty() || matcher.instructions() == 0
+    String value = matcher.instructions() == 0 ? "" : member.label(matcher.label());
+    return value.isEmpty()
         ? member.passes(matcher)
         : verdicts.computeIfAbsent(List.of(matcher, value), first -> matcher.accepts(value));
   }

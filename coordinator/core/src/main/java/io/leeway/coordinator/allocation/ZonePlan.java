@@ -1,7 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -23,6 +21,8 @@ import io.leeway.protocol.datagram.TokenSet;
 import io.leeway.protocol.seal.Sha256;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -70,7 +70,7 @@ public final class ZonePlan {
   private final Map<Integer, Set<PlannedSubject>> byMetric = new HashMap<>();
 
   /** The same subjects, by the gauge and each source that they have: see {@link #placeOf}. */
- private final Long2ObjectMap<List<PlannedSubject>> bySource = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<List<PlannedSubject>> bySource = new Long2ObjectOpenHashMap<>();
 
   /** The terms for whose subjects there was no room, the oldest first, with their sources. */
   private final Map<LiveTerm, Positions> waiting = new LinkedHashMap<>();
@@ -407,14 +407,14 @@ public final class ZonePlan {
     Positions before = planned.subject().usualSources();
     Positions after = next.usualSources();
     if (planned.metric() >= 0) {
-      unindex(planned, before.without(after)); index(planned, after.without(before)); }
+      unindex(planned, before.without(after));
+      index(planned, after.without(before));
+    }
     subjects.remove(planned.subject());
     subjects.put(next, planned);
     planned.regroup(next);
     regrouped.add(new Plan.Regrouping(planned.number(), next));
   }
-
-  
 
   private void remove(PlannedSubject planned) {
     subjects.remove(planned.subject());
@@ -625,17 +625,21 @@ public final class ZonePlan {
 
   private void index(PlannedSubject planned) {
     byMetric.computeIfAbsent(planned.metric(), first -> new LinkedHashSet<>()).add(planned);
-    index(planned, planned.subject().usualSources()); }
+    index(planned, planned.subject().usualSources());
+  }
 
   private void index(PlannedSubject planned, Positions sources) {
     for (int at = 0; at < sources.size(); at++) {
-      bySource.computeIfAbsent(placeOf(planned.metric(), sources.get(at)), first -> new ArrayList<>()).add(planned);
+      bySource
+          .computeIfAbsent(placeOf(planned.metric(), sources.get(at)), first -> new ArrayList<>())
+          .add(planned);
     }
   }
 
   private void unindex(PlannedSubject planned) {
     requireNonNull(byMetric.get(planned.metric())).remove(planned);
-    unindex(planned, planned.subject().usualSources()); }
+    unindex(planned, planned.subject().usualSources());
+  }
 
   private void unindex(PlannedSubject planned, Positions sources) {
     for (int at = 0; at < sources.size(); at++) {

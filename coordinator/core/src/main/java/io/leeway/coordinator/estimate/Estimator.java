@@ -1,7 +1,5 @@
 package io.leeway.coordinator.estimate;
 
-import java.util.Optional;
-import java.util.HashMap;
 import io.leeway.coordinator.allocation.ZonePlan;
 import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.answer.Answer;
@@ -18,12 +16,13 @@ import io.leeway.model.query.Aggregate;
 import io.leeway.protocol.time.EstimateTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +43,7 @@ public final class Estimator implements AnswerListener {
   private final AnswerListener clients;
   private final ZonePlans plans;
   private final PeerBatches sharing;
-  
+
   /** By the numbers of their terms. One whose term has gone stays until the next plan. */
   private final List<@Nullable TermEstimate> byNumber = new ArrayList<>();
 
@@ -61,7 +60,7 @@ public final class Estimator implements AnswerListener {
   /** The terms whose own parts may have changed, and those of which any part has. */
   private final TermSet moved = new TermSet();
 
- private final TermSet changed = new TermSet();
+  private final TermSet changed = new TermSet();
 
   /** Whether answers were given since the last poll, so that more are probably about to be. */
   private boolean isAnswering;
@@ -77,8 +76,7 @@ public final class Estimator implements AnswerListener {
 
   public void onMoves(ZonePlan zone, Moves moves, boolean isLate, long nowUs) {
     zones
-        .computeIfAbsent(
-            zone, first -> new ZoneMoves(zone, this::estimateOf, moved::add, nowUs))
+        .computeIfAbsent(zone, first -> new ZoneMoves(zone, this::estimateOf, moved::add, nowUs))
         .apply(moves, isLate, nowUs);
   }
 
@@ -92,7 +90,9 @@ public final class Estimator implements AnswerListener {
     }
     for (LiveTerm term : registry.terms()) {
       if (term.statistics().target() != null) {
-        findOrAdd(term); } }
+        findOrAdd(term);
+      }
+    }
     for (TermEstimate term : all()) {
       if (term.term().isUnused()) {
         drop(term);
@@ -161,9 +161,10 @@ public final class Estimator implements AnswerListener {
 
   public void onPeerMoves(String sender, PeerMoves moves, TimeFix now) {
     int coordinator = numberOf(sender);
- for (PeerMoves.Part part : moves.parts()) {
+    for (PeerMoves.Part part : moves.parts()) {
       LiveTerm live = registry.withKey(part.term());
-      TermEstimate term = live == null ? null : findOrAdd(live); if (term != null && term.put(coordinator, part, now.time().latestUs())) {
+      TermEstimate term = live == null ? null : findOrAdd(live);
+      if (term != null && term.put(coordinator, part, now.time().latestUs())) {
         changed.add(term);
       }
     }
@@ -187,7 +188,9 @@ public final class Estimator implements AnswerListener {
     } finally {
       isAnswering = false;
       newAnswers.clear();
-      moved.clear(); changed.clear(); }
+      moved.clear();
+      changed.clear();
+    }
   }
 
   @Override
@@ -247,7 +250,7 @@ public final class Estimator implements AnswerListener {
 
   private void tellClients(long nowUs) {
     int self = numberOf(context.self());
- for (TermEstimate term : moved.all()) {
+    for (TermEstimate term : moved.all()) {
       if (!term.isSum()) {
         term.findOwnExtreme();
       }

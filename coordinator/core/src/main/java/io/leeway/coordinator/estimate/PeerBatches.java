@@ -6,9 +6,7 @@ import io.leeway.coordinator.frame.Spike;
 import io.leeway.protocol.time.EstimateTimes;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongPredicate;
 
 /**
@@ -39,9 +37,11 @@ final class PeerBatches {
     }
   }
 
-  void forget(TermEstimate unused) { waiting.remove(unused); }
+  void forget(TermEstimate unused) {
+    waiting.remove(unused);
+  }
 
- void onPlanned(Collection<TermEstimate> terms) {
+  void onPlanned(Collection<TermEstimate> terms) {
     plans++;
     terms.stream()
         .filter(term -> Math.floorMod(term.term().key() + plans, PLANS_PER_REPEAT) == 0)

@@ -15,7 +15,7 @@ final class ShownValue {
 
   private final LiveGroup group;
   private final Answer answer;
-  
+
   private final Range range;
   private final long beatUs;
   private final TermEstimate term;
@@ -36,7 +36,8 @@ final class ShownValue {
     this.answer = answer;
     this.middle = range.middle();
     this.worthTelling = WORTH_TELLING * result.allowedWidth() / 2;
-    this.divisor = group.query().standing().query().aggregate() == Aggregate.AVG ? result.members() : 1;
+    this.divisor =
+        group.query().standing().query().aggregate() == Aggregate.AVG ? result.members() : 1;
     this.range = range;
     this.beatUs = beatUs;
     this.term = term;
@@ -52,7 +53,9 @@ final class ShownValue {
   @Nullable Estimate update(long nowUs) {
     double value = term.isSum() ? sum() : term.extremeAfter(range, answer.timestampUs());
     boolean isNews = Math.abs(value - shown) > worthTelling && Double.isFinite(value);
-    if (!isNews || nowUs >= answer.expiresUs() || group.query().standing().revision() != answer.revision()) {
+    if (!isNews
+        || nowUs >= answer.expiresUs()
+        || group.query().standing().revision() != answer.revision()) {
       return null;
     }
     shown = value;
@@ -61,5 +64,6 @@ final class ShownValue {
   }
 
   private double sum() {
-    return middle + (term.changeSince(beatUs) - changeIncluded) / divisor; }
+    return middle + (term.changeSince(beatUs) - changeIncluded) / divisor;
+  }
 }

@@ -1,21 +1,18 @@
 package io.leeway.coordinator.estimate;
 
-import io.leeway.model.roster.Zone;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.frame.PeerMoves.Part;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.Target;
 import io.leeway.model.keyed.Combination;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import it.unimi.dsi.fastutil.objects.Object2DoubleLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2DoubleMap;
 import it.unimi.dsi.fastutil.objects.Object2DoubleMaps;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +21,11 @@ final class TermEstimate {
   /** The other coordinators are not told of a change smaller than this share of the bound. */
   private static final double WORTH_SHARING = 0.05;
 
-  
-
   private final LiveTerm term;
   private final int number;
- private final int direction;
- private final boolean isSum;
- private final HeldParts parts = new HeldParts();
+  private final int direction;
+  private final boolean isSum;
+  private final HeldParts parts = new HeldParts();
 
   /** Of a max, or of a min with signs turned, each own zone's extreme. */
   private final Object2DoubleMap<ZoneMoves> byZone = new Object2DoubleLinkedOpenHashMap<>(2);
@@ -75,7 +70,8 @@ final class TermEstimate {
     return shown;
   }
 
-  boolean isSum() { return isSum;
+  boolean isSum() {
+    return isSum;
   }
 
   /** Takes the term's latest target, and returns whether it has just begun to be estimated. */
@@ -98,8 +94,8 @@ final class TermEstimate {
   /** Takes a zone's extreme, and returns whether that may change the own part. */
   boolean setExtreme(ZoneMoves zone, double extreme) {
     double before = byZone.put(zone, extreme);
-    return (extreme != before && Math.max(extreme, before) >= own.value())
-        || hasLostLeader(); }
+    return (extreme != before && Math.max(extreme, before) >= own.value()) || hasLostLeader();
+  }
 
   private boolean hasLostLeader() {
     if (leader == null || leader.zone() == leadersZone) {
@@ -126,7 +122,8 @@ final class TermEstimate {
         zone.setValue(Double.NEGATIVE_INFINITY);
       } else if (zone.getDoubleValue() > extreme) {
         extreme = zone.getDoubleValue();
-        leader = zone.getKey(); leadersZone = leader.zone();
+        leader = zone.getKey();
+        leadersZone = leader.zone();
       }
     }
     own = new Part(term.key(), 0, extreme);
@@ -153,12 +150,16 @@ final class TermEstimate {
   }
 
   /** Returns whether that is news. */
-  boolean put(int coordinator, Part part, long nowUs) { return parts.put(coordinator, part, nowUs); }
+  boolean put(int coordinator, Part part, long nowUs) {
+    return parts.put(coordinator, part, nowUs);
+  }
 
   /** Of a sum. */
   double changeSince(long beatUs) {
     double change = 0;
-    for (int part = 0; part < parts.size(); part++) { change += parts.beatUs(part) == beatUs ? parts.value(part) : 0; }
+    for (int part = 0; part < parts.size(); part++) {
+      change += parts.beatUs(part) == beatUs ? parts.value(part) : 0;
+    }
     return change;
   }
 
@@ -171,7 +172,9 @@ final class TermEstimate {
     double reach = answer.width() / 2;
     double extreme = Math.min(requireNonNull(target).floor(), middle);
     boolean changed = false;
-    for (int part = 0; part < parts.size(); part++) { boolean isNewer = parts.changedAtUs(part) > answerUs; double value = parts.value(part);
+    for (int part = 0; part < parts.size(); part++) {
+      boolean isNewer = parts.changedAtUs(part) > answerUs;
+      double value = parts.value(part);
       extreme = Math.max(extreme, isNewer || value <= middle + reach ? value : middle);
       changed |= isNewer;
     }

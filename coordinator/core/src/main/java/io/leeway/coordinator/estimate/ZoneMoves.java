@@ -1,7 +1,5 @@
 package io.leeway.coordinator.estimate;
 
-import io.leeway.protocol.keyed.KeyedValue;
-import java.util.List;
 import io.leeway.coordinator.allocation.PlannedSubject;
 import io.leeway.coordinator.allocation.ZonePlan;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -10,11 +8,13 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;

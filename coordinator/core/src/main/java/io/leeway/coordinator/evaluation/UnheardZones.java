@@ -37,7 +37,7 @@ final class UnheardZones {
     this.late = (BitSet) zones.clone();
     late.andNot(unserved);
     this.all = (BitSet) late.clone();
-    zones.stream().filter(zone -> !roster.zones().get(zone).occupied().isEmpty()).forEach(all::set);
+    zones.stream().filter(zone -> roster.zones().get(zone).size() > 0).forEach(all::set);
   }
 
   /** Returns the names of those whose pins allow a query a member. */

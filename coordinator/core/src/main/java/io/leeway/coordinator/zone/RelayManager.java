@@ -371,7 +371,7 @@ public final class RelayManager {
     }
     Roster latest = replica.catalog().rosters().latest();
     return Arrays.stream(latest.zonesUnlike(assignedRoster))
-        .filter(number -> replica.catalog().placement().serves(self, number))
+        .filter(relaySessions::containsKey)
         .mapToObj(latest::zone)
         .map(zone -> zone == null ? null : ownedZones.get(zone.name()))
         .filter(Objects::nonNull)

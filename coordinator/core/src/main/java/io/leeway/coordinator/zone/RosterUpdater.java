@@ -147,7 +147,9 @@ public final class RosterUpdater {
   List<RunClaim> withoutProposed(List<RunClaim> claims) {
     return proposed.isEmpty()
         ? claims
-        : claims.stream().filter(claim -> claim.leaving() || !proposed.contains(claim.run())).toList();
+        : claims.stream()
+            .filter(claim -> claim.leaving() || !proposed.contains(claim.run()))
+            .toList();
   }
 
   /**
