@@ -213,8 +213,7 @@ public final class Recording {
    * listener returns false.
    */
   public void play(
-      String metric, long from, Feed feed, BiPredicate<Scrape, ScrapeContext> listener) {
-    String creationMetric = SampleNotes.creationMetricOf(metric);
+      String metric, String creationMetric, long from, Feed feed, BiPredicate<Scrape, ScrapeContext> listener) {
     Track.Cursor samples = cursorOf(metric);
     Track.Cursor creations = cursorOf(creationMetric);
     List<ScrapeContext> times = List.of();

@@ -28,9 +28,13 @@ public record SeriesTests(List<LabelMatcher> matchers, Labels origin) {
 
   /** Returns whether the labels that an input adds leave the selector any series to find. */
   public static boolean mayFindAny(SeriesSelector selector, Labels origin) {
-    return selector.matchers().stream()
-        .filter(matcher -> !origin.get(matcher.label()).isEmpty())
-        .allMatch(matcher -> matcher.compile(steps -> {}).test(origin.get(matcher.label())));
+    for (LabelMatcher matcher : selector.matchers()) {
+      String value = origin.get(matcher.label());
+      if (!value.isEmpty() && !matcher.compile(steps -> {}).test(value)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns them as they follow a metric's name in a query. */

@@ -34,17 +34,25 @@ public record LabelMatcher(String label, Kind kind, String value) {
     }
   }
 
-  /**
-   * Returns the test of the label's value, which tells the meter how many steps it takes. One of
-   * the {@link NumericLabels} matches in any spelling.
-   */
+  /** A test of the label's value, which tells a meter how many steps it takes. It has no state. */
+  public interface Test {
+    boolean passes(String text, IntConsumer meter);
+
+    default Predicate<String> meteredBy(IntConsumer meter) {
+      return text -> passes(text, meter);
+    }
+  }
+
+  /** Returns its test, by which one of the {@link NumericLabels} matches in any spelling. */
+  public Test compile() {
+    Test test = kind == Kind.EQUAL || kind == Kind.NOT_EQUAL ? equalling() : matching();
+    return kind == Kind.EQUAL || kind == Kind.MATCHES
+        ? test
+        : (text, meter) -> !test.passes(text, meter);
+  }
+
   public Predicate<String> compile(IntConsumer meter) {
-    return switch (kind) {
-      case EQUAL -> equalling();
-      case NOT_EQUAL -> equalling().negate();
-      case MATCHES -> matching(meter);
-      case NOT_MATCHES -> matching(meter).negate();
-    };
+    return compile().meteredBy(meter);
   }
 
   /** Returns whether it is a regular expression that only lists values, and so is a mere lookup. */
@@ -68,23 +76,24 @@ public record LabelMatcher(String label, Kind kind, String value) {
     return Texts.name(label) + kind.symbol() + Texts.quoted(value);
   }
 
-  private Predicate<String> matching(IntConsumer meter) {
+  private Test matching() {
     Set<String> listed = Regex.textsOf(value);
-    Predicate<String> fits =
-        listed == null ? running(Regex.compile(value), meter) : listed::contains;
-    return isNumeric() ? text -> NumericLabels.spellingsOf(text).stream().anyMatch(fits) : fits;
+    Test fits = listed == null ? running(Regex.compile(value)) : (text, meter) -> listed.contains(text);
+    return isNumeric()
+        ? (text, meter) -> NumericLabels.spellingsOf(text).stream().anyMatch(fits.meteredBy(meter))
+        : fits;
   }
 
-  private static Predicate<String> running(Regex pattern, IntConsumer meter) {
-    return text -> pattern.groups(text, meter) != null;
+  private static Test running(Regex pattern) {
+    return (text, meter) -> pattern.groups(text, meter) != null;
   }
 
-  private Predicate<String> equalling() {
+  private Test equalling() {
     if (!isNumeric()) {
-      return value::equals;
+      return (text, meter) -> value.equals(text);
     }
     String number = NumericLabels.normalize(value);
-    return text -> NumericLabels.normalize(text).equals(number);
+    return (text, meter) -> NumericLabels.normalize(text).equals(number);
   }
 
   private boolean isNumeric() {

@@ -5,14 +5,9 @@ import io.leeway.protocol.time.Clock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An expression that is asked for, and the log of its results. It keeps what takes a walk of the
- * whole expression to find, since every order lists all the expressions again.
- */
+/** An expression that is asked for, and the log of its results. */
 public final class Demand {
-  private final ServerExpression expression;
-  private final int hash;
-  private final List<String> metrics;
+  private final Plan plan;
   private final ResultLog log;
 
   /** The number of the last request in which the evaluator found it. */
@@ -25,9 +20,7 @@ public final class Demand {
   volatile boolean isSuspended;
 
   public Demand(ServerExpression expression, Clock clock) {
-    this.expression = expression;
-    this.hash = expression.hashCode();
-    this.metrics = List.copyOf(expression.metrics());
+    this.plan = Plan.of(expression);
     this.log = new ResultLog(expression, clock);
   }
 
@@ -36,11 +29,15 @@ public final class Demand {
   }
 
   ServerExpression expression() {
-    return expression;
+    return plan.expression();
+  }
+
+  Plan plan() {
+    return plan;
   }
 
   List<String> metrics() {
-    return metrics;
+    return plan.metrics();
   }
 
   public ResultLog log() {
@@ -49,14 +46,11 @@ public final class Demand {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return this == other
-        || (other instanceof Demand that
-            && hash == that.hash
-            && expression.equals(that.expression));
+    return other instanceof Demand that && plan == that.plan;
   }
 
   @Override
   public int hashCode() {
-    return hash;
+    return plan.hashCode();
   }
 }

@@ -791,7 +791,7 @@ public final class Evaluator implements FeedSink {
       if (demand.lastRequest == number - 1 && !hasUnusedNodes) {
         kept++;
       } else if (demand.lastRequest != number) {
-        added.add(new Root(demand, graph.nodesOf(demand.expression()), server, ranks++));
+        added.add(new Root(demand, graph.nodesOf(demand.plan()), server, ranks++));
       }
       demand.lastRequest = number;
     }

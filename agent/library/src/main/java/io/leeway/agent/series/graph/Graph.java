@@ -51,14 +51,14 @@ final class Graph {
   private static final int MOST_READY_WINDOWS = 12_000;
 
   /** The key of the {@link RebootsNode} above a window. */
-  private record Reboots(ServerExpression window) {}
+  private record Reboots(Plan window) {}
 
   private final Clock clock;
   private Labels server;
   private final WorkBudget budget;
   private final BootTimes bootTimes = new BootTimes();
 
-  /** Each key is an expression, or its {@link Reboots}. */
+  /** Each key is a {@link Plan}, or its {@link Reboots}. */
   private final Map<Object, Node> nodes = new HashMap<>();
 
   private final List<Feed> feeds = new CopyOnWriteArrayList<>();
@@ -71,6 +71,9 @@ final class Graph {
 
   /** This rises whenever a feed comes, or may have gained a metric. */
   private long edition;
+
+  /** This counts the calls of {@link #nodesOf}, and marks the nodes that the latest has met. */
+  private long listings;
 
   private int windowCount;
   private volatile long mostCells = SeriesLimits.CELLS;
@@ -261,10 +264,11 @@ final class Graph {
   }
 
   /** Returns an expression's nodes, each after its operands, and makes those that are new. */
-  List<Node> nodesOf(ServerExpression expression) {
-    Set<Node> parts = new LinkedHashSet<>();
-    nodeOf(expression, parts);
-    return List.copyOf(parts);
+  List<Node> nodesOf(Plan plan) {
+    List<Node> parts = new ArrayList<>();
+    listings++;
+    nodeOf(plan, parts);
+    return parts;
   }
 
   /** Takes new labels of the server. Only leaves have history, so no other node is kept. */
@@ -306,29 +310,42 @@ final class Graph {
         .map(SelectorNode.class::cast);
   }
 
-  private Node nodeOf(ServerExpression expression, Set<Node> parts) {
-    List<Node> operands =
-        expression instanceof WindowCall
-            ? List.of()
-            : expression.operands().stream().map(operand -> nodeOf(operand, parts)).toList();
-    ServerExpression key = keyOf(expression);
-    Node node = nodes.computeIfAbsent(key, first -> create(key, operands));
-    parts.add(node);
-    return expression instanceof WindowCall call
+  private Node nodeOf(Plan plan, List<Node> parts) {
+    LeafPlan leaf = plan.leaf();
+    List<Node> operands = leaf == null ? new ArrayList<>(2) : List.of();
+    for (Plan operand : plan.operands()) {
+      operands.add(nodeOf(operand, parts));
+    }
+    Plan key = leaf == null ? plan : keyOf(plan, leaf.selector);
+    Node node = nodes.get(key);
+    if (node == null) {
+      LeafPlan own = key.leaf();
+      node = own == null ? create(key.expression(), operands) : leafOf(own);
+      nodes.put(key, node);
+    }
+    list(node, parts);
+    return plan.expression() instanceof WindowCall call
             && RebootsNode.isFor(call)
-            && !isGauge(call.selector())
-        ? rebootsOf(call, node, parts)
+            && !isGauge(call.selector().metric())
+        ? rebootsOf(call, key, node, parts)
         : node;
   }
 
-  private Node rebootsOf(WindowCall call, Node window, Set<Node> parts) {
+  private void list(Node node, List<Node> parts) {
+    if (node.listing != listings) {
+      node.listing = listings;
+      parts.add(node);
+    }
+  }
+
+  private Node rebootsOf(WindowCall call, Plan ofWindow, Node window, List<Node> parts) {
     SeriesSelector present =
         new SeriesSelector(call.selector().metric(), call.selector().matchers(), Duration.ZERO);
-    List<Node> operands = List.of(window, nodeOf(present, parts));
+    List<Node> operands = List.of(window, nodeOf(Plan.of(present), parts));
     Node node =
         nodes.computeIfAbsent(
-            new Reboots(keyOf(call)), key -> new RebootsNode(call, operands, bootTimes, clock));
-    parts.add(node);
+            new Reboots(ofWindow), key -> new RebootsNode(call, operands, bootTimes, clock));
+    list(node, parts);
     return node;
   }
 
@@ -336,26 +353,19 @@ final class Graph {
    * Leaves that select the same series on this server are one node. So expressions share a window
    * although only some test labels that the server passes.
    */
-  private ServerExpression keyOf(ServerExpression part) {
-    if (part instanceof WindowCall call) {
-      SeriesSelector selector = call.selector().onServer(server::get);
-      return selector.equals(call.selector())
-          ? call
-          : new WindowCall(call.function(), selector, call.window(), call.horizonS());
+  private Plan keyOf(Plan leaf, SeriesSelector written) {
+    SeriesSelector selector = written.onServer(server::get);
+    if (selector.equals(written)) {
+      return leaf;
     }
-    return part instanceof SeriesSelector selector ? selector.onServer(server::get) : part;
+    return Plan.of(
+        leaf.expression() instanceof WindowCall call
+            ? new WindowCall(call.function(), selector, call.window(), call.horizonS())
+            : selector);
   }
 
-  /** Makes the node of a part, which no other expression will share. */
+  /** Makes the node of a part that is no leaf, which no other expression will share. */
   Node create(ServerExpression expression, List<Node> operands) {
-    if (expression instanceof SeriesSelector selector) {
-      return selector.metric().startsWith(NameSeries.PREFIX)
-          ? new NamesNode(new Selection(selector, selector, false, server, budget), this)
-          : leafOf(expression, selector);
-    }
-    if (expression instanceof WindowCall call) {
-      return leafOf(expression, call.selector());
-    }
     if (expression instanceof Constant constant) {
       return new NumberNode(() -> Range.exactly(constant.value()), operands);
     }
@@ -384,14 +394,21 @@ final class Graph {
     return new JoinNode(binary, left, right, budget);
   }
 
-  private boolean isGauge(SeriesSelector selector) {
-    return feeds.stream().anyMatch(feed -> feed.isOfGauges() && feed.mayHave(selector.metric()));
+  private boolean isGauge(String metric) {
+    for (Feed feed : feeds) {
+      if (feed.isOfGauges() && feed.mayHave(metric)) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  private SelectorNode leafOf(ServerExpression expression, SeriesSelector selector) {
+  private Node leafOf(LeafPlan plan) {
+    if (plan.windowUs == 0 && plan.metric.startsWith(NameSeries.PREFIX)) {
+      return new NamesNode(new Selection(plan, false, server, budget), this);
+    }
     SelectorNode leaf =
-        new SelectorNode(
-            new Selection(expression, selector, isGauge(selector), server, budget), clock);
+        new SelectorNode(new Selection(plan, isGauge(plan.metric), server, budget), clock);
     losses.tell(leaf);
     return leaf;
   }

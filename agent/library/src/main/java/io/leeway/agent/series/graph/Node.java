@@ -42,6 +42,9 @@ abstract class Node {
   /** Whether it is to be recomputed, or has been, in the present evaluation. */
   boolean changed = true;
 
+  /** The graph notes here in which list of an expression's nodes it last put this one. */
+  long listing;
+
   private boolean upToDate;
   private boolean readsGauge;
   private long seriesCells;
@@ -113,7 +116,9 @@ abstract class Node {
    * Has the rates below it remember their {@code Span}s, which most expressions need not pay for.
    */
   void keepSpans() {
-    Arrays.stream(operands).forEach(Node::keepSpans);
+    for (Node operand : operands) {
+      operand.keepSpans();
+    }
   }
 
   /** Whether its value depends on the present value of a gauge. */

@@ -65,11 +65,7 @@ final class Program {
    *
    * @param keptAt where its samples begin among the kept ones, or -1 if it is read only by windows
    */
-  record Metric(String name, String creationName, List<Labels> series, int keptAt) {
-    Metric(String name, List<Labels> series, int keptAt) {
-      this(name, SampleNotes.creationMetricOf(name), series, keptAt);
-    }
-  }
+  record Metric(String name, String creationName, List<Labels> series, int keptAt) {}
 
   private final char[] code;
   private final Metric[] metrics;

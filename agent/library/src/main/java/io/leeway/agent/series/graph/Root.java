@@ -194,7 +194,7 @@ final class Root {
 
   void resumeIfDue(Graph graph, long nowUs, boolean isOfGauges) {
     if (isSuspended() && (nowUs >= suspendedUntilUs || (awaitsInput && !isOfGauges))) {
-      nodes = graph.nodesOf(expression).toArray(Node[]::new);
+      nodes = graph.nodesOf(demand.plan()).toArray(Node[]::new);
       demand.isSuspended = false;
     }
   }

@@ -46,6 +46,7 @@ final class SelectedSeries {
   private static final int SPARE_ROOM = 100;
 
   private static final long[] NO_TIMES = {};
+  private static final int[] NO_INDEXES = {};
   private static final int CELLS_OF_ITS_OBJECTS = 100;
 
   /** Playing a scrape takes about as long as so many of its samples do. */
@@ -68,7 +69,7 @@ final class SelectedSeries {
   private Labels[] series = Node.NO_SERIES;
 
   /** For each that is offered, its index there. */
-  private int[] indexes = {};
+  private int[] indexes = NO_INDEXES;
 
   /** For each that has gone, when it was last seen. */
   private long[] lastSeenUs = NO_TIMES;
@@ -115,12 +116,12 @@ final class SelectedSeries {
 
   SelectedSeries(Selection selection, Feed feed) {
     this.selection = selection;
-    this.metric = selection.metric().intern();
-    this.creationMetric = SampleNotes.creationMetricOf(metric);
+    this.metric = selection.metric();
+    this.creationMetric = selection.plan().creationMetric;
     this.feed = feed;
     this.reachUs = selection.reachUs();
-    this.stages = selection.newStages();
-    this.acrossLoss = AcrossLoss.of(selection.expression());
+    this.stages = selection.plan().newStages();
+    this.acrossLoss = selection.plan().acrossLoss;
   }
 
   /**
@@ -165,8 +166,8 @@ final class SelectedSeries {
       trace.holdUntil(firstGoneUs + Math.max(reachUs * 3 / 2, MEMORY_US));
     }
     return stages.length == 0
-        ? trace.samples(metric, offered, indexes)
-        : trace.rates(metric, offered, rates(), values);
+        ? trace.samples(selection.plan(), offered, indexes)
+        : trace.rates(selection.plan(), offered, rates(), values);
   }
 
   private StepWindow rates() {
@@ -227,7 +228,7 @@ final class SelectedSeries {
    */
   private boolean mayFillFor(SelectedSeries part) {
     Recording recording = feed.recording();
-    return !part.selection.selector().allowsPartial()
+    return !part.selection.plan().allowsPartial
         && beganAtUs != Long.MIN_VALUE
         && recording != null
         && !recording.hasSavedWindows();
@@ -315,6 +316,7 @@ final class SelectedSeries {
     }
     recording.play(
         metric,
+        creationMetric,
         needed,
         feed,
         (samples, scrape) -> {
@@ -667,9 +669,9 @@ final class SelectedSeries {
   }
 
   private void forgetHistory() {
-    stages = selection.newStages();
+    stages = selection.plan().newStages();
     series = Node.NO_SERIES;
-    indexes = new int[0];
+    indexes = NO_INDEXES;
     lastSeenUs = NO_TIMES;
     values = Values.NONE;
     offered = null;

@@ -33,31 +33,33 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a leaf takes from each feed, and what it does with it.
  *
- * @param expression the selector itself, or a function of its window
  * @param isGauge whether the server has a gauge of the metric's name
  */
-record Selection(
-    ServerExpression expression,
-    SeriesSelector selector,
-    boolean isGauge,
-    Labels server,
-    WorkBudget budget) {
+record Selection(LeafPlan plan, boolean isGauge, Labels server, WorkBudget budget) {
 
-  private static final String BUCKET = "bucket";
+  private static final String BUCKET = LeafPlan.BUCKET;
   private static final String EXPORTED = "exported_";
-  private static final String NOBODYS_JOB = "?";
 
   /** Some series, and the index of each among those that were offered. */
   @SuppressWarnings("ArrayRecordComponent") // These are never compared, and never changed.
   record Matches(List<Labels> series, int[] indexes) {}
 
   Selection withServer(Labels other) {
-    return new Selection(expression, selector, isGauge, other, budget);
+    return new Selection(plan, isGauge, other, budget);
+  }
+
+  /** Returns the selector itself, or a function of its window. */
+  ServerExpression expression() {
+    return plan.expression;
+  }
+
+  SeriesSelector selector() {
+    return plan.selector;
   }
 
   /** Returns whether it would select the same series if the server had other labels. */
   boolean isUnaffectedBy(Labels other) {
-    return selector.matchers().stream()
+    return plan.selector.matchers().stream()
         .flatMap(
             test -> Stream.iterate(test.label(), name -> !name.isEmpty(), Selection::unexported))
         .allMatch(name -> server.get(name).equals(other.get(name)));
@@ -85,7 +87,7 @@ record Selection(
   }
 
   String metric() {
-    return selector.metric();
+    return plan.metric;
   }
 
   /**
@@ -93,33 +95,30 @@ record Selection(
    * every series that it could have, unless those series would hide a gauge.
    */
   boolean mayFindAnyIn(FeedConfig feed) {
-    if (!feed.mayHave().test(metric())) {
-      return false;
-    } else if (isGauge) {
-      return true;
-    }
-    return SeriesTests.mayFindAny(selector, feed.labels().from(server));
+    return mayFindAny(feed.mayHave(), feed.labels());
+  }
+
+  private boolean mayFindAny(Predicate<String> metrics, Labels ofInput) {
+    return metrics.test(metric())
+        && (isGauge
+            || plan.selector.matchers().isEmpty()
+            || SeriesTests.mayFindAny(plan.selector, originOf(ofInput)));
+  }
+
+  /** Returns the labels that all the series of an input have. */
+  private Labels originOf(Labels ofInput) {
+    return ofInput.size() == 0 ? server : ofInput.from(server);
   }
 
   SeriesTests testsIn(FeedConfig feed) {
-    return SeriesTests.of(selector, feed.labels().from(server));
+    return SeriesTests.of(plan.selector, feed.labels().from(server));
   }
 
   /** Says whether the selector requires a label that the feed adds, as it does {@code job}. */
   boolean requiresLabelOf(FeedConfig feed) {
-    return selector.matchers().stream()
+    return plan.selector.matchers().stream()
         .filter(matcher -> !feed.labels().get(matcher.label()).isEmpty())
         .anyMatch(matcher -> !matcher.compile(steps -> {}).test(""));
-  }
-
-  /**
-   * Says whether the selector picks certain jobs, and so expects the metric of each that it picks.
-   * A test such as {@code job=~".+"} or {@code job!="db"} picks none.
-   */
-  boolean namesJobs() {
-    return selector.matchers().stream()
-        .filter(matcher -> matcher.label().equals(Claim.JOB))
-        .anyMatch(matcher -> !matcher.compile(steps -> {}).test(NOBODYS_JOB));
   }
 
   /**
@@ -131,17 +130,16 @@ record Selection(
    */
   @Nullable Matches select(
       List<Labels> offered, FeedConfig feed, int[] origins, @Nullable Labels[] outcomes) {
-    Labels origin = feed.labels().from(server).inOneArray();
+    Labels origin = originOf(feed.labels()).inOneArray();
     Predicate<Labels> matches = compile();
-    boolean testsBucket = testsBucket();
     List<Labels> selected = new ArrayList<>(offered.size());
     int[] indexes = new int[offered.size()];
     for (int i = 0; i < offered.size(); i++) {
       Labels labels = origins[i] < 0 ? null : outcomes[origins[i]];
       if (origins[i] < 0) {
         labels = offered.get(i).withNormalNumbers().from(origin);
-        budget.spend(labels.size() + selector.matchers().size());
-        if (testsBucket && hasDisplacedBucket(labels)) {
+        budget.spend(labels.size() + plan.selector.matchers().size());
+        if (plan.testsBucket && hasDisplacedBucket(labels)) {
           return null;
         }
         labels = matches.test(labels) ? labels : null;
@@ -152,20 +150,6 @@ record Selection(
       }
     }
     return new Matches(selected, Arrays.copyOf(indexes, selected.size()));
-  }
-
-  /**
-   * Returns the same window over all the metric's series, or null if this one cannot be read off
-   * that. A test of {@code bucket} must see even the series that fail it.
-   */
-  @Nullable ServerExpression withoutMatchers() {
-    if (!(expression instanceof WindowCall call)
-        || selector.matchers().isEmpty()
-        || testsBucket()) {
-      return null;
-    }
-    SeriesSelector all = new SeriesSelector(metric(), List.of(), selector.offset());
-    return new WindowCall(call.function(), all, call.window(), call.horizonS());
   }
 
   /**
@@ -187,52 +171,23 @@ record Selection(
     return Arrays.copyOf(indexes, count);
   }
 
-  private boolean testsBucket() {
-    return selector.matchers().stream().anyMatch(it -> it.label().equals(BUCKET));
-  }
-
-  /** The window and then the offset, as far as there are any, with nothing in them yet. */
-  Stage[] newStages() {
-    List<Stage> stages = new ArrayList<>();
-    if (expression instanceof WindowCall call) {
-      stages.add(orPartial(Windows.stageOf(call), Windows.summaryOf(call)));
-    }
-    if (!selector.offset().isZero()) {
-      Delay delay = new Delay(MICROSECONDS.convert(selector.offset()));
-      stages.add(orPartial(delay, new Summary.Nothing()));
-    }
-    selector
-        .partialReach()
-        .ifPresent(reach -> stages.add(new Youth(MICROSECONDS.convert(reach), false)));
-    selector
-        .restartedReach()
-        .ifPresent(reach -> stages.add(new Youth(MICROSECONDS.convert(reach), true)));
-    return stages.toArray(Stage[]::new);
-  }
-
-  private Stage orPartial(Stage whole, Summary untilFilled) {
-    return selector.allowsPartial() ? new PartialWindow(whole, untilFilled) : whole;
-  }
-
   /** Names its state in a checkpoint. An offset that was saved without stretches is of no use. */
   String savedName() {
-    return expression.text() + (selector.offset().isZero() ? "" : " in stretches");
+    return plan.expression.text() + (plan.selector.offset().isZero() ? "" : " in stretches");
   }
 
   boolean mayHaveSuffered(Loss loss) {
-    return reachUs() > 0
-        && mayFindAnyIn(
-            FeedConfig.of(Duration.ZERO).withOnly(loss.metrics()).withLabels(loss.labels()));
+    return reachUs() > 0 && mayFindAny(loss.metrics(), loss.labels());
   }
 
   /** How far back it looks. */
   long reachUs() {
-    return windowUs() + MICROSECONDS.convert(selector.offset());
+    return plan.reachUs;
   }
 
   /** Returns the length of its window, or 0 if it has none. */
   long windowUs() {
-    return expression instanceof WindowCall call ? MICROSECONDS.convert(call.window()) : 0;
+    return plan.windowUs;
   }
 
   /** Whether an exponential bucket's edges have taken the name of one of the series' own labels. */
@@ -240,21 +195,13 @@ record Selection(
     return labels.get(BUCKET).contains(",") && !labels.get(EXPORTED + BUCKET).isEmpty();
   }
 
-  /** Makes a test of all the matchers, which runs each only once on each distinct value. */
+  /** Makes a test of all the matchers, for one pass over some series. */
   Predicate<Labels> compile() {
     Predicate<Labels> matches = labels -> true;
-    for (LabelMatcher matcher : selector.tests()) {
-      Predicate<String> test = matcher.compile(budget::spend);
-      Map<String, Boolean> outcomes = new HashMap<>();
-      matches =
-          matches.and(it -> outcomes.computeIfAbsent(valueOf(matcher.label(), it), test::test));
+    for (int i = 0; i < plan.tests.size(); i++) {
+      Predicate<Labels> test = plan.tests.get(i).begin(budget);
+      matches = i == 0 ? test : matches.and(test);
     }
     return matches;
-  }
-
-  private static String valueOf(String label, Labels series) {
-    return label.startsWith(NameSeries.PART_OF)
-        ? NameSeries.partOf(series.get(label.substring(NameSeries.PART_OF.length())))
-        : series.get(label);
   }
 }

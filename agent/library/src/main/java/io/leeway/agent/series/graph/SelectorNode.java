@@ -62,7 +62,7 @@ final class SelectorNode extends Node {
     this.clock = clock;
     this.selection = selection;
     this.mayNeedAnEarlierRun = selection.mayHaveSuffered(Loss.OF_AN_EARLIER_RUN);
-    this.namesJobs = selection.namesJobs();
+    this.namesJobs = selection.plan().namesJobs;
   }
 
   /** Notes the edition of the graph's feeds, and returns the one that it knew before. */
@@ -160,8 +160,8 @@ final class SelectorNode extends Node {
     }
   }
 
-  @Nullable ServerExpression withoutMatchers() {
-    return selection.withoutMatchers();
+  @Nullable Plan withoutMatchers() {
+    return selection.plan().withoutMatchers;
   }
 
   /** Names the leaf that has the same window over all the metric's series, if there is one. */
@@ -235,7 +235,7 @@ final class SelectorNode extends Node {
 
   /** Returns its results with room for whatever was lost. It must be one-sided. */
   Node withOpenEnds() {
-    AcrossLoss across = AcrossLoss.of(selection.expression());
+    AcrossLoss across = selection.plan().acrossLoss;
     Values widened = new Values(series.length);
     for (int i : values.presentIndexes()) {
       widened.set(i, across.widen(values.get(i)));
@@ -250,7 +250,9 @@ final class SelectorNode extends Node {
   @Override
   void keepSpans() {
     keepsSpans = true;
-    Arrays.stream(byFeed).forEach(FeedPart::keepSpans);
+    for (FeedPart part : byFeed) {
+      part.keepSpans();
+    }
   }
 
   @Override
@@ -269,9 +271,14 @@ final class SelectorNode extends Node {
 
   @Override
   void bind() {
-    List<FeedPart> having = Arrays.stream(byFeed).filter(it -> it.series().length > 0).toList();
-    if (forgotten == null && having.stream().anyMatch(part -> part.feed().hasSenders())) {
-      forgotten = new ForgottenSeries(selection, hasBeenKnown);
+    List<FeedPart> having = new ArrayList<>(1);
+    for (FeedPart part : byFeed) {
+      if (part.series().length > 0) {
+        having.add(part);
+        if (forgotten == null && part.feed().hasSenders()) {
+          forgotten = new ForgottenSeries(selection, hasBeenKnown);
+        }
+      }
     }
     sole = having.size() == 1 && !having.get(0).feed().isOfGauges() ? having.get(0) : null;
     values = sole == null ? Values.NONE : sole.values();

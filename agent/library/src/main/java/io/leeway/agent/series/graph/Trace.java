@@ -118,10 +118,10 @@ final class Trace {
   }
 
   /** Reads the samples at some indexes of a metric. */
-  int[] samples(String name, List<Labels> series, int[] indexes) {
-    int metric = numberOf(name, series);
+  int[] samples(LeafPlan leaf, List<Labels> series, int[] indexes) {
+    int metric = numberOf(leaf, series);
     if (metrics.get(metric).keptAt() < 0) {
-      metrics.set(metric, new Program.Metric(name, series, keptSamples));
+      metrics.set(metric, new Program.Metric(leaf.metric, leaf.creationMetric, series, keptSamples));
       keptSamples += series.size();
     }
     int[] samples = new int[indexes.length];
@@ -130,8 +130,8 @@ final class Trace {
   }
 
   /** Reads a window's rates, of which the last are given. It has none until it has filled. */
-  int[] rates(String name, List<Labels> series, StepWindow window, Values last) {
-    metricsOfWindows.add(numberOf(name, series));
+  int[] rates(LeafPlan leaf, List<Labels> series, StepWindow window, Values last) {
+    metricsOfWindows.add(numberOf(leaf, series));
     int own = fill(Program.RISES, windows.size());
     windows.add(window);
     int divisor =
@@ -235,14 +235,14 @@ final class Trace {
     }
   }
 
-  private int numberOf(String name, List<Labels> series) {
+  private int numberOf(LeafPlan leaf, List<Labels> series) {
     for (int i = 0; i < metrics.size(); i++) {
-      if (metrics.get(i).name().equals(name)) {
+      if (metrics.get(i).name().equals(leaf.metric)) {
         require(metrics.get(i).series().equals(series));
         return i;
       }
     }
-    metrics.add(new Program.Metric(name, series, -1));
+    metrics.add(new Program.Metric(leaf.metric, leaf.creationMetric, series, -1));
     return metrics.size() - 1;
   }
 

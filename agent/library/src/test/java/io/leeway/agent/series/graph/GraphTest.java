@@ -24,7 +24,7 @@ class GraphTest {
 
   @Test
   void expressionsShareOneCopyOfAValueAndEachRecentCopyIsCharged() {
-    Node node = graph.nodesOf(new Constant(1)).get(0);
+    Node node = graph.nodesOf(Plan.of(new Constant(1))).get(0);
     node.update();
     Values first = node.sharedCopy(0);
 
@@ -37,7 +37,7 @@ class GraphTest {
   }
 
   private Node nodeOf(SeriesSelector selector) {
-    return graph.nodesOf(selector).get(0);
+    return graph.nodesOf(Plan.of(selector)).get(0);
   }
 
   private static SeriesSelector ofSite(String pattern) {
