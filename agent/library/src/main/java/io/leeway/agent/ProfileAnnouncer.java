@@ -41,6 +41,10 @@ final class ProfileAnnouncer {
   private Profile shown = Profile.EMPTY;
   private @Nullable InetSocketAddress told;
   private @Nullable Profile profile;
+
+  /** These are the bytes of that profile, while it is being sent. */
+  private byte @Nullable [] encoded;
+
   private long incarnation;
   private long serial;
   private int nextPart;
@@ -124,6 +128,7 @@ final class ProfileAnnouncer {
 
   private void begin(Profile present) {
     profile = present;
+    encoded = null;
     serial++;
     nextPart = 0;
   }
@@ -144,11 +149,13 @@ final class ProfileAnnouncer {
   private @Nullable ProfilePart next() {
     int parts = profile == null ? 0 : ProfilePart.countFor(profile.bytes());
     if (profile == null || nextPart >= parts) {
+      encoded = null;
       return null;
     }
+    encoded = encoded == null ? profile.toBytes() : encoded;
     int from = nextPart * ProfilePart.PART_BYTES;
     int until = Math.min(profile.bytes(), from + ProfilePart.PART_BYTES);
-    Bytes bytes = Bytes.of(Arrays.copyOfRange(profile.toBytes(), from, until));
+    Bytes bytes = Bytes.of(Arrays.copyOfRange(encoded, from, until));
     return new ProfilePart(source, incarnation, serial, profile.key(), nextPart, parts, bytes);
   }
 }

@@ -490,6 +490,11 @@ public final class Feed implements AutoCloseable {
     return firstSampledAtUs;
   }
 
+  /** Returns the time from its first samples to its latest, on the input's own clock. */
+  public long sampledForUs() {
+    return sampledAtUs - firstSampledAtUs;
+  }
+
   /** Returns how far off the time between two readings of the input's own clock may be. */
   long slipBetweenUs(long fromUs, long untilUs) {
     long leadUs = readAtUs - sampledAtUs;

@@ -34,6 +34,11 @@ public record FeedConfig(
     return new FeedConfig(maxAge, metric -> true, Labels.NONE, NewCounters.START_AT_ZERO, false);
   }
 
+  /** Returns the labels that all its series have on a server. */
+  public Labels originOn(Labels server) {
+    return (labels.size() == 0 ? server : labels.from(server)).inOneArray();
+  }
+
   public FeedConfig withOnly(Predicate<String> metrics) {
     return new FeedConfig(maxAge, metrics, labels, newCounters, gainsMetricsUnread);
   }

@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import io.leeway.agent.series.value.Memo;
+import java.util.function.BiConsumer;
 import io.leeway.agent.series.value.MetricNames;
 import io.leeway.protocol.profile.Job;
 import io.leeway.protocol.profile.LabelValues;
@@ -29,9 +31,6 @@ public final class FeedJobs {
   /** So do many labels of the metrics with this ending, such as names and addresses. */
   private static final String INFO = "_info";
 
-  /** A label with a longer value is not listed. */
-  private static final int LONGEST_VALUE = 100;
-
   /**
    * What a list of one metric's series has.
    *
@@ -41,7 +40,25 @@ public final class FeedJobs {
   private record Scan(List<Labels> series, Map<String, Map<String, Set<String>>> byJob) {}
 
   /** One label with its values, which several metrics may have. */
-  private record Listed(String label, SortedSet<String> values) {}
+  private record Listed(String label, Set<String> values) {}
+
+  private static final Comparator<LabelValues> IN_ORDER =
+      Comparator.comparing(LabelValues::label).thenComparing(it -> it.values().toString());
+
+  /**
+   * All that one job is made from.
+   *
+   * @param ofServer the names of the server's labels
+   */
+  private record Outline(
+      SortedMap<String, String> labels,
+      Map<String, Map<String, Set<String>>> byMetric,
+      Set<String> ofServer,
+      boolean isDivided,
+      boolean isPushed,
+      boolean isUnread) {}
+
+  private static final Memo<Outline, Job> JOBS = new Memo<>(FeedJobs::jobOf);
 
   private final Map<String, Scan> scans = new HashMap<>(0);
   private List<Job> jobs = List.of();
@@ -52,24 +69,37 @@ public final class FeedJobs {
   private @Nullable Set<String> gone;
   private @Nullable MetricNames awaited;
 
+  // The scans were made from this edition of this recording's series.
+  private @Nullable Recording scanned;
+  private long scannedEdition;
+
   /** Returns the same list for as long as nothing has changed. */
   @SuppressWarnings("ReferenceEquality") // A feed replaces these objects only when they change.
   List<Job> of(Feed feed, Labels serverLabels) {
+    Recording recording = feed.recording();
+    long edition = recording == null ? 0 : recording.editionOfSeries();
+    boolean isOutdated =
+        server != serverLabels
+            || metrics != feed.metrics()
+            || gone != feed.goneMetrics()
+            || awaited != feed.awaitedMetrics();
+    if (!isOutdated && recording == scanned && edition == scannedEdition) {
+      return jobs;
+    }
+    scanned = recording;
+    scannedEdition = edition;
     boolean isDivided =
         feed.profileLabels().get(Job.LABEL).isEmpty() && serverLabels.get(Job.LABEL).isEmpty();
-    if (scan(feed, isDivided)
-        || server != serverLabels
-        || metrics != feed.metrics()
-        || gone != feed.goneMetrics()
-        || awaited != feed.awaitedMetrics()) {
+    if (scan(feed, isDivided) || isOutdated) {
       server = serverLabels;
       metrics = feed.metrics();
       gone = feed.goneMetrics();
       awaited = feed.awaitedMetrics();
       Labels origin = feed.profileLabels().from(serverLabels);
       SortedMap<String, String> labels = origin.toMap();
-      labels.keySet().removeAll(serverLabels.toMap().keySet());
-      jobs = build(feed, labels, serverLabels, isDivided);
+      Set<String> ofServer = serverLabels.toMap().keySet();
+      labels.keySet().removeAll(ofServer);
+      jobs = build(feed, labels, ofServer, isDivided);
     }
     return jobs;
   }
@@ -83,7 +113,7 @@ public final class FeedJobs {
       List<Labels> series = recording == null ? List.of() : recording.seriesOf(metric);
       Scan last = scans.get(metric);
       if (!series.isEmpty() && (last == null || last.series() != series)) {
-        Scan found = new Scan(series, valuesIn(series, isDivided, !metric.endsWith(INFO)));
+        Scan found = new Scan(series, LabelCensus.of(series, isDivided, !metric.endsWith(INFO)));
         scans.put(metric, found);
         hasChanged |= last == null || !last.byJob().equals(found.byJob());
       }
@@ -91,44 +121,11 @@ public final class FeedJobs {
     return hasChanged;
   }
 
-  private static Map<String, Map<String, Set<String>>> valuesIn(
-      List<Labels> series, boolean isDivided, boolean mayList) {
-    Map<String, List<Labels>> byJob =
-        isDivided
-            ? series.stream().collect(Collectors.groupingBy(labels -> labels.get(Job.LABEL)))
-            : Map.of("", series);
-    Map<String, Map<String, Set<String>>> found = new HashMap<>();
-    byJob.forEach(
-        (job, own) -> {
-          Map<String, Set<String>> byLabel = new HashMap<>();
-          for (Labels labels : own) {
-            labels.forEachName(name -> byLabel.putIfAbsent(name, Set.of()));
-          }
-          byLabel.replaceAll(
-              (name, none) ->
-                  mayList && !OF_ONE_SERVER.contains(name) ? valuesOf(name, own) : none);
-          found.put(job, Map.copyOf(byLabel));
-        });
-    return Map.copyOf(found);
-  }
-
-  /** Returns none if they are too many or too long. */
-  private static Set<String> valuesOf(String label, List<Labels> series) {
-    Set<String> values = new HashSet<>();
-    for (Labels labels : series) {
-      String value = labels.get(label);
-      values.add(value);
-      if (values.size() > LabelValues.MAX_VALUES || value.length() > LONGEST_VALUE) {
-        return Set.of();
-      }
-    }
-    return Set.copyOf(values);
-  }
-
   private List<Job> build(
-      Feed feed, SortedMap<String, String> labels, Labels serverLabels, boolean isDivided) {
+      Feed feed, SortedMap<String, String> labels, Set<String> ofServer, boolean isDivided) {
     Map<SortedMap<String, String>, Map<String, Map<String, Set<String>>>> byLabels =
         new HashMap<>();
+    SortedMap<String, String> withoutJob = isDivided ? withJob(labels, "") : labels;
     for (String metric : feed.presentMetrics().toList()) {
       Scan scan = scans.get(metric);
       if (scan == null) {
@@ -141,7 +138,7 @@ public final class FeedJobs {
                 (job, values) ->
                     byLabels
                         .computeIfAbsent(
-                            isDivided ? withJob(labels, job) : labels, first -> new HashMap<>())
+                            job.isEmpty() || !isDivided ? withoutJob : withJob(labels, job), first -> new HashMap<>())
                         .put(metric, values));
       }
     }
@@ -149,51 +146,43 @@ public final class FeedJobs {
     byLabels.forEach(
         (job, byMetric) ->
             built.add(
-                new Job(
-                    job,
-                    namesOf(feed, byMetric.keySet()),
-                    awaited != null,
-                    listed(byMetric, job, serverLabels, isDivided))));
+JOBS.of(new Outline(job, byMetric, ofServer, isDivided, feed.hasSenders(), awaited != null))));
     if (awaited != null) {
       NameList configured = NameList.of(awaited.wholeNames(), awaited.prefixes());
-      built.add(new Job(isDivided ? withJob(labels, "") : labels, configured, true));
+      built.add(new Job(withoutJob, configured, true));
     }
     return built;
   }
 
+  private static Job jobOf(Outline job) {
+    List<String> names = new ArrayList<>(job.byMetric().keySet());
+    if (job.isPushed()) {
+      names.add(Job.PUSHED);
+    }
+    return new Job(job.labels(), NameList.of(names), job.isUnread(), listed(job));
+  }
+
   /** A label of series that its input or server has too is renamed, as it is for queries. */
-  private static List<LabelValues> listed(
-      Map<String, Map<String, Set<String>>> byMetric,
-      Map<String, String> job,
-      Labels server,
-      boolean isDivided) {
-    Map<Listed, List<String>> metrics =
-        new TreeMap<>(Comparator.comparing(Listed::label).thenComparing(Listed::toString));
-    byMetric.forEach(
+  private static List<LabelValues> listed(Outline job) {
+    Map<Listed, List<String>> metrics = new HashMap<>();
+    job.byMetric().forEach(
         (metric, byLabel) ->
             byLabel.forEach(
                 (label, values) -> {
-                  if (!isDivided || !label.equals(Job.LABEL)) {
-                    boolean isTaken = job.containsKey(label) || !server.get(label).isEmpty();
+                  if (!job.isDivided() || !label.equals(Job.LABEL)) {
+                    boolean isTaken = job.labels().containsKey(label) || job.ofServer().contains(label);
                     String name = isTaken ? Labels.EXPORTED + label : label;
                     metrics
                         .computeIfAbsent(
-                            new Listed(name, new TreeSet<>(values)), first -> new ArrayList<>())
+                            new Listed(name, values), first -> new ArrayList<>())
                         .add(metric);
                   }
                 }));
     List<LabelValues> all = new ArrayList<>();
     metrics.forEach(
         (one, names) -> all.add(LabelValues.of(one.label(), one.values(), NameList.of(names))));
-    return all;
-  }
-
-  private static NameList namesOf(Feed feed, Set<String> metrics) {
-    List<String> names = new ArrayList<>(metrics);
-    if (feed.hasSenders()) {
-      names.add(Job.PUSHED);
-    }
-    return NameList.of(names);
+    all.sort(IN_ORDER);
+    return List.copyOf(all);
   }
 
   private static SortedMap<String, String> withJob(SortedMap<String, String> labels, String job) {

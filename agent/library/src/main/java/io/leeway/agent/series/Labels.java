@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.function.BiConsumer;
 import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.keyed.Key;
@@ -179,12 +180,30 @@ public final class Labels {
     return keptOwn == own && keptShared == shared ? this : new Labels(keptOwn, keptShared);
   }
 
-  public void forEachName(Consumer<String> action) {
+  /** Returns whether both have a label, and are sure to be equal but for its value. */
+  @SuppressWarnings("ReferenceEquality") // The series of one input share their origin's array.
+  public boolean differOnlyIn(String name, Labels other) {
+    if (shared != other.shared || own.length != other.own.length) {
+      return false;
+    }
+    boolean hasName = false;
     for (int i = 0; i < own.length; i += 2) {
-      action.accept(own[i]);
+      boolean isNamed = own[i].equals(name);
+      if (!own[i].equals(other.own[i]) || !(isNamed || own[i + 1].equals(other.own[i + 1]))) {
+        return false;
+      }
+      hasName |= isNamed;
+    }
+    return hasName;
+  }
+
+  /** Hands over each name and its value. */
+  public void forEach(BiConsumer<String, String> action) {
+    for (int i = 0; i < own.length; i += 2) {
+      action.accept(own[i], own[i + 1]);
     }
     for (int i = 0; i < shared.length; i += 2) {
-      action.accept(shared[i]);
+      action.accept(shared[i], shared[i + 1]);
     }
   }
 

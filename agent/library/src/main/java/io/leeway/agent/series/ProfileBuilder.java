@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.agent.series.value.Memo;
 import io.leeway.protocol.profile.Job;
 import io.leeway.protocol.profile.Profile;
 import java.util.ArrayList;
@@ -7,6 +8,8 @@ import java.util.List;
 
 /** Makes a server's profile from its feeds. Only the thread that reports may use it. */
 public final class ProfileBuilder {
+  private static final Memo<List<Job>, Profile> PROFILES = new Memo<>(Profile::of);
+
   private List<Job> jobs = List.of();
   private boolean listedAll = true;
   private Profile profile = Profile.EMPTY;
@@ -25,7 +28,7 @@ public final class ProfileBuilder {
     if (!present.equals(jobs) || listsAll != listedAll) {
       jobs = present;
       listedAll = listsAll;
-      profile = listsAll ? Profile.of(present) : Profile.unlisted(present);
+      profile = listsAll ? PROFILES.of(present) : Profile.unlisted(present);
     }
     return profile;
   }

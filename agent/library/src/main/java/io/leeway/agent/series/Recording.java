@@ -29,6 +29,8 @@ public final class Recording {
   /** This is enough for the shortest interval at which the daemon reads. */
   private static final int MOST_SCRAPES = 10_240;
 
+  private static final Track NO_TRACK = new Track("", 0);
+
   /** The same tracks twice: for any thread to look up, and for each scrape to walk. */
   private final Map<String, Track> byMetric = new ConcurrentHashMap<>();
 
@@ -42,6 +44,9 @@ public final class Recording {
   private long othersKnownFrom;
 
   private long weight;
+
+  /** Only the thread that records changes this, after the series that it stands for. */
+  private volatile long editionOfSeries;
 
   Recording() {
     this(new Timeline(), 0);
@@ -144,16 +149,21 @@ public final class Recording {
     }
     weight = 0;
     int listed = 0;
+    boolean hasOtherSeries = false;
     boolean mayAnyBeOld = !scrape.mayBeOld().isEmpty();
     for (Track track : tracks) {
       Family family = scrape.metrics().get(track.metric());
       listed += family == null ? 0 : 1;
       boolean mayBeOld = mayAnyBeOld && scrape.mayBeOld().contains(track.metric());
-      track.add(number, family == null ? scrape.others() : family, mayBeOld);
+      hasOtherSeries |= track.add(number, family == null ? scrape.others() : family, mayBeOld);
       weight += track.weight();
     }
     if (listed < scrape.metrics().size()) {
       addNewMetrics(number, scrape);
+      hasOtherSeries = true;
+    }
+    if (hasOtherSeries) {
+      editionOfSeries = number + 1;
     }
     if (scrape.others().problem() != null) {
       othersKnownFrom = number + 1;
@@ -174,6 +184,11 @@ public final class Recording {
   public List<Labels> seriesOf(String metric) {
     Track track = byMetric.get(metric);
     return track == null ? List.of() : track.series();
+  }
+
+  /** Returns a number that changes when some metric has come to have other series. */
+  long editionOfSeries() {
+    return editionOfSeries;
   }
 
   /** Returns the number from which it has all that the scrapes said of a metric. */
@@ -235,7 +250,7 @@ public final class Recording {
   }
 
   private Track.Cursor cursorOf(String metric) {
-    return byMetric.getOrDefault(metric, new Track(metric, 0)).new Cursor();
+    return byMetric.getOrDefault(metric, NO_TRACK).new Cursor();
   }
 
   private void addNewMetrics(long number, Scrape scrape) {

@@ -95,7 +95,7 @@ final class Timeline {
   }
 
   private static List<ScrapeContext> decode(byte[] chunk, Feed feed) {
-    List<ScrapeContext> scrapes = new ArrayList<>(SCRAPES_PER_CHUNK);
+    List<ScrapeContext> scrapes = new ArrayList<>();
     long atUs = 0;
     long wallLeadUs = 0;
     long maxAgeUs = 0;

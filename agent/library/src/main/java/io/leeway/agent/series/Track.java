@@ -83,15 +83,15 @@ final class Track {
     return open == null ? 0 : open.prefetch();
   }
 
-  /** Adds a scrape. One that would start the metric's windows again ends all that came before. */
-  void add(long number, Family family, boolean mayBeOld) {
+  /** Adds a scrape. One that would start the metric's windows again ends all that came before. It returns whether the metric has come to have other series, unless it has none for being unknown. */
+  boolean add(long number, Family family, boolean mayBeOld) {
     if (family.problem() != null || !family.series().isEmpty()) {
       lastUsed = number;
     }
     if (family.problem() == null ? family.upperValues() != family.values() : !family.isWithheld()) {
       forgetAllBefore(number + 1);
       series = List.of();
-      return;
+      return false;
     }
     // Each metric ends its chunks at other scrapes, so that no one scrape pays for all.
     if (open != null && (number + metric.hashCode()) % Timeline.SCRAPES_PER_CHUNK == 0) {
@@ -106,13 +106,15 @@ final class Track {
       firstLoss = Math.min(firstLoss, number);
       lastLoss = number;
     }
-    if (!family.isWithheld() && series != open.series()) {
+    boolean hasOtherSeries = !family.isWithheld() && series != open.series();
+    if (hasOtherSeries) {
       series = open.series();
     }
+    return hasOtherSeries;
   }
 
   private boolean lacksAny(List<Labels> next) {
-    return Arrays.stream(Origins.of(series, next)).anyMatch(place -> place < 0);
+    return !series.isEmpty() && Arrays.stream(Origins.of(series, next)).anyMatch(place -> place < 0);
   }
 
   /**

@@ -400,6 +400,7 @@ class RememberedWindowsTest extends StoreFixture {
     Objects.requireNonNull(feed.recording())
         .play(
             "x",
+            "x_created",
             0,
             feed,
             (scrape, context) -> {

@@ -27,7 +27,11 @@ public record LabelChoice(Mode mode, List<String> labels) {
   }
 
   public boolean keeps(String label) {
-    return (Collections.binarySearch(labels, label) >= 0) == (mode == Mode.ONLY);
+    boolean isNamed =
+        labels.size() == 1
+            ? labels.get(0).equals(label)
+            : Collections.binarySearch(labels, label) >= 0;
+    return isNamed == (mode == Mode.ONLY);
   }
 
   public String text(String onlyWord, String allButWord) {

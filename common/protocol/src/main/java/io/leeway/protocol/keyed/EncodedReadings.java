@@ -65,10 +65,10 @@ public record EncodedReadings(
 
   /** Of the names alone. */
   int bytesOfNames() {
-    int ofKeys =
-        keys.names().isEmpty()
-            ? 0
-            : new WireWriter().list(keys.names(), Key::write).toBytes().length - 1;
+    int ofKeys = WireWriter.sizeOfUnsigned(keys.names().size()) - 1;
+    for (Key key : keys.names()) {
+      ofKeys += key.bytesOnTheWire();
+    }
     return ofKeys + Long.BYTES * expressions.names().size();
   }
 

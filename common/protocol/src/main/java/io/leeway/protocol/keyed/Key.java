@@ -49,6 +49,9 @@ public final class Key implements Comparable<Key> {
 
   private final boolean isWellFormed;
 
+  /** Whether each value takes a byte for its length, and one for each character. */
+  private final boolean isShortAscii;
+
   public Key(List<String> values) {
     this.values = List.copyOf(values);
     this.edges = NO_EDGES;
@@ -56,16 +59,19 @@ public final class Key implements Comparable<Key> {
     int scattered = 0;
     int characters = 0;
     boolean canBeSpelt = true;
+    boolean areShortAscii = true;
     for (int index = this.values.size() - 1; index >= 0; index--) {
       String value = this.values.get(index);
       scattered = scatterJoined(scatterOf(value), scattered);
       characters += 1 + value.length();
-      canBeSpelt &= WireWriter.isWellFormed(value);
+      areShortAscii &= isShortAscii(value);
+      canBeSpelt &= areShortAscii || WireWriter.isWellFormed(value);
     }
     this.scatter = scattered;
     this.length = characters;
     this.size = this.values.size();
     this.isWellFormed = canBeSpelt;
+    this.isShortAscii = areShortAscii;
   }
 
   private Key(Key labels, double[] edges) {
@@ -79,6 +85,7 @@ public final class Key implements Comparable<Key> {
     this.scatter = scatterWithEdges(labels.scatter, edges);
     this.length = labels.length + LENGTH_OF_AN_EDGE * edges.length;
     this.isWellFormed = labels.isWellFormed;
+    this.isShortAscii = false;
   }
 
   public static Key of(String... values) {
@@ -144,6 +151,21 @@ public final class Key implements Comparable<Key> {
   /** Writes a key that a server reports, which has no edges. */
   public void write(WireWriter out) {
     out.texts(values);
+  }
+
+  /** Returns how many bytes {@link #write} takes. */
+  int bytesOnTheWire() {
+    return isShortAscii
+        ? WireWriter.sizeOfUnsigned(size) + length
+        : new WireWriter().texts(values).size();
+  }
+
+  private static boolean isShortAscii(String value) {
+    int bits = value.length();
+    for (int index = 0; index < value.length(); index++) {
+      bits |= value.charAt(index);
+    }
+    return bits <= Byte.MAX_VALUE;
   }
 
   /** Refuses a key that is larger than a reportable one with a server's id in front of it. */

@@ -1,5 +1,6 @@
 package io.leeway.protocol.profile;
 
+import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.protocol.wire.WireReader;
@@ -28,9 +29,17 @@ public final class NameList {
   private final List<String> prefixes;
   private final int hashCode;
 
-  private NameList(IntStream hashes, Stream<String> prefixes) {
-    this.hashes = hashes.sorted().distinct().toArray();
-    this.prefixes = prefixes.sorted().distinct().toList();
+  /** Takes an array that it may sort and keep. */
+  private NameList(int[] hashes, Collection<String> prefixes) {
+    Arrays.sort(hashes);
+    int count = 0;
+    for (int hash : hashes) {
+      if (count == 0 || hashes[count - 1] != hash) {
+        hashes[count++] = hash;
+      }
+    }
+    this.hashes = count == hashes.length ? hashes : Arrays.copyOf(hashes, count);
+    this.prefixes = prefixes.isEmpty() ? List.of() : List.copyOf(new TreeSet<>(prefixes));
     this.hashCode = 31 * Arrays.hashCode(this.hashes) + this.prefixes.hashCode();
   }
 
@@ -40,12 +49,17 @@ public final class NameList {
 
   /** Returns a list that also includes every name with one of these prefixes. */
   public static NameList of(Collection<String> names, Collection<String> prefixes) {
-    return shared(names.stream().mapToInt(NameList::hashOf), prefixes.stream());
+    int[] hashes = new int[names.size()];
+    int count = 0;
+    for (String name : names) {
+      hashes[count++] = hashOf(name);
+    }
+    return shared(hashes, prefixes);
   }
 
   /** Takes four bytes for each name. */
   public static NameList ofHashes(ByteBuffer hashes) {
-    return shared(unpack(hashes), Stream.empty());
+    return shared(unpack(hashes), List.of());
   }
 
   public boolean includes(String name) {
@@ -59,7 +73,14 @@ public final class NameList {
 
   /** Returns those of its whole names that another list lacks. */
   NameList without(NameList other) {
-    return new NameList(IntStream.of(hashes).filter(it -> !other.has(it)), Stream.empty());
+    int[] lacked = new int[hashes.length];
+    int count = 0;
+    for (int hash : hashes) {
+      if (!other.has(hash)) {
+        lacked[count++] = hash;
+      }
+    }
+    return new NameList(Arrays.copyOf(lacked, count), List.of());
   }
 
   /** Returns whether all of some lists have one whole name that none of the others has. */
@@ -87,8 +108,8 @@ public final class NameList {
 
   NameList union(NameList other) {
     return shared(
-        IntStream.concat(IntStream.of(hashes), IntStream.of(other.hashes)),
-        Stream.concat(prefixes.stream(), other.prefixes.stream()));
+        IntStream.concat(IntStream.of(hashes), IntStream.of(other.hashes)).toArray(),
+        Stream.concat(prefixes.stream(), other.prefixes.stream()).toList());
   }
 
   /** Returns about how many bytes it takes when it is written. */
@@ -103,7 +124,7 @@ public final class NameList {
   }
 
   public static NameList read(WireReader in) {
-    return shared(unpack(ByteBuffer.wrap(in.bytes())), in.texts().stream());
+    return shared(unpack(ByteBuffer.wrap(in.bytes())), in.texts());
   }
 
   @Override
@@ -123,13 +144,13 @@ public final class NameList {
     return hashes.length + " names" + (prefixes.isEmpty() ? "" : " and " + prefixes);
   }
 
-  private static IntStream unpack(ByteBuffer packed) {
+  private static int[] unpack(ByteBuffer packed) {
     int[] hashes = new int[packed.remaining() / Integer.BYTES];
     packed.asIntBuffer().get(hashes);
-    return IntStream.of(hashes);
+    return hashes;
   }
 
-  private static NameList shared(IntStream hashes, Stream<String> prefixes) {
+  private static NameList shared(int[] hashes, Collection<String> prefixes) {
     NameList list = new NameList(hashes, prefixes);
     synchronized (COPIES) {
       WeakReference<NameList> reference = COPIES.get(list);

@@ -134,6 +134,9 @@ public final class Profile {
 
   /** Returns the labels that have a value here which an earlier profile rules out. */
   public Set<String> labelsGainedSince(Profile earlier) {
+    if (equals(earlier)) {
+      return Set.of();
+    }
     Set<String> gained = new HashSet<>();
     for (Job job : jobs) {
       earlier.jobs.stream()

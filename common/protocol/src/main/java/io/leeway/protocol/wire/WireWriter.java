@@ -169,6 +169,11 @@ public final class WireWriter {
     return bytes(value.getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Returns how many bytes {@link #unsigned} takes. */
+  public static int sizeOfUnsigned(long value) {
+    return (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / 7 + 1;
+  }
+
   /**
    * Writes how many bytes a text begins with in common with the last one so written, and then the
    * rest of it.

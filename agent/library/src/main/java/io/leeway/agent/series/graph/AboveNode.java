@@ -30,21 +30,33 @@ final class AboveNode extends Node {
   }
 
   @Override
+  boolean bindsWithoutValues() {
+    return true;
+  }
+
+  @Override
   void bind() {
     setSeries(operand.series);
-    Map<Labels, Integer> seen = new HashMap<>();
-    Map<Nth, Integer> indexes = new HashMap<>();
+    Map<Labels, Integer> seen = new HashMap<>(2 * series.length);
+    Map<Nth, Integer> ofTotals = new HashMap<>();
+    int[] numbers = new int[series.length];
     for (int i = 0; i < series.length; i++) {
-      indexes.put(new Nth(series[i], seen.merge(series[i], 1, Integer::sum)), i);
+      numbers[i] = seen.merge(series[i], 1, Integer::sum);
+      if (series[i].get(EDGE).equals(NumericLabels.INFINITY)) {
+        ofTotals.put(new Nth(series[i], numbers[i]), i);
+      }
     }
     totals = new int[series.length];
-    indexes.forEach(
-        (bucket, index) -> {
-          Labels total = bucket.labels().with(EDGE, NumericLabels.INFINITY);
-          boolean isBucket = !bucket.labels().get(EDGE).isEmpty();
-          totals[index] =
-              isBucket ? indexes.getOrDefault(new Nth(total, bucket.number()), -1) : index;
-        });
+    for (int i = 0; i < series.length; i++) {
+      if (i > 0 && numbers[i] == numbers[i - 1] && series[i].differOnlyIn(EDGE, series[i - 1])) {
+        totals[i] = totals[i - 1];
+      } else if (series[i].get(EDGE).isEmpty()) {
+        totals[i] = i;
+      } else {
+        Labels total = series[i].with(EDGE, NumericLabels.INFINITY);
+        totals[i] = ofTotals.getOrDefault(new Nth(total, numbers[i]), -1);
+      }
+    }
   }
 
   @Override

@@ -44,6 +44,11 @@ final class AggregationNode extends Node {
   }
 
   @Override
+  boolean bindsWithoutValues() {
+    return true;
+  }
+
+  @Override
   void bind() {
     int[] next = Origins.of(operand.series, grouped);
     List<Labels> ofNew = new ArrayList<>();
@@ -150,15 +155,15 @@ final class AggregationNode extends Node {
     if (from == until) {
       return Trace.ABSENT;
     }
-    Range count = Range.exactly(until - from);
+    int count = until - from;
     return switch (function) {
       case SUM -> trace.sum(members, from, until);
       case AVG ->
           trace.apply(
-              Operator.DIVIDE, trace.sum(members, from, until), trace.constant(count), true);
+              Operator.DIVIDE, trace.sum(members, from, until), trace.constant(Range.exactly(count)), true);
       case MIN -> trace.extreme(Program.MIN, members, from, until);
       case MAX -> trace.extreme(Program.MAX, members, from, until);
-      case COUNT -> trace.constant(count);
+      case COUNT -> trace.constant(Range.exactly(count));
       case GROUP -> trace.constant(Arithmetic.ONE);
       case STDDEV, STDVAR -> throw new Trace.Refused();
     };

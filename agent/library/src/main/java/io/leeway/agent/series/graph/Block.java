@@ -1,5 +1,7 @@
 package io.leeway.agent.series.graph;
 
+import java.util.Arrays;
+import io.leeway.agent.series.graph.Plan.Strand;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.LostTime;
 import io.leeway.agent.series.Scrape;
@@ -18,7 +20,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some expressions that share no metric with any others, and so are evaluated apart. A block is in
+ * Some expressions that share no leaf or window with any others, and so are evaluated apart. A block is in
  * one of three states.
  *
  * <ul>
@@ -33,7 +35,7 @@ final class Block {
   private static final int LONGEST_PAUSE = 32;
 
   private final List<Root> roots;
-  private final Set<String> metrics;
+  private final Set<Strand> strands;
   private final List<SelectorNode> leaves = new ArrayList<>(0);
   private boolean isAwake = true;
   private @Nullable Feed feed;
@@ -45,20 +47,29 @@ final class Block {
 
   private Block(List<Root> roots) {
     this.roots = roots;
-    Set<String> named = new HashSet<>();
-    roots.forEach(root -> named.addAll(root.metrics()));
-    this.metrics = Set.copyOf(named);
+    this.strands = Set.copyOf(strandsOf(roots));
   }
 
-  /** Wakes the blocks whose metrics gain or lose an expression, and divides those anew. */
+  private static Set<Strand> strandsOf(List<Root> roots) {
+    Set<Strand> all = new HashSet<>();
+    roots.forEach(root -> all.addAll(root.strands()));
+    return all;
+  }
+
+  /** Returns whether any of some blocks may share a leaf or a window with some expressions. */
+  static boolean overlap(Block[] blocks, List<Root> roots) {
+    Set<Strand> others = strandsOf(roots);
+    return Arrays.stream(blocks).anyMatch(block -> !Collections.disjoint(block.strands, others));
+  }
+
+  /** Wakes the blocks whose strands gain or lose an expression, and divides those anew. */
   static Block[] divide(Block[] earlier, List<Root> added, List<Root> dropped) {
-    Set<String> affected = new HashSet<>();
-    added.forEach(root -> affected.addAll(root.metrics()));
-    dropped.forEach(root -> affected.addAll(root.metrics()));
+    Set<Strand> affected = strandsOf(added);
+    affected.addAll(strandsOf(dropped));
     List<Block> blocks = new ArrayList<>();
     List<Root> loose = new ArrayList<>();
     for (Block block : earlier) {
-      if (Collections.disjoint(affected, block.metrics)) {
+      if (Collections.disjoint(affected, block.strands)) {
         blocks.add(block);
       } else {
         block.wake();
@@ -71,27 +82,31 @@ final class Block {
     return blocks.toArray(Block[]::new);
   }
 
-  private static Collection<List<Root>> groupsOf(List<Root> roots) {
-    Map<String, String> links = new HashMap<>();
+  /** Groups the expressions that share strands, in the order of each group's first. */
+  static Collection<List<Root>> groupsOf(List<Root> roots) {
+    Map<Strand, Strand> links = new HashMap<>();
     for (Root root : roots) {
-      for (String metric : root.metrics()) {
-        links.put(leaderOf(metric, links), leaderOf(root.metrics().get(0), links));
+      List<Strand> strands = root.strands();
+      for (int i = 1; i < strands.size(); i++) {
+        links.put(leaderOf(strands.get(i), links), leaderOf(strands.get(0), links));
       }
     }
-    Map<String, List<Root>> groups = new LinkedHashMap<>();
+    Map<Strand, List<Root>> groups = new LinkedHashMap<>();
     for (Root root : roots) {
-      String leader = leaderOf(root.metrics().get(0), links);
+      Strand leader = leaderOf(root.strands().get(0), links);
       groups.computeIfAbsent(leader, first -> new ArrayList<>()).add(root);
     }
     return groups.values();
   }
 
-  private static String leaderOf(String metric, Map<String, String> links) {
-    String leader = metric;
-    while (!links.getOrDefault(leader, leader).equals(leader)) {
-      leader = links.getOrDefault(leader, leader);
+  private static Strand leaderOf(Strand strand, Map<Strand, Strand> links) {
+    Strand leader = strand;
+    for (Strand next = links.get(leader); next != null && !next.equals(leader); next = links.get(leader)) {
+      leader = next;
     }
-    links.put(metric, leader);
+    if (!leader.equals(strand)) {
+      links.put(strand, leader);
+    }
     return leader;
   }
 

@@ -65,6 +65,8 @@ public final class Evaluator implements FeedSink {
   /** Once so many have been suspended in one evaluation, no new one of their metric is tried. */
   private static final int MOST_SUSPENSIONS = 32;
 
+  private static final Comparator<Root> OLDEST_FIRST = Comparator.comparingLong(Root::rank);
+
   /** The expressions to evaluate from the next scrape on, and the metrics that they name. */
   private static final class Request {
     final List<Demand> demands;
@@ -106,6 +108,7 @@ public final class Evaluator implements FeedSink {
   private final Graph graph;
   private final Lock lock = new ReentrantLock();
   private final List<Root> roots = new ArrayList<>();
+  private final Backlog backlog = new Backlog();
   private Block[] blocks = {};
   private volatile Request requested = new Request(List.of(), Set.of());
   private @Nullable Request adopted = requested;
@@ -321,6 +324,7 @@ public final class Evaluator implements FeedSink {
   private void startAfresh() {
     dropBlocks();
     graph.relabel(server);
+    roots.addAll(backlog.takeAll());
     roots.forEach(root -> root.log().addUnknown(Unknown.NOT_EVALUATED));
     roots.clear();
     adopted = null;
@@ -333,7 +337,7 @@ public final class Evaluator implements FeedSink {
           wakeAll();
           graph.remove(feed);
           feed.onClose();
-          adoptRequest();
+          adoptRequest(/* isAtScrape= */ false);
           evaluate(feed.isOfGauges(), leaf -> leaf.onFailure(feed));
         });
   }
@@ -362,9 +366,12 @@ public final class Evaluator implements FeedSink {
             }
             feed.onRead(scrape, context, Math.min(readAtUs, clock.monotonicUs()));
             keepRecordingsWithinMemory();
-            adoptRequest();
+            adoptRequest(/* isAtScrape= */ true);
             for (Block block : blocks) {
               block.take(scrape, context);
+            }
+            if (!backlog.isEmpty()) {
+              workOffBacklog();
             }
             evaluate(feed.isOfGauges(), leaf -> leaf.take(feed, scrape, context));
           }
@@ -543,7 +550,7 @@ public final class Evaluator implements FeedSink {
     change(
         () -> {
           if (adopted != null && adopted != requested) {
-            adoptRequest();
+            adoptRequest(/* isAtScrape= */ false);
             evaluate(/* delaysReport= */ true, leaf -> {});
           }
         });
@@ -559,7 +566,7 @@ public final class Evaluator implements FeedSink {
             wakeAll();
             graph.onMoreMetricsOf(feed);
           }
-          adoptRequest();
+          adoptRequest(/* isAtScrape= */ false);
           evaluate(feed.isOfGauges(), leaf -> leaf.onFailure(feed));
         });
   }
@@ -571,6 +578,7 @@ public final class Evaluator implements FeedSink {
       if (isChanging) {
         blocks = new Block[0];
         roots.clear();
+        backlog.takeAll();
         graph.keepOnly(List.of());
         feeds().forEach(Feed::forgetRecording);
         adopted = null;
@@ -616,16 +624,10 @@ public final class Evaluator implements FeedSink {
   private void putInOrder(List<Root> due) {
     wasted.advance(clock.monotonicUs());
     // Another thread may change a token, which must not happen during the sort.
-    Map<Root, Long> delays = new HashMap<>(0);
     for (Root root : due) {
-      if (!root.hasHadAValue()) {
-        delays.put(root, wasted.stepsOf(root.demand().token));
-      }
+      root.setDelay(root.hasHadAValue() ? 0 : wasted.stepsOf(root.demand().token));
     }
-    due.sort(
-        Comparator.comparing(Root::isQuestion)
-            .thenComparingLong(root -> delays.getOrDefault(root, 0L))
-            .thenComparingLong(Root::rank));
+    due.sort(Root::compareTurns);
   }
 
   private void evaluate(List<Root> due, boolean delaysReport, Consumer<SelectorNode> change) {
@@ -661,7 +663,7 @@ public final class Evaluator implements FeedSink {
     }
     if (hasPutOffSome) {
       graph.keepOnly(roots);
-      Arrays.stream(blocks).filter(Block::isAwake).forEach(graph::offerLoans);
+      offerLoans();
     }
   }
 
@@ -777,35 +779,70 @@ public final class Evaluator implements FeedSink {
     graph.offerLoans(block);
   }
 
-  private void adoptRequest() {
+  /** Only a scrape leaves a backlog, since any other change may give its expressions a result. */
+  private void adoptRequest(boolean isAtScrape) {
     Request request = requested;
-    if (request == adopted) {
+    if (request == adopted && (isAtScrape || backlog.isEmpty())) {
       return;
     }
     boolean hasUnusedNodes = adopted == null;
     adopted = request;
     long number = ++requests;
-    List<Root> added = new ArrayList<>();
+    List<Root> added = backlog.takeAll();
+    int earlier = roots.size() + added.size();
     int kept = 0;
     for (Demand demand : request.demands) {
       if (demand.lastRequest == number - 1 && !hasUnusedNodes) {
         kept++;
       } else if (demand.lastRequest != number) {
-        added.add(new Root(demand, graph.nodesOf(demand.plan()), server, ranks++));
+        added.add(new Root(demand, List.of(), server, ranks++));
       }
       demand.lastRequest = number;
     }
-    Predicate<Root> isDropped = root -> root.demand().lastRequest != number;
-    List<Root> dropped =
-        kept == roots.size() ? List.of() : roots.stream().filter(isDropped).toList();
-    hasUnusedNodes |= !dropped.isEmpty() && roots.removeIf(isDropped);
-    roots.addAll(added);
-    roots.forEach(root -> root.setQuestion(request.questions.contains(root.demand())));
-    blocks = Block.divide(blocks, added, dropped);
+    List<Root> dropped = List.of();
+    if (kept != earlier) {
+      Predicate<Root> isDropped = root -> root.demand().lastRequest != number;
+      dropped = roots.stream().filter(isDropped).toList();
+      hasUnusedNodes |= roots.removeIf(isDropped);
+      added.removeIf(isDropped);
+    }
+    Consumer<Root> mark = root -> root.setQuestion(request.questions.contains(root.demand()));
+    roots.forEach(mark);
+    added.forEach(mark);
+    setUp(isAtScrape ? backlog.keepPatient(added, blocks, graph) : added, dropped);
     if (hasUnusedNodes) {
       graph.keepOnly(roots);
     }
-    Arrays.stream(blocks).filter(Block::isAwake).forEach(graph::offerLoans);
+    offerLoans();
+  }
+
+  /** The backlog overlaps no block, so this wakes none whose program has taken the scrape. */
+  private void workOffBacklog() {
+    List<Root> due = backlog.takeOverdue(graph);
+    if (due.isEmpty() && Arrays.stream(blocks).noneMatch(Block::isAwake)) {
+      due = backlog.takeNext();
+    }
+    backlog.logResults();
+    if (!due.isEmpty()) {
+      setUp(due, List.of());
+      offerLoans();
+    }
+  }
+
+  private void setUp(List<Root> added, List<Root> dropped) {
+    added.sort(OLDEST_FIRST);
+    added.forEach(root -> root.setUp(graph));
+    roots.addAll(added);
+    roots.sort(OLDEST_FIRST);
+    blocks = Block.divide(blocks, added, dropped);
+  }
+
+  private void offerLoans() {
+    for (Block block : blocks) {
+      if (block.isAwake()) {
+        graph.offerLoans(block);
+      }
+    }
   }
 
   private void wakeAll() {

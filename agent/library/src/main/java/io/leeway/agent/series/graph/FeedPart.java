@@ -172,7 +172,13 @@ final class FeedPart {
   }
 
   private boolean isWorthTaking(SelectedSeries whole, Scrape samples, ScrapeContext scrape) {
-    if (whole.isBehind() || whole.series().length > LARGEST_RATIO * (window.series().length + 1)) {
+    boolean isNewAndSmall = window.isUnbegun() && whole.isSmall();
+    if (isNewAndSmall && whole.isUnbegun()) {
+      // Its own window would be filled only to be dropped for the other at a later scrape.
+      whole.fillFor(keepsSpans);
+    }
+    if (whole.isBehind()
+        || (!isNewAndSmall && whole.series().length > LARGEST_RATIO * (window.series().length + 1))) {
       return false;
     }
     boolean hasSpans = !keepsSpans || whole.keepSpans();

@@ -106,6 +106,14 @@ final class Graph {
     return feeds;
   }
 
+  Labels server() {
+    return server;
+  }
+
+  boolean hasClosedFeeds() {
+    return !closed.isEmpty();
+  }
+
   WorkBudget budget() {
     return budget;
   }

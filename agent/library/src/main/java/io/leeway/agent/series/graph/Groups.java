@@ -1,5 +1,7 @@
 package io.leeway.agent.series.graph;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.value.Copies;
 import io.leeway.protocol.expression.LabelChoice;
@@ -14,20 +16,41 @@ final class Groups {
   private final LabelChoice choice;
   private final Map<Labels, Integer> numbers = new LinkedHashMap<>();
 
+  /** If it keeps only one label, the value of that is enough to find a group again. */
+  private final @Nullable String soleName;
+
+  private final Map<String, Labels> byValue = new HashMap<>();
+
   Groups(LabelChoice choice) {
     this.choice = choice;
+    boolean keepsOne = choice.mode() == LabelChoice.Mode.ONLY && choice.labels().size() == 1;
+    this.soleName = keepsOne ? choice.labels().get(0) : null;
   }
 
   /** The number of each series' group. */
   int[] assign(Labels[] series) {
-    return Arrays.stream(series).mapToInt(labels -> numberOf(groupOf(labels))).toArray();
+    int[] groups = new int[series.length];
+    Arrays.setAll(groups, i -> numberOf(groupOf(series[i])));
+    return groups;
   }
 
   Labels groupOf(Labels series) {
     if (choice.labels().isEmpty()) {
       return choice.mode() == LabelChoice.Mode.ONLY ? Labels.NONE : series;
     }
-    Labels group = series.keeping(choice::keeps);
+    String value = soleName == null ? null : series.get(soleName);
+    Labels known = value == null ? null : byValue.get(value);
+    if (known != null) {
+      return known;
+    }
+    Labels group = sharedCopyOf(series.keeping(choice::keeps));
+    if (value != null) {
+      byValue.put(value, group);
+    }
+    return group;
+  }
+
+  private static Labels sharedCopyOf(Labels group) {
     return group.areOfAnInput() || group.length() > Copies.LONGEST_TEXT
         ? group
         : GROUPS.shared(group);

@@ -86,6 +86,11 @@ final class LeafPlan {
     }
   }
 
+  /** Returns whether it has any mark of partial windows. */
+  boolean hasMarks() {
+    return tests.size() < selector.matchers().size();
+  }
+
   /** Returns the window and then the offset, as far as there are any, with nothing in them yet. */
   Stage[] newStages() {
     List<Stage> stages = new ArrayList<>(1);

@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 abstract class Node {
   static final Labels[] NO_SERIES = {};
   static final Labels[] ONE_SERIES = {Labels.NONE};
-
-  private static final Node[] NO_OPERANDS = {};
+  static final Node[] NONE = {};
 
   private final Node[] operands;
 
@@ -59,7 +58,7 @@ abstract class Node {
   private @Nullable Deque<Long> copiedAtUs;
 
   Node(List<Node> operands) {
-    this.operands = operands.toArray(NO_OPERANDS);
+    this.operands = operands.toArray(NONE);
   }
 
   /** Works out the series from those of the operands, which are new. */
@@ -71,6 +70,11 @@ abstract class Node {
   /** Tells a trace how it got each of its values, and returns their symbols. */
   int[] trace(Trace trace) {
     throw new Trace.Refused();
+  }
+
+  /** Whether {@link #bind} reads only its operands' series, and spends nothing. */
+  boolean bindsWithoutValues() {
+    return false;
   }
 
   /** Whether it is unknown if this operand is. */
@@ -199,6 +203,9 @@ abstract class Node {
     if (problem == null) {
       bindIfNew();
       compute();
+    } else if (problem == Unknown.WINDOW_FILLING && bindsWithoutValues()) {
+      // Windows that were begun together fill at one scrape, which then has less to do.
+      bindIfNew();
     }
   }
 

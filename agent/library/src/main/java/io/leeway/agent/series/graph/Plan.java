@@ -1,5 +1,8 @@
 package io.leeway.agent.series.graph;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Predicate;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
@@ -16,12 +19,16 @@ import org.jspecify.annotations.Nullable;
  * so plans are compared by identity. They never change, and so are never stale.
  */
 final class Plan {
+  /** Only leaves that look equally far back at one metric can be one node, or share a window. */
+  record Strand(String metric, long reachUs) {}
+
   private static final Map<ServerExpression, WeakReference<Plan>> IN_USE =
       Collections.synchronizedMap(new WeakHashMap<>());
 
   private final ServerExpression expression;
   private final List<Plan> operands;
   private final List<String> metrics;
+  private final List<Strand> strands;
   private final @Nullable LeafPlan leaf;
 
   private Plan(ServerExpression expression) {
@@ -34,6 +41,15 @@ final class Plan {
     }
     this.operands =
         leaf == null ? expression.operands().stream().map(Plan::of).toList() : List.of();
+    Set<Strand> all = new LinkedHashSet<>();
+    operands.forEach(operand -> all.addAll(operand.strands));
+    if (leaf != null) {
+      all.add(new Strand(leaf.metric, leaf.reachUs));
+      if (expression instanceof WindowCall call && RebootsNode.isFor(call)) {
+        all.add(new Strand(leaf.metric, 0));
+      }
+    }
+    this.strands = List.copyOf(all);
   }
 
   static Plan of(ServerExpression expression) {
@@ -69,6 +85,20 @@ final class Plan {
 
   List<String> metrics() {
     return metrics;
+  }
+
+  List<Strand> strands() {
+    return strands;
+  }
+
+  /** Returns whether all its leaves pass a test. */
+  boolean hasOnly(Predicate<LeafPlan> test) {
+    for (Plan operand : operands) {
+      if (!operand.hasOnly(test)) {
+        return false;
+      }
+    }
+    return leaf == null || test.test(leaf);
   }
 
   /** Returns null unless it is a selector, or a function of one's window. */

@@ -1,5 +1,6 @@
 package io.leeway.agent.series.graph;
 
+import java.util.function.Predicate;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.value.Arithmetic;
 import io.leeway.agent.series.value.Origins;
@@ -41,13 +42,16 @@ final class Root {
   private static final long REVIEW_US = 5_000_000;
   private static final Key[] NO_KEYS = {};
   private static final double[] NO_ENDS = {};
+  private static final List<Plan.Strand> OF_NO_LEAF = List.of(new Plan.Strand("", 0));
+  private static final int[] NO_INDEXES = {};
+  private static final long[] NO_TIMES = {};
 
   private final Demand demand;
   private final ServerExpression expression;
   private final Labels server;
   private final ResultLog log;
 
-  /** The expression's nodes, with its own last. There are none while it is suspended. */
+  /** The expression's nodes, with its own last. There are none while it is suspended, or in the {@link Backlog}. */
   private Node[] nodes;
 
   private long suspendedUntilUs;
@@ -58,7 +62,7 @@ final class Root {
   /** The series of the last result, the indexes of those that were present, and their keys. */
   private Labels[] series = Node.NO_SERIES;
 
-  private int[] present = {};
+  private int[] present = NO_INDEXES;
   private Key[] keys = NO_KEYS;
 
   /** Why those keys cannot be reported, if they cannot. */
@@ -78,13 +82,16 @@ final class Root {
   private List<Labels> doubted = List.of();
 
   /** For a condition, since when each series of the last result has been in it. */
-  private long[] listedAtUs = {};
+  private long[] listedAtUs = NO_TIMES;
 
   /** When doubts are next reviewed if no series changes. A review goes through every series. */
   private long reviewAtUs;
 
   /** Older expressions have lower ranks. */
   private final long rank;
+
+  /** This is the wasted work by which its turn in the present evaluation is put off. */
+  private long delay;
 
   private boolean isQuestion;
   private boolean logged;
@@ -93,7 +100,7 @@ final class Root {
   Root(Demand demand, List<Node> nodes, Labels server, long rank) {
     this.demand = demand;
     this.expression = demand.expression();
-    this.nodes = nodes.toArray(Node[]::new);
+    this.nodes = nodes.toArray(Node.NONE);
     this.server = server;
     this.log = demand.log();
     this.rank = rank;
@@ -106,6 +113,17 @@ final class Root {
 
   long rank() {
     return rank;
+  }
+
+  void setDelay(long steps) {
+    delay = steps;
+  }
+
+  /** Standing expressions go first, then those of the tokens that wasted least, then the oldest. */
+  static int compareTurns(Root one, Root other) {
+    int order = Boolean.compare(one.isQuestion, other.isQuestion);
+    order = order == 0 ? Long.compare(one.delay, other.delay) : order;
+    return order == 0 ? Long.compare(one.rank, other.rank) : order;
   }
 
   /** Returns whether only one-off questions need it, so that it yields to all others. */
@@ -136,6 +154,16 @@ final class Root {
   /** Returns its metrics, or the empty name if it has none. */
   List<String> metrics() {
     return demand.metrics().isEmpty() ? List.of("") : demand.metrics();
+  }
+
+  /** Returns those of its leaves, or one of the empty name if it has none. */
+  List<Plan.Strand> strands() {
+    return demand.metrics().isEmpty() ? OF_NO_LEAF : demand.plan().strands();
+  }
+
+  /** Returns whether it has some leaves, and they all pass a test. */
+  boolean readsOnly(Predicate<LeafPlan> test) {
+    return !demand.metrics().isEmpty() && demand.plan().hasOnly(test);
   }
 
   /** Counts the values of its last result. */
@@ -177,9 +205,9 @@ final class Root {
   }
 
   void suspend(Unknown reason, long untilUs, boolean orUntilInput) {
-    nodes = new Node[0];
+    nodes = Node.NONE;
     series = Node.NO_SERIES;
-    present = new int[0];
+    present = NO_INDEXES;
     keys = NO_KEYS;
     problemWithKeys = null;
     logged = false;
@@ -194,9 +222,22 @@ final class Root {
 
   void resumeIfDue(Graph graph, long nowUs, boolean isOfGauges) {
     if (isSuspended() && (nowUs >= suspendedUntilUs || (awaitsInput && !isOfGauges))) {
-      nodes = graph.nodesOf(demand.plan()).toArray(Node[]::new);
+      setUp(graph);
       demand.isSuspended = false;
     }
+  }
+
+  /** Logs that it is in the {@link Backlog}, unless it has. */
+  void logWaiting() {
+    if (!logged) {
+      log.addUnknown(Unknown.WINDOW_FILLING);
+      logged = true;
+    }
+  }
+
+  void setUp(Graph graph) {
+    logged = false;
+    nodes = graph.nodesOf(demand.plan()).toArray(Node.NONE);
   }
 
   /** Returns what senders that were forgotten since a time would add, or null if it is unknown. */

@@ -52,6 +52,8 @@ final class SelectedSeries {
   /** Playing a scrape takes about as long as so many of its samples do. */
   private static final int SAMPLES_PER_SCRAPE = 10;
 
+  private static final int FEW_SERIES = 128;
+
   private static final long UNBEGUN = -1;
   private static final long UP_TO_DATE = Long.MAX_VALUE;
 
@@ -296,6 +298,24 @@ final class SelectedSeries {
 
   boolean isBehind() {
     return needed != UP_TO_DATE;
+  }
+
+  boolean isUnbegun() {
+    return needed == UNBEGUN && !rests;
+  }
+
+  /** Returns whether its metric is recorded, and has so few series that any leaf can afford all. */
+  boolean isSmall() {
+    Recording recording = recordingOfMetric();
+    int count = recording == null ? 0 : recording.seriesOf(metric).size();
+    return count > 0 && Math.max(count, series.length) <= FEW_SERIES;
+  }
+
+  /** Fills it for a borrower, before its own leaf has had its turn at the newest scrape. */
+  void fillFor(boolean needsSpans) {
+    keepsSpans |= needsSpans;
+    catchUp();
+    hasChanged = true;
   }
 
   /** Takes as many of the recorded scrapes that it lacks as the budget allows. */

@@ -101,13 +101,7 @@ record Selection(LeafPlan plan, boolean isGauge, Labels server, WorkBudget budge
   private boolean mayFindAny(Predicate<String> metrics, Labels ofInput) {
     return metrics.test(metric())
         && (isGauge
-            || plan.selector.matchers().isEmpty()
-            || SeriesTests.mayFindAny(plan.selector, originOf(ofInput)));
-  }
-
-  /** Returns the labels that all the series of an input have. */
-  private Labels originOf(Labels ofInput) {
-    return ofInput.size() == 0 ? server : ofInput.from(server);
+            || plan.selector.matchers().isEmpty() || SeriesTests.mayFindAny(plan.selector, ofInput.from(server)));
   }
 
   SeriesTests testsIn(FeedConfig feed) {
@@ -130,7 +124,7 @@ record Selection(LeafPlan plan, boolean isGauge, Labels server, WorkBudget budge
    */
   @Nullable Matches select(
       List<Labels> offered, FeedConfig feed, int[] origins, @Nullable Labels[] outcomes) {
-    Labels origin = originOf(feed.labels()).inOneArray();
+    Labels origin = feed.originOn(server);
     Predicate<Labels> matches = compile();
     List<Labels> selected = new ArrayList<>(offered.size());
     int[] indexes = new int[offered.size()];

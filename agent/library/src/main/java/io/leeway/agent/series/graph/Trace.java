@@ -49,7 +49,7 @@ final class Trace {
   int results;
   long holdsUntilUs = Long.MAX_VALUE;
 
-  private char[] code = new char[256];
+  private char[] code = new char[128];
   private int length;
   private final List<Integer> metricsOfWindows = new ArrayList<>();
   private double[] constants = {};

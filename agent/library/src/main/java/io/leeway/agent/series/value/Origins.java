@@ -1,5 +1,6 @@
 package io.leeway.agent.series.value;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,10 @@ public final class Origins {
 
   public static <T> int[] of(T[] series, T[] earlier) {
     int[] origins = new int[series.length];
+    if (earlier.length == 0) {
+      Arrays.fill(origins, -1);
+      return origins;
+    }
     Map<T, Integer> places = null;
     int expected = 0;
     int searches = 0;
@@ -45,9 +50,12 @@ public final class Origins {
 
   /** Returns whether no two series are equal, given an earlier list in which none were. */
   public static <T> boolean areDistinct(List<T> series, List<T> earlier) {
+    if (series.size() < 2) {
+      return true;
+    }
     int[] origins = of(series, earlier);
     boolean[] isTaken = new boolean[earlier.size()];
-    Set<T> added = new HashSet<>();
+    Set<T> added = new HashSet<>(2 * Math.max(0, series.size() - earlier.size()));
     for (int i = 0; i < origins.length; i++) {
       if (origins[i] < 0 ? !added.add(series.get(i)) : isTaken[origins[i]]) {
         return false;
