@@ -1,7 +1,6 @@
 package io.leeway.agent.series;
 
 import io.leeway.agent.series.value.Memo;
-import java.util.function.BiConsumer;
 import io.leeway.agent.series.value.MetricNames;
 import io.leeway.protocol.profile.Job;
 import io.leeway.protocol.profile.LabelValues;
@@ -9,15 +8,11 @@ import io.leeway.protocol.profile.NameList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,7 +133,8 @@ public final class FeedJobs {
                 (job, values) ->
                     byLabels
                         .computeIfAbsent(
-                            job.isEmpty() || !isDivided ? withoutJob : withJob(labels, job), first -> new HashMap<>())
+                            job.isEmpty() || !isDivided ? withoutJob : withJob(labels, job),
+                            first -> new HashMap<>())
                         .put(metric, values));
       }
     }
@@ -146,7 +142,9 @@ public final class FeedJobs {
     byLabels.forEach(
         (job, byMetric) ->
             built.add(
-JOBS.of(new Outline(job, byMetric, ofServer, isDivided, feed.hasSenders(), awaited != null))));
+                JOBS.of(
+                    new Outline(
+                        job, byMetric, ofServer, isDivided, feed.hasSenders(), awaited != null))));
     if (awaited != null) {
       NameList configured = NameList.of(awaited.wholeNames(), awaited.prefixes());
       built.add(new Job(withoutJob, configured, true));
@@ -165,19 +163,20 @@ JOBS.of(new Outline(job, byMetric, ofServer, isDivided, feed.hasSenders(), await
   /** A label of series that its input or server has too is renamed, as it is for queries. */
   private static List<LabelValues> listed(Outline job) {
     Map<Listed, List<String>> metrics = new HashMap<>();
-    job.byMetric().forEach(
-        (metric, byLabel) ->
-            byLabel.forEach(
-                (label, values) -> {
-                  if (!job.isDivided() || !label.equals(Job.LABEL)) {
-                    boolean isTaken = job.labels().containsKey(label) || job.ofServer().contains(label);
-                    String name = isTaken ? Labels.EXPORTED + label : label;
-                    metrics
-                        .computeIfAbsent(
-                            new Listed(name, values), first -> new ArrayList<>())
-                        .add(metric);
-                  }
-                }));
+    job.byMetric()
+        .forEach(
+            (metric, byLabel) ->
+                byLabel.forEach(
+                    (label, values) -> {
+                      if (!job.isDivided() || !label.equals(Job.LABEL)) {
+                        boolean isTaken =
+                            job.labels().containsKey(label) || job.ofServer().contains(label);
+                        String name = isTaken ? Labels.EXPORTED + label : label;
+                        metrics
+                            .computeIfAbsent(new Listed(name, values), first -> new ArrayList<>())
+                            .add(metric);
+                      }
+                    }));
     List<LabelValues> all = new ArrayList<>();
     metrics.forEach(
         (one, names) -> all.add(LabelValues.of(one.label(), one.values(), NameList.of(names))));

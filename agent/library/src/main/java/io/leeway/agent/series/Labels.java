@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import java.util.function.BiConsumer;
 import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.keyed.Key;
@@ -14,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -228,7 +228,11 @@ public final class Recording {
    * listener returns false.
    */
   public void play(
-      String metric, String creationMetric, long from, Feed feed, BiPredicate<Scrape, ScrapeContext> listener) {
+      String metric,
+      String creationMetric,
+      long from,
+      Feed feed,
+      BiPredicate<Scrape, ScrapeContext> listener) {
     Track.Cursor samples = cursorOf(metric);
     Track.Cursor creations = cursorOf(creationMetric);
     List<ScrapeContext> times = List.of();

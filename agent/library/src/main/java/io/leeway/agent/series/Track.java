@@ -83,7 +83,10 @@ final class Track {
     return open == null ? 0 : open.prefetch();
   }
 
-  /** Adds a scrape. One that would start the metric's windows again ends all that came before. It returns whether the metric has come to have other series, unless it has none for being unknown. */
+  /**
+   * Adds a scrape. One that would start the metric's windows again ends all that came before. It
+   * returns whether the metric has come to have other series, unless it has none for being unknown.
+   */
   boolean add(long number, Family family, boolean mayBeOld) {
     if (family.problem() != null || !family.series().isEmpty()) {
       lastUsed = number;
@@ -114,7 +117,8 @@ final class Track {
   }
 
   private boolean lacksAny(List<Labels> next) {
-    return !series.isEmpty() && Arrays.stream(Origins.of(series, next)).anyMatch(place -> place < 0);
+    return !series.isEmpty()
+        && Arrays.stream(Origins.of(series, next)).anyMatch(place -> place < 0);
   }
 
   /**

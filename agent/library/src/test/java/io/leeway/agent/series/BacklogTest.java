@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import java.util.regex.Pattern;
 import static io.leeway.protocol.expression.WindowCall.Function.RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -62,7 +62,8 @@ class RecordingTest extends StoreFixture {
     for (int from : List.of(0, 63, 64, 69, 70, 129, 299)) {
       for (Recording one : List.of(recording, restored)) {
         List<String> played = new ArrayList<>();
-        one.play("x", "x_created", from, feed, (scrape, context) -> played.add(textOf(scrape, context)));
+        one.play(
+            "x", "x_created", from, feed, (scrape, context) -> played.add(textOf(scrape, context)));
         assertThat(played).isEqualTo(recorded.subList(from, 300));
       }
     }

@@ -78,7 +78,8 @@ public record LabelMatcher(String label, Kind kind, String value) {
 
   private Test matching() {
     Set<String> listed = Regex.textsOf(value);
-    Test fits = listed == null ? running(Regex.compile(value)) : (text, meter) -> listed.contains(text);
+    Test fits =
+        listed == null ? running(Regex.compile(value)) : (text, meter) -> listed.contains(text);
     return isNumeric()
         ? (text, meter) -> NumericLabels.spellingsOf(text).stream().anyMatch(fits.meteredBy(meter))
         : fits;

@@ -1,6 +1,5 @@
 package io.leeway.protocol.profile;
 
-import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.protocol.wire.WireReader;
@@ -11,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.WeakHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -98,12 +98,13 @@ record JvmOptions(int cores, boolean hasSeries) {
     options.addAll(
         List.of(
             "-XX:CICompilerCount=" + compilers(duty),
-            "-XX:ParallelGCThreads=" + parallelCollectors()));
+            "-XX:ParallelGCThreads=" + parallelCollectors(duty)));
     return options;
   }
 
-  private int parallelCollectors() {
-    return Math.min(8, cores / 2);
+  /** A pause of the fleet stops all its threads, so its collector may have their cores. */
+  private int parallelCollectors(ProcessRole duty) {
+    return duty == ProcessRole.FLEET && hasSeries ? cores / 2 : Math.min(8, cores / 2);
   }
 
   int concurrentCollectors() {
@@ -150,7 +151,8 @@ record JvmOptions(int cores, boolean hasSeries) {
       options.addAll(OF_A_FLEET_WITH_SERIES);
       options.add("-Xmn" + size(Math.max(96, heapMegabytes / HEAP_PER_YOUNG_GENERATION)));
       // G1 refuses to start with more threads for marking than for pauses.
-      options.add("-XX:ConcGCThreads=" + Math.min(concurrentCollectors(), parallelCollectors()));
+      options.add(
+          "-XX:ConcGCThreads=" + Math.min(concurrentCollectors(), parallelCollectors(duty)));
       options.addAll(hugePages());
     } else {
       options.addAll(List.of("-XX:+UseZGC", "-XX:ConcGCThreads=" + concurrentCollectors()));

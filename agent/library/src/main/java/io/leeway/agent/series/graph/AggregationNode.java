@@ -160,7 +160,10 @@ final class AggregationNode extends Node {
       case SUM -> trace.sum(members, from, until);
       case AVG ->
           trace.apply(
-              Operator.DIVIDE, trace.sum(members, from, until), trace.constant(Range.exactly(count)), true);
+              Operator.DIVIDE,
+              trace.sum(members, from, until),
+              trace.constant(Range.exactly(count)),
+              true);
       case MIN -> trace.extreme(Program.MIN, members, from, until);
       case MAX -> trace.extreme(Program.MAX, members, from, until);
       case COUNT -> trace.constant(Range.exactly(count));

@@ -1,22 +1,22 @@
 package io.leeway.agent.series.graph;
 
-import java.util.Comparator;
 import io.leeway.agent.series.Feed;
-import io.leeway.agent.series.SeriesTests;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Recording;
+import io.leeway.agent.series.SeriesTests;
 import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.agent.series.window.Checkpoints;
 import io.leeway.protocol.expression.WindowCall;
-import io.leeway.protocol.expression.Unknown;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
 /**
  * The expressions that have no nodes yet, because their inputs are too new for their rates to have
- * a value. They are set up a block at a time, in scrapes that have nothing else to set up, and their windows are then filled from the
- * recordings. So no result comes later for it, and an input's first scrape does not pay for all.
+ * a value. They are set up a block at a time, in scrapes that have nothing else to set up, and
+ * their windows are then filled from the recordings. So no result comes later for it, and an
+ * input's first scrape does not pay for all.
  */
 final class Backlog {
   /** Each scrape that an expression waits for must be played to it, so none waits for more. */

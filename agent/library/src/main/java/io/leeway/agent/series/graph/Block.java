@@ -1,14 +1,14 @@
 package io.leeway.agent.series.graph;
 
-import java.util.Arrays;
-import io.leeway.agent.series.graph.Plan.Strand;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.LostTime;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.ScrapeContext;
+import io.leeway.agent.series.graph.Plan.Strand;
 import io.leeway.agent.series.value.Prefetch;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,8 +20,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some expressions that share no leaf or window with any others, and so are evaluated apart. A block is in
- * one of three states.
+ * Some expressions that share no leaf or window with any others, and so are evaluated apart. A
+ * block is in one of three states.
  *
  * <ul>
  *   <li><i>Awake:</i> its nodes follow every change of every feed.
@@ -101,7 +101,9 @@ final class Block {
 
   private static Strand leaderOf(Strand strand, Map<Strand, Strand> links) {
     Strand leader = strand;
-    for (Strand next = links.get(leader); next != null && !next.equals(leader); next = links.get(leader)) {
+    for (Strand next = links.get(leader);
+        next != null && !next.equals(leader);
+        next = links.get(leader)) {
       leader = next;
     }
     if (!leader.equals(strand)) {

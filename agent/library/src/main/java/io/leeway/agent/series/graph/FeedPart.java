@@ -178,7 +178,8 @@ final class FeedPart {
       whole.fillFor(keepsSpans);
     }
     if (whole.isBehind()
-        || (!isNewAndSmall && whole.series().length > LARGEST_RATIO * (window.series().length + 1))) {
+        || (!isNewAndSmall
+            && whole.series().length > LARGEST_RATIO * (window.series().length + 1))) {
       return false;
     }
     boolean hasSpans = !keepsSpans || whole.keepSpans();

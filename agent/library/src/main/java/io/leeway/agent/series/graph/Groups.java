@@ -1,13 +1,13 @@
 package io.leeway.agent.series.graph;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.value.Copies;
 import io.leeway.protocol.expression.LabelChoice;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers the groups that series fall into, by some of their labels, in the order first seen. */
 final class Groups {

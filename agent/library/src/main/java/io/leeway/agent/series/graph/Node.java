@@ -5,7 +5,6 @@ import io.leeway.agent.series.value.SeriesLimits;
 import io.leeway.agent.series.value.Values;
 import io.leeway.protocol.expression.Unknown;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;

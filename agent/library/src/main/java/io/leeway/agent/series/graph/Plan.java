@@ -1,16 +1,16 @@
 package io.leeway.agent.series.graph;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.function.Predicate;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
 import java.lang.ref.WeakReference;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.leeway.agent.series.graph;
 
-import java.util.function.Predicate;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.value.Arithmetic;
 import io.leeway.agent.series.value.Origins;
@@ -28,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +51,10 @@ final class Root {
   private final Labels server;
   private final ResultLog log;
 
-  /** The expression's nodes, with its own last. There are none while it is suspended, or in the {@link Backlog}. */
+  /**
+   * The expression's nodes, with its own last. There are none while it is suspended, or in the
+   * {@link Backlog}.
+   */
   private Node[] nodes;
 
   private long suspendedUntilUs;

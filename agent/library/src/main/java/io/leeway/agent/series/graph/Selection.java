@@ -1,31 +1,16 @@
 package io.leeway.agent.series.graph;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
-import io.leeway.agent.series.Claim;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Loss;
 import io.leeway.agent.series.SeriesTests;
 import io.leeway.agent.series.value.Origins;
 import io.leeway.agent.series.value.WorkBudget;
-import io.leeway.agent.series.window.Delay;
-import io.leeway.agent.series.window.PartialWindow;
-import io.leeway.agent.series.window.Stage;
-import io.leeway.agent.series.window.Summary;
-import io.leeway.agent.series.window.Windows;
-import io.leeway.agent.series.window.Youth;
-import io.leeway.protocol.expression.LabelMatcher;
-import io.leeway.protocol.expression.NameSeries;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.expression.WindowCall;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +86,8 @@ record Selection(LeafPlan plan, boolean isGauge, Labels server, WorkBudget budge
   private boolean mayFindAny(Predicate<String> metrics, Labels ofInput) {
     return metrics.test(metric())
         && (isGauge
-            || plan.selector.matchers().isEmpty() || SeriesTests.mayFindAny(plan.selector, ofInput.from(server)));
+            || plan.selector.matchers().isEmpty()
+            || SeriesTests.mayFindAny(plan.selector, ofInput.from(server)));
   }
 
   SeriesTests testsIn(FeedConfig feed) {

@@ -9,7 +9,6 @@ import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.ScrapeContext;
 import io.leeway.agent.series.value.Values;
 import io.leeway.agent.series.window.AcrossLoss;
-import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;

@@ -121,7 +121,8 @@ final class Trace {
   int[] samples(LeafPlan leaf, List<Labels> series, int[] indexes) {
     int metric = numberOf(leaf, series);
     if (metrics.get(metric).keptAt() < 0) {
-      metrics.set(metric, new Program.Metric(leaf.metric, leaf.creationMetric, series, keptSamples));
+      metrics.set(
+          metric, new Program.Metric(leaf.metric, leaf.creationMetric, series, keptSamples));
       keptSamples += series.size();
     }
     int[] samples = new int[indexes.length];
