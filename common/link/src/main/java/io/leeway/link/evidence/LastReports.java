@@ -1,5 +1,6 @@
 package io.leeway.link.evidence;
 
+import java.util.ArrayList;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -164,14 +165,31 @@ public final class LastReports {
     return older == this
         ? Changes.NONE
         : new Changes(
-            all().stream().filter(report -> !report.equals(older.of(report.server()))).toList(),
-            older.all().stream()
-                .map(LastReport::server)
-                .filter(server -> of(server) == null)
-                .toList());
+            notKeptBy(older).stream().filter(report -> !report.equals(older.of(report.server()))).toList(),
+            older.notKeptBy(this).stream().map(LastReport::server).filter(server -> of(server) == null).toList());
   }
 
-  private static int weightOf(@Nullable LastReport report) {
+  /** Returns those whose very objects another version lacks. A change keeps all the others. */
+  @SuppressWarnings("ReferenceEquality")
+  public List<LastReport> notKeptBy(LastReports other) {
+    List<LastReport> lacked = new ArrayList<>();
+    for (int own = 0, near = 0; own < reports.length; own++) {
+      while (near < other.hashes.length && other.hashes[near] < hashes[own]) {
+        near++;
+      }
+      boolean isKept =
+          near < other.hashes.length
+              && other.hashes[near] == hashes[own]
+              && (other.reports[near] == reports[own]
+                  || other.of(reports[own].server()) == reports[own]);
+      if (!isKept) {
+        lacked.add(reports[own]);
+      }
+    }
+    return lacked;
+  }
+
+private static int weightOf(@Nullable LastReport report) {
     return report == null ? 0 : report.weight();
   }
 }

@@ -33,7 +33,13 @@ class ReportsOfAZoneTest {
       withdrawn.forEach(expected::remove);
       told.forEach(report -> expected.put(report.server(), report));
 
-      reports = reports.with(new LastReports.Changes(told, withdrawn), Long.MAX_VALUE);
+      LastReports before = reports;
+      reports = before.with(new LastReports.Changes(told, withdrawn), Long.MAX_VALUE);
+
+      assertThat(before.with(reports.changesSince(before), Long.MAX_VALUE).all())
+          .containsExactlyElementsOf(reports.all());
+      assertThat(reports.notKeptBy(before))
+          .hasSize((int) told.stream().map(LastReport::server).distinct().count());
 
       assertThat(reports.all()).containsExactlyInAnyOrderElementsOf(expected.values());
       assertThat(reports.weight())

@@ -32,11 +32,17 @@ final class CellSum {
   static Collection<CellSum> byHistogram(
       int cells, IntFunction<Key> keys, IntFunction<@Nullable Sample> sums) {
     Map<List<String>, CellSum> histograms = new LinkedHashMap<>();
-    for (int place = 0; place < cells; place++) {
+    List<String> lastName = null;
+ CellSum last = null;
+ for (int place = 0; place < cells; place++) {
       Sample sum = sums.apply(place);
       if (sum != null) {
         Key key = keys.apply(place);
-        histograms.computeIfAbsent(key.values(), first -> new CellSum()).add(place, key, sum);
+        if (last == null || !key.values().equals(lastName)) {
+          lastName = key.values();
+          last = histograms.computeIfAbsent(lastName, first -> new CellSum());
+        }
+        last.add(place, key, sum);
       }
     }
     return histograms.values();

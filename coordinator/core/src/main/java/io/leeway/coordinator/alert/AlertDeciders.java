@@ -161,16 +161,13 @@ public final class AlertDeciders {
                           evaluation.silence()))
                   : decision);
         };
-    for (Labels labels : rows.keySet()) {
-      byLabels.computeIfAbsent(
-          labels, absent -> new Remembered(labels, new AlertDecider(unlisted)));
-    }
+    if (!rows.isEmpty()) {
+ rows.forEach((labels, row) -> remember(labels));
+ }
     passes++;
     UnaryOperator<Value> decideGiven =
         value -> {
-          Remembered group =
-              byLabels.computeIfAbsent(
-                  value.labels(), labels -> new Remembered(labels, new AlertDecider(unlisted)));
+          Remembered group = remember(value.labels());
           group.listedIn = passes;
           group.neededAtUs = Math.max(group.neededAtUs, instantUs);
           return decide.apply(group.decider, value);
@@ -245,6 +242,15 @@ public final class AlertDeciders {
           }
         });
     return evaluation.decided(listed, gone, decide.apply(unlisted, rest));
+  }
+
+  private Remembered remember(Labels labels) {
+    Remembered group = byLabels.get(labels);
+    if (group == null) {
+      group = new Remembered(labels, new AlertDecider(unlisted));
+      byLabels.put(labels, group);
+    }
+    return group;
   }
 
   private Map<Labels, Remembered> findNotListed() {

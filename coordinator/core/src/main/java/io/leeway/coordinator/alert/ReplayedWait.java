@@ -70,7 +70,9 @@ final class ReplayedWait {
     while (!awaited.isEmpty() && awaited.firstKey() < oldest) {
       lose(awaited.pollFirstEntry().getKey());
     }
-    doubted.keySet().retainAll(awaited.keySet());
+    if (!doubted.isEmpty()) {
+ doubted.keySet().retainAll(awaited.keySet());
+ }
   }
 
   /**
@@ -79,7 +81,10 @@ final class ReplayedWait {
    * @param isDue whether the alert would fire if those beats were left out
    */
   List<Replay> replaysBetween(long restarted, long present, boolean isDue) {
-    Collection<UnseenBeat> past = awaited.subMap(Math.min(restarted, present), present).values();
+    if (awaited.isEmpty()) {
+ return List.of();
+ }
+ Collection<UnseenBeat> past = awaited.subMap(Math.min(restarted, present), present).values();
     return past.isEmpty() ? List.of() : shared.replaysOf(past, isDue);
   }
 

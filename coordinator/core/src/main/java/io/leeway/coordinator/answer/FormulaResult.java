@@ -138,10 +138,14 @@ final class FormulaResult {
     }
     List<Labels> listed = listedGroups();
     List<Value> values = new ArrayList<>(listed.size());
-    listed.forEach(labels -> values.add(valueOf(labels)));
-    Set<Labels> judged = new HashSet<>(listed);
-    List<Value> unlisted = new ArrayList<>(0);
+    for (Labels labels : listed) {
+      values.add(valueOf(labels));
+    }
+    Set<Labels> judged = listed.size() == 1 ? Set.of(listed.get(0)) : new HashSet<>(listed);
+    List<Value> unlisted = List.of();
     if (judgesEveryGroup()) {
+      judged = new HashSet<>(listed);
+      unlisted = new ArrayList<>();
       for (int place = 0; place < overReported.size(); place++) {
         if (judged.add(overReported.labels(place))) {
           unlisted.add(valueOf(overReported.labels(place)));
@@ -149,7 +153,8 @@ final class FormulaResult {
       }
     }
     Value rest = restBesides(judged);
-    return new Evaluation(values, rest, withData).decided(values, unlisted, rest);
+    Evaluation evaluation = new Evaluation(values, rest, withData);
+ return unlisted.isEmpty() ? evaluation : evaluation.decided(values, unlisted, rest);
   }
 
   private boolean isRequired(int term) {
@@ -215,7 +220,9 @@ final class FormulaResult {
   private Formula.Inputs inputsOf(
       Function<Operand, Vector> part, Function<Found, Vector> view, boolean wholeBuckets) {
     List<Vector> terms = new ArrayList<>(operands.size());
-    operands.forEach(operand -> terms.add(part.apply(operand)));
+    for (Operand operand : operands) {
+ terms.add(part.apply(operand));
+ }
     List<Vector> given = found.isEmpty() ? List.of() : found.stream().map(view).toList();
     return new Formula.Inputs(terms, given, instantUs, meter, wholeBuckets);
   }

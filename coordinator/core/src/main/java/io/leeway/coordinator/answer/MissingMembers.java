@@ -149,6 +149,7 @@ public final class MissingMembers {
    * once. Threads that race only repeat the work.
    */
   private volatile @Nullable List<Part> listedAtOnce;
+  private volatile @Nullable List<Part> listedInFull;
   private volatile @Nullable List<Part> living;
   private volatile @Nullable List<String> names;
   private volatile @Nullable List<MissingMembers> byDifferingReason;
@@ -315,7 +316,17 @@ public final class MissingMembers {
   }
 
   private List<Part> list(int mostLater) {
-    return hasLater && mostLater > 0 ? parts.list(mostLater) : listedAtOnce();
+    if (!hasLater || mostLater == 0) {
+      return listedAtOnce();
+    } else if (mostLater < Integer.MAX_VALUE) {
+      return parts.list(mostLater);
+    }
+    List<Part> known = listedInFull;
+    if (known == null) {
+      known = parts.list(mostLater);
+      listedInFull = known;
+    }
+    return known;
   }
 
   private List<Part> listedAtOnce() {
@@ -488,7 +499,7 @@ public final class MissingMembers {
   }
 
   public boolean areAllAmong(Excused excused) {
-    for (Part part : list(1)) {
+    for (Part part : listedInFull == null ? list(1) : parts()) {
       // Nearly always one of the first few is not excused, and the others need no names.
       if (part.sources().size() > 0 && !excused.contains(part.id(0))) {
         return false;

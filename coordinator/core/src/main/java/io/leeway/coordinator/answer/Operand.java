@@ -186,7 +186,7 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
     private final @Nullable ReportedNaN nan;
 
     /** The keys whose filters leave it open whether they are numbers. They may have any value. */
-    private final Set<Key> doubted = new HashSet<>();
+    private Set<Key> doubted = Set.of();
 
     Reader(TermResult result, Term term, Expression expression) {
       this.term = term;
@@ -220,7 +220,8 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
             && !nan.isIn(range)
             && !isInfinite
             && (!isRanked || reported.surely(cell) > 0)) {
-          doubted.add(reported.key(cell));
+          doubted = doubted.isEmpty() ? new HashSet<>() : doubted;
+ doubted.add(reported.key(cell));
         }
       }
     }

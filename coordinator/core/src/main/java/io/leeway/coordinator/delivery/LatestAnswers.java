@@ -150,25 +150,33 @@ public final class LatestAnswers {
 
   /** Whether the latest answer is for the query's present expression, and is available. */
   public boolean hasInterval(StandingQuery query) {
-    Answer last = latest.get(query.id());
-    return last != null
-        && last.timestampUs() >= query.sinceUs()
-        && last.status() != Status.UNAVAILABLE;
+    return withInterval(query) != null;
   }
 
-  /** Whether there is such an answer, and it had no member missing. */
+  private @Nullable Answer withInterval(StandingQuery query) {
+    Answer last = latest.get(query.id());
+    return last != null
+            && last.timestampUs() >= query.sinceUs()
+            && last.status() != Status.UNAVAILABLE
+        ? last
+        : null;
+  }
+
+/** Whether there is such an answer, and it had no member missing. */
   public boolean hadAllMembers(StandingQuery query) {
     return missedFewer(query, 1);
   }
 
   /** Returns whether there is such an answer, and it had fewer than so many members missing. */
   public boolean missedFewer(StandingQuery query, int missing) {
-    return hasInterval(query) && requireNonNull(latest.get(query.id())).missing() < missing;
+    Answer last = withInterval(query);
+ return last != null && last.missing() < missing;
   }
 
   /** Returns whether there is such an answer, and it could be acted on. */
   public boolean wasUsable(StandingQuery query) {
-    return hasInterval(query) && requireNonNull(latest.get(query.id())).result().actOn() != null;
+    Answer last = withInterval(query);
+ return last != null && last.result().actOn() != null;
   }
 
   /** Returns whether the query's last answer was given without the catalog's confirmation. */
@@ -179,7 +187,8 @@ public final class LatestAnswers {
 
   /** Returns whether the query has been answered for an instant, or for a later one. */
   public boolean hasAnswered(StandingQuery query, long instantUs) {
-    return hasInterval(query) && requireNonNull(latest.get(query.id())).timestampUs() >= instantUs;
+    Answer last = withInterval(query);
+ return last != null && last.timestampUs() >= instantUs;
   }
 
   /** Returns the latest timestamp of any answer that has been given. */

@@ -87,17 +87,25 @@ final class AwaitedMembers {
 
   /** Whether some members' coordinator has spoken for their zone without knowing of the query. */
   boolean isAnyUnsummarised(LiveQuery query, Roster roster) {
-    return query.terms().stream()
-        .filter(term -> term.existsIn(roster))
-        .anyMatch(term -> merger.lacksSummary(term, term.resolveMembers(roster)));
+    for (LiveTerm term : query.terms()) {
+      if (term.existsIn(roster) && merger.lacksSummary(term, term.resolveMembers(roster))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a member is known not to be coming, so that the query cannot become bounded. */
   boolean isAnyMissing(LiveQuery query) {
-    return query.terms().stream().anyMatch(merger::hasGivenUpAny);
+    for (LiveTerm term : query.terms()) {
+      if (merger.hasGivenUpAny(term)) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** Whether it has members in a zone that is no longer waited for. */
+/** Whether it has members in a zone that is no longer waited for. */
   boolean isAnyDark(LiveQuery query, Roster roster) {
     if (darkZones.isEmpty()) {
       return false;

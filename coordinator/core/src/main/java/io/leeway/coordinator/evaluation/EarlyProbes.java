@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.model.reduction.Quantile;
 import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.TermResult;
@@ -102,14 +103,37 @@ final class EarlyProbes {
     }
     boolean isTooWide =
         isTooWide(term, result.overReported()) || mayHideALeader(term, result.overReported());
+    boolean mayNeedMore = isTooWide || mayFitBesideMissing(term, result);
     for (LiveGroup group : term.groups()) {
       // Only missing members or a threshold can ask more of a term than its allowance does.
-      if ((isTooWide || result.missing() > 0 || group.query().standing().query().alert() != null)
-          && group.terms().stream()
-              .allMatch(each -> each.existsIn(roster) && isAllIn(each, batch.resultOf(each)))) {
+      if ((mayNeedMore || group.query().standing().query().alert() != null)
+          && areAllIn(group, batch, roster)) {
         addTargets(group, batch, targets);
       }
     }
+  }
+
+  /** Where missing members leave a value open, only the reported one can meet its bound. */
+  private static boolean mayFitBesideMissing(LiveTerm term, TermResult result) {
+    if (result.missing() == 0 || term.reduction() instanceof Quantile) {
+      return result.missing() > 0;
+    }
+    KeyedSummary all = result.overAll();
+    for (int cell = 0; cell < all.size(); cell++) {
+      if (Double.isFinite(all.hi(cell) - all.lo(cell))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean areAllIn(LiveGroup group, Certifier.Batch batch, Roster roster) {
+    for (LiveTerm term : group.terms()) {
+      if (!term.existsIn(roster) || !isAllIn(term, batch.resultOf(term))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void addTargets(

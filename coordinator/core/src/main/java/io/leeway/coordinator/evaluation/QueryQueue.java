@@ -208,20 +208,22 @@ final class QueryQueue {
 
   /** Removes from the candidates a query and those that share its only term, and returns them. */
   private static List<LiveQuery> withSharers(LiveQuery first, BitSet candidates) {
-    List<LiveQuery> queries = new ArrayList<>(List.of(first));
     candidates.clear(first.number());
-    if (first.terms().size() == 1) {
-      for (LiveGroup sharer : first.terms().get(0).groups()) {
-        if (candidates.get(sharer.query().number())) {
-          candidates.clear(sharer.query().number());
-          queries.add(sharer.query());
-        }
+    if (first.terms().size() != 1 || first.terms().get(0).groups().size() == 1) {
+      return List.of(first);
+    }
+    List<LiveQuery> queries = new ArrayList<>();
+    queries.add(first);
+    for (LiveGroup sharer : first.terms().get(0).groups()) {
+      if (candidates.get(sharer.query().number())) {
+        candidates.clear(sharer.query().number());
+        queries.add(sharer.query());
       }
     }
     return queries;
   }
 
-  private void take(int query) {
+private void take(int query) {
     waiting.clear(query);
     tooWide.clear(query);
     held.clear(query);

@@ -461,14 +461,23 @@ public final class Certifier {
     }
 
     private Evaluation ownEvaluationOf(StandingQuery standing, Group group, WorkMeter meter) {
-      Query query = standing.query();
-      Supplier<Evaluation> anew = () -> evaluate(standing, group, MissingMembers.NONE, meter);
-      boolean mayRecur = hasItsRoster && query.expression().isGrouped();
-      return evaluations.computeIfAbsent(
-          group, absent -> mayRecur ? drafts.of(query, group, results, meter, anew) : anew.get());
+      Evaluation known = evaluations.get(group);
+      if (known == null) {
+        Query query = standing.query();
+        known =
+            hasItsRoster && query.expression().isGrouped()
+                ? drafts.of(
+                    query,
+                    group,
+                    results,
+                    meter,
+                    () -> evaluate(standing, group, MissingMembers.NONE, meter))
+                : evaluate(standing, group, MissingMembers.NONE, meter);
+        evaluations.put(group, known);
+      }
+      return known;
     }
-
-    /** Whether the terms of a group's formula lack the same ones of the members that they share. */
+/** Whether the terms of a group's formula lack the same ones of the members that they share. */
     public boolean termsAgree(Query query, Group group) {
       // A lone term may have others beside it that only show that there are series.
       if (query.expression().formula() instanceof Formula.Leaf
@@ -482,13 +491,23 @@ public final class Certifier {
       if (!lacksAny) {
         return true;
       }
-      return !undescribed.divide(group.terms().stream().map(ResolvedTerm::term).toList())
-          && Reporters.agree(
-              group.terms().stream().map(this::resultOf).toList(),
-              group.terms().stream().map(term -> term.resolveMembers(answeredBy)).toList());
+      List<Term> terms = new ArrayList<>(group.terms().size());
+      List<TermResult> all = new ArrayList<>(group.terms().size());
+      for (ResolvedTerm term : group.terms()) {
+        terms.add(term.term());
+        all.add(resultOf(term));
+      }
+      return !undescribed.divide(terms) && Reporters.agree(all, membersOf(group.terms()));
     }
 
-    /**
+    private List<MemberSet> membersOf(List<? extends ResolvedTerm> terms) {
+      List<MemberSet> members = new ArrayList<>(terms.size());
+      for (ResolvedTerm term : terms) {
+        members.add(term.resolveMembers(answeredBy));
+      }
+      return members;
+    }
+/**
      * A value over those that reported must not include a server that the answer names as missing.
      */
     private boolean lacksAllThatCountsLack(Expression expression, Group group) {
@@ -601,7 +620,7 @@ public final class Certifier {
     private boolean hasNothing(
         Expression expression, Group group, @Nullable List<TermResult> merged) {
       boolean hasAny = false;
-      BitSet empty = new BitSet();
+ BitSet empty = new BitSet(0);
       for (int index = 0; index < group.terms().size(); index++) {
         ResolvedTerm term = group.terms().get(index);
         if (term.term().gaugeLabels() == null) {
@@ -746,8 +765,7 @@ public final class Certifier {
         WorkMeter meter) {
       meter.charge(STEPS_PER_TERM * group.terms().size());
       Expression expression = asked.expression();
-
-      BitSet empty = new BitSet();
+ BitSet empty = new BitSet(0);
       for (int index = 0; index < terms.size(); index++) {
         ResolvedTerm term = group.terms().get(index);
 
@@ -881,7 +899,7 @@ public final class Certifier {
           + Reporters.countMissingBeyond(
               loan.terms().stream().map(this::resultOf).toList(),
               loan.lending().stream().map(this::resultOf).toList(),
-              loan.lending().stream().map(term -> term.resolveMembers(answeredBy)).toList());
+              membersOf(loan.lending()));
     }
 
     /** Takes the index of a term that is known to have the members of all, or else -1. */
@@ -899,11 +917,14 @@ public final class Certifier {
       if (widest >= 0 && haveAllReported) {
         return all.get(widest).members();
       }
-      List<MemberSet> members =
-          terms.stream().map(term -> term.resolveMembers(answeredBy)).toList();
-      List<Term> asked = terms.stream().map(ResolvedTerm::term).toList();
-      boolean anyHasNone = all.stream().anyMatch(result -> result.summary().withNone() > 0);
-      return (widest >= 0 ? members.get(widest).members() : MemberSet.countInAny(members))
+      List<MemberSet> members = membersOf(terms);
+      List<Term> asked = new ArrayList<>(terms.size());
+      boolean anyHasNone = false;
+      for (int index = 0; index < terms.size(); index++) {
+        asked.add(terms.get(index).term());
+        anyHasNone |= all.get(index).summary().withNone() > 0;
+      }
+return (widest >= 0 ? members.get(widest).members() : MemberSet.countInAny(members))
           - (anyHasNone
               ? Reporters.countWithNone(all, members, answeredBy, undescribed.dividing(asked))
               : 0)

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import org.jspecify.annotations.Nullable;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.keyed.Combination;
@@ -31,12 +32,24 @@ import java.util.function.IntFunction;
 final class MissingValues {
   private record Assumed(Range range, boolean surelyCounts, boolean hasOneValue) {}
 
+  private static final class Members {
+    final Assumed assumed;
+    int count;
+
+    Members(Assumed assumed) {
+      this.assumed = assumed;
+    }
+  }
+
   /** So many ranges are added to each key in turn, which is quicker than looking the keys up. */
   private static final int FEW_RANGES = 4;
 
   private final ResolvedTerm term;
   private final Summariser summariser;
-  private final Map<Assumed, Integer> membersByRange = new LinkedHashMap<>(2);
+  private Map<Assumed, Members> membersByRange = Map.of();
+
+  /** Nearly all of a term's missing members have the same range as the last. */
+  private @Nullable Members last;
 
   MissingValues(ResolvedTerm term, Summariser summariser) {
     this.summariser = summariser;
@@ -61,7 +74,7 @@ final class MissingValues {
 
   /** Adds members that may have any number of series in place of the term's gauge. */
   void addSeries(Range range, int members) {
-    membersByRange.merge(new Assumed(range, false, false), members, Integer::sum);
+    add(new Assumed(range, false, false), members);
   }
 
   /**
@@ -89,13 +102,17 @@ final class MissingValues {
   /** Returns how many values a gauge's term has, if these are all its missing members. */
   TermResult.Counts countsWith(TermSummary reported) {
     double known = (double) (reported.reporting() + reported.extraSeries());
+    if (last == null) {
+      Range exact = Range.exactly(known);
+      return new TermResult.Counts(exact, exact);
+    }
     double fewest = known;
     double most = known;
-    for (Map.Entry<Assumed, Integer> some : membersByRange.entrySet()) {
-      fewest += some.getKey().hasOneValue() ? some.getValue() : 0;
-      most += some.getKey().hasOneValue() ? some.getValue() : Double.POSITIVE_INFINITY;
+    for (Members some : membersByRange.values()) {
+      fewest += some.assumed.hasOneValue() ? some.count : 0;
+      most += some.assumed.hasOneValue() ? some.count : Double.POSITIVE_INFINITY;
     }
-    return new TermResult.Counts(new Range(fewest, most), Range.exactly(known));
+return new TermResult.Counts(new Range(fewest, most), Range.exactly(known));
   }
 
   /**
@@ -112,20 +129,30 @@ final class MissingValues {
   }
 
   private void add(Range range, int members, boolean surelyCount) {
-    Assumed assumed = new Assumed(term.reduction().contributionOf(range), surelyCount, true);
-    membersByRange.merge(assumed, members, Integer::sum);
+    add(new Assumed(term.reduction().contributionOf(range), surelyCount, true), members);
+  }
+
+  private void add(Assumed assumed, int members) {
+    if (last == null) {
+      last = new Members(assumed);
+      membersByRange = Map.of(assumed, last);
+    } else if (!last.assumed.equals(assumed)) {
+      membersByRange = membersByRange.size() > 1 ? membersByRange : new LinkedHashMap<>(membersByRange);
+      last = membersByRange.computeIfAbsent(assumed, Members::new);
+    }
+    last.count += members;
   }
 
   /** Returns the term's values over these members and the reported ones together. */
   KeyedSummary with(KeyedSummary reported) {
     if (term.reduction() instanceof Quantile quantile) {
       return quantileWith(reported, quantile);
-    } else if (membersByRange.isEmpty()) {
+    } else if (last == null) {
       return reported.withPossibleKeys();
     }
     List<KeyedSummary> parts = new ArrayList<>(1 + membersByRange.size());
     parts.add(reported);
-    membersByRange.forEach((assumed, members) -> parts.add(summaryOf(assumed, members)));
+    membersByRange.forEach((assumed, members) -> parts.add(summaryOf(assumed, members.count)));
     Combination combination = term.question().combination();
     if (parts.size() > 1 + FEW_RANGES || combination.keepsServersApart() || hasOneKey()) {
       return summariser.combine(combination, parts).withPossibleKeys();
@@ -143,8 +170,8 @@ final class MissingValues {
     membersByRange.forEach(
         (assumed, members) -> {
           if (hasOneKey() && assumed.hasOneValue()) {
-            distribution.add(assumed.range(), certainOf(assumed, members), members);
-          } else {
+            distribution.add(assumed.range(), certainOf(assumed, members.count), members.count);
+ } else {
             distribution.addUnknown(assumed.range());
           }
         });

@@ -25,10 +25,9 @@ final class OutdatedReports {
   private long beats;
 
   /** Takes a zone's reports before and after a change. */
-  @SuppressWarnings("ReferenceEquality") // A change keeps the objects of the other reports.
   void add(int zone, LastReports before, LastReports after) {
-    for (LastReport report : before.all()) {
-      if (after.of(report.server()) != report && (report.hasValues() || report.isPending())) {
+    for (LastReport report : before.notKeptBy(after)) {
+ if (report.hasValues() || report.isPending()) {
         byServer
             .computeIfAbsent(new Server(zone, report.server()), first -> new ArrayList<>(1))
             .add(new Kept(report, beats));

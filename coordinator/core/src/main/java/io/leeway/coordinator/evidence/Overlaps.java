@@ -80,8 +80,12 @@ final class Overlaps {
 
   /** Returns whether any of a query's groups could have series of another. Usually none could. */
   static boolean arePossible(Expression expression, Collection<? extends Group> all) {
-    return all.size() > 1
-        && all.stream().anyMatch(group -> group.labels().size() < expression.by().size());
+    for (Group group : all) {
+      if (group.labels().size() < expression.by().size()) {
+        return all.size() > 1;
+      }
+    }
+    return false;
   }
 
   List<Group> lendersTo(Group group) {

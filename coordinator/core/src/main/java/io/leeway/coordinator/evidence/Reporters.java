@@ -24,8 +24,11 @@ final class Reporters {
    */
   static boolean agree(List<TermResult> terms, List<MemberSet> members) {
     MissingMembers ofFirst = terms.get(0).missingMembers();
-    if (terms.size() == 1
-        || terms.stream().allMatch(term -> term.missingMembers().areListedAs(ofFirst))) {
+    boolean areAlike = true;
+    for (int term = 1; areAlike && term < terms.size(); term++) {
+      areAlike = terms.get(term).missingMembers().areListedAs(ofFirst);
+    }
+    if (areAlike) {
       return true;
     }
     List<Map<Integer, BitSet>> missing = terms.stream().map(Reporters::missingByZone).toList();

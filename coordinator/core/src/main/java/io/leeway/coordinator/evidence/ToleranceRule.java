@@ -47,7 +47,7 @@ final class ToleranceRule {
   private final BitSet shortTerms = new BitSet(0);
 
   /** By term, those of the others that have short groups. */
-  private final Map<Integer, ShortGroups> shortGroups = new HashMap<>(0);
+  private Map<Integer, ShortGroups> shortGroups = Map.of();
 
   /** The labels of the short groups that are groups of the answer too. */
   private final List<SortedMap<String, String>> unknownGroups = new ArrayList<>(0);
@@ -183,7 +183,8 @@ final class ToleranceRule {
     }
     mayLackAnyGroup |= groups.mayLackAnyGroup() && query.alert() != null;
     if (!found.isEmpty()) {
-      shortGroups.put(index, groups);
+      shortGroups = new HashMap<>(shortGroups);
+ shortGroups.put(index, groups);
       found.stream().filter(group -> isGroupOfAnswer(group.keySet())).forEach(unknownGroups::add);
     }
   }
