@@ -44,6 +44,8 @@ final class TermResults {
 
   private record Members(MemberSetCache ofSelector, String withMetric) {}
 
+  private static final boolean[] FALSE_FIRST = {false, true};
+
   private final long instantUs;
   private final Roster roster;
   private final Roster next;
@@ -109,7 +111,7 @@ final class TermResults {
   MissingMembers runsBeyond(Term term, ResolvedTerm other) {
     Positions runs = undescribed.missedBy(term, other.term());
     List<Part> parts = new ArrayList<>();
-    for (boolean isDuplicate : List.of(false, true)) {
+    for (boolean isDuplicate : FALSE_FIRST) {
       Positions some = runs.where(position -> undescribed.isDuplicate(position) == isDuplicate);
       if (some.size() > 0) {
         parts.add(
@@ -195,15 +197,16 @@ final class TermResults {
     boolean isAllCovered = summary.accountedFor() == scope.members();
     MissingMembers inSilentZones =
         isAllCovered ? MissingMembers.NONE : addSilentZones(term, assumed, values);
-    BitSet otherZones = isAllCovered ? new BitSet() : assumed.otherUncoveredZones();
+    BitSet otherZones = isAllCovered ? new BitSet(0) : assumed.otherUncoveredZones();
     int elsewhere = missing - inSilentZones.count();
     int unlisted = elsewhere - pending.size() - guests.count();
     int givenUp =
         pending.size()
             + guests.count()
             + (absentZones == AbsentZones.AWAITED ? 0 : inSilentZones.count());
-    List<Part> parts = new ArrayList<>();
-    for (Absence absence : blamingLateZones(term, absences(summary, scope, otherZones))) {
+    List<Absence> absences = blamingLateZones(term, absences(summary, scope, otherZones));
+    List<Part> parts = new ArrayList<>(absences.size() + 1);
+    for (Absence absence : absences) {
       Zone zone = roster.zones().get(absence.zone());
       IntFunction<Range> ranges =
           allowingForRuns(term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
@@ -238,8 +241,8 @@ final class TermResults {
       Assumption none = term.assuming(member -> Range.ALL);
       parts.add(new Part(part.zone(), part.sources(), part.reason(), none));
     }
-    MissingMembers all =
-        MissingMembers.ofDisjoint(List.of(new MissingMembers(elsewhere, parts), inSilentZones));
+    MissingMembers all = new MissingMembers(elsewhere, parts);
+    all = inSilentZones.count() == 0 ? all : MissingMembers.ofDisjoint(List.of(all, inSilentZones));
     return new TermResult(
         instantUs,
         members,
@@ -286,22 +289,23 @@ final class TermResults {
 
   /** Adds the term's undescribed runs to the missing values, and returns them. */
   private List<Part> addRuns(ResolvedTerm term, Positions runs, MissingValues values) {
-    List<Part> parts = new ArrayList<>();
-    for (boolean isDuplicate : List.of(false, true)) {
+    List<Part> parts = new ArrayList<>(1);
+    for (boolean isDuplicate : FALSE_FIRST) {
       Positions some = runs.where(position -> undescribed.isDuplicate(position) == isDuplicate);
-      List<Range> ranges =
-          some.stream().mapToObj(position -> rangeOf(term, undescribed.runsAt(position))).toList();
-      for (int place = 0; place < some.size(); place++) {
-        values.add(undescribed.zone().member(some.get(place)), ranges.get(place), false);
+      if (some.size() > 0) {
+        Range[] ranges = new Range[some.size()];
+        for (int place = 0; place < ranges.length; place++) {
+          ranges[place] = rangeOf(term, undescribed.runsAt(some.get(place)));
+          values.add(undescribed.zone().member(some.get(place)), ranges[place], false);
+        }
+        Assumption assumed = term.assuming(place -> ranges[place]);
+        parts.add(new Part(undescribed.zone(), some, reasonOf(isDuplicate), assumed));
       }
-      parts.add(
-          new Part(undescribed.zone(), some, reasonOf(isDuplicate), term.assuming(ranges::get)));
     }
-    parts.removeIf(part -> part.sources().size() == 0);
     return parts;
   }
 
-  /**
+/**
    * Widens the ranges of some missing members to hold those of the runs that their records stand
    * for.
    */
@@ -326,7 +330,9 @@ final class TermResults {
     Range all = null;
     for (UndescribedRun run : runs) {
       List<Range> ranges = new ArrayList<>(metrics.size());
-      metrics.forEach(metric -> ranges.add(run.assumedRange(metric)));
+      for (Metric metric : metrics) {
+ ranges.add(run.assumedRange(metric));
+ }
       Range own = term.assumedRange(metrics, ranges, run.member());
       all = all == null ? own : all.hull(own);
     }

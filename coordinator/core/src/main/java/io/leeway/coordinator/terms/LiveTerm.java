@@ -269,17 +269,15 @@ public final class LiveTerm extends ResolvedTerm {
       return summary;
     }
     KeyedSummary values = summary.values();
-    Set<Key> wanted = new HashSet<>(watched);
-    BitSet kept = new BitSet();
-    IntArrayList others = new IntArrayList(values.size());
-    for (int cell = 0; cell < values.size(); cell++) {
-      if (wanted.contains(values.key(cell))) {
-        kept.set(cell);
-      } else {
-        others.add(cell);
-      }
+    BitSet kept = new BitSet(values.size() + 1);
+    for (Key key : watched) {
+      kept.set(values.find(key));
     }
-    IntComparator order = byPlace(cell -> combination().placeOf(values.lo(cell), values.hi(cell)));
+    IntArrayList others = new IntArrayList(values.size());
+    for (int cell = kept.nextClearBit(0); cell < values.size(); cell = kept.nextClearBit(cell + 1)) {
+      others.add(cell);
+    }
+IntComparator order = byPlace(cell -> combination().placeOf(values.lo(cell), values.hi(cell)));
     others.size(Foremost.moveToFront(others, leaders, order));
     others.forEach((int cell) -> kept.set(cell));
     return summary.withValues(values.only(kept::get));
