@@ -2,6 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.TreeMap;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
@@ -30,12 +31,12 @@ class ToleranceRuleTest {
     assertThat(seeksHolders("app, le", 99)).isTrue();
   }
 
-  /** One of a hundred members is missing. */
+  /** One of a hundred members is missing. None has the label "app" itself. */
   private static boolean seeksHolders(String by, int withSeries) {
     Query query =
         Query.parse(
             "histogram_quantile(0.9, sum by (%s) (rate(wait_bucket[10s]))) within 1".formatted(by)
-                + " tolerate 5% missing");
+                + " tolerate 5% missing").ofGroup(new TreeMap<>());
     KeyedSummary cells = KeyedSummary.of(new KeyedValue(Key.of(""), 1, 1, withSeries, withSeries));
     TermSummary summary = new TermSummary(99, Combination.SUM, cells, Double.NaN, true, List.of());
     TermResult term =
