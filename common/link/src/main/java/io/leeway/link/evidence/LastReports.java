@@ -1,8 +1,8 @@
 package io.leeway.link.evidence;
 
-import java.util.ArrayList;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -165,8 +165,13 @@ public final class LastReports {
     return older == this
         ? Changes.NONE
         : new Changes(
-            notKeptBy(older).stream().filter(report -> !report.equals(older.of(report.server()))).toList(),
-            older.notKeptBy(this).stream().map(LastReport::server).filter(server -> of(server) == null).toList());
+            notKeptBy(older).stream()
+                .filter(report -> !report.equals(older.of(report.server())))
+                .toList(),
+            older.notKeptBy(this).stream()
+                .map(LastReport::server)
+                .filter(server -> of(server) == null)
+                .toList());
   }
 
   /** Returns those whose very objects another version lacks. A change keeps all the others. */
@@ -189,7 +194,7 @@ public final class LastReports {
     return lacked;
   }
 
-private static int weightOf(@Nullable LastReport report) {
+  private static int weightOf(@Nullable LastReport report) {
     return report == null ? 0 : report.weight();
   }
 }

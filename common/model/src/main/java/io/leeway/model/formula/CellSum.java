@@ -33,8 +33,8 @@ final class CellSum {
       int cells, IntFunction<Key> keys, IntFunction<@Nullable Sample> sums) {
     Map<List<String>, CellSum> histograms = new LinkedHashMap<>();
     List<String> lastName = null;
- CellSum last = null;
- for (int place = 0; place < cells; place++) {
+    CellSum last = null;
+    for (int place = 0; place < cells; place++) {
       Sample sum = sums.apply(place);
       if (sum != null) {
         Key key = keys.apply(place);

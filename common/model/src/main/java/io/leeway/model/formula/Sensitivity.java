@@ -62,13 +62,10 @@ public final class Sensitivity {
     widths.clear();
     inputs.terms().forEach(term -> widths.add(new HashMap<>(2)));
     Map<Labels, Double> allowed = new HashMap<>(2);
-    whole
-        .listed()
-        .forEach(
-            (group, sample) ->
-                allowed.put(
-                    group,
-                    sample.range() == null ? 0 : allowedWidth.applyAsDouble(sample.range())));
+    for (int place = 0; place < whole.size(); place++) {
+      Range range = whole.sample(place).range();
+      allowed.put(whole.labels(place), range == null ? 0 : allowedWidth.applyAsDouble(range));
+    }
     share(formula, allowed);
   }
 
@@ -77,14 +74,23 @@ public final class Sensitivity {
    * has.
    */
   public static boolean isCheap(Formula formula) {
-    return formula
-        .parts()
-        .noneMatch(part -> part instanceof Formula.Relabel relabel && !relabel.pattern().isEmpty());
+    boolean isCheap = !(formula instanceof Formula.Relabel relabel) || relabel.pattern().isEmpty();
+    for (Formula operand : formula.operands()) {
+      isCheap &= isCheap(operand);
+    }
+    return isCheap;
   }
 
   /** Returns the values of the formula's groups, where they have any. */
   public List<Range> results() {
-    return whole.listed().values().stream().map(Sample::range).filter(Objects::nonNull).toList();
+    List<Range> ranges = new ArrayList<>(whole.size());
+    for (int place = 0; place < whole.size(); place++) {
+      Range range = whole.sample(place).range();
+      if (range != null) {
+        ranges.add(range);
+      }
+    }
+    return ranges;
   }
 
   /** Returns how wide one of a term's groups may be, in the term's own unit. */
@@ -258,8 +264,13 @@ public final class Sensitivity {
   }
 
   private double claimOf(Formula part) {
-    return part instanceof Formula.Leaf leaf
-        ? claims.applyAsDouble(leaf.term())
-        : part.operands().stream().mapToDouble(this::claimOf).sum();
+    if (part instanceof Formula.Leaf leaf) {
+      return claims.applyAsDouble(leaf.term());
+    }
+    double claim = 0;
+    for (Formula operand : part.operands()) {
+      claim += claimOf(operand);
+    }
+    return claim;
   }
 }

@@ -162,8 +162,8 @@ public final class AlertDeciders {
                   : decision);
         };
     if (!rows.isEmpty()) {
- rows.forEach((labels, row) -> remember(labels));
- }
+      rows.forEach((labels, row) -> remember(labels));
+    }
     passes++;
     UnaryOperator<Value> decideGiven =
         value -> {

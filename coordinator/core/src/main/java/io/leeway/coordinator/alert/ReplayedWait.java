@@ -71,8 +71,8 @@ final class ReplayedWait {
       lose(awaited.pollFirstEntry().getKey());
     }
     if (!doubted.isEmpty()) {
- doubted.keySet().retainAll(awaited.keySet());
- }
+      doubted.keySet().retainAll(awaited.keySet());
+    }
   }
 
   /**
@@ -82,9 +82,9 @@ final class ReplayedWait {
    */
   List<Replay> replaysBetween(long restarted, long present, boolean isDue) {
     if (awaited.isEmpty()) {
- return List.of();
- }
- Collection<UnseenBeat> past = awaited.subMap(Math.min(restarted, present), present).values();
+      return List.of();
+    }
+    Collection<UnseenBeat> past = awaited.subMap(Math.min(restarted, present), present).values();
     return past.isEmpty() ? List.of() : shared.replaysOf(past, isDue);
   }
 

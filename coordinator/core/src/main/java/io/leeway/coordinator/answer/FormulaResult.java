@@ -154,7 +154,7 @@ final class FormulaResult {
     }
     Value rest = restBesides(judged);
     Evaluation evaluation = new Evaluation(values, rest, withData);
- return unlisted.isEmpty() ? evaluation : evaluation.decided(values, unlisted, rest);
+    return unlisted.isEmpty() ? evaluation : evaluation.decided(values, unlisted, rest);
   }
 
   private boolean isRequired(int term) {
@@ -221,8 +221,8 @@ final class FormulaResult {
       Function<Operand, Vector> part, Function<Found, Vector> view, boolean wholeBuckets) {
     List<Vector> terms = new ArrayList<>(operands.size());
     for (Operand operand : operands) {
- terms.add(part.apply(operand));
- }
+      terms.add(part.apply(operand));
+    }
     List<Vector> given = found.isEmpty() ? List.of() : found.stream().map(view).toList();
     return new Formula.Inputs(terms, given, instantUs, meter, wholeBuckets);
   }

@@ -221,7 +221,7 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
             && !isInfinite
             && (!isRanked || reported.surely(cell) > 0)) {
           doubted = doubted.isEmpty() ? new HashSet<>() : doubted;
- doubted.add(reported.key(cell));
+          doubted.add(reported.key(cell));
         }
       }
     }

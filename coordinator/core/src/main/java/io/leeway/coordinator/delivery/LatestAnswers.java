@@ -1,7 +1,5 @@
 package io.leeway.coordinator.delivery;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -162,7 +160,7 @@ public final class LatestAnswers {
         : null;
   }
 
-/** Whether there is such an answer, and it had no member missing. */
+  /** Whether there is such an answer, and it had no member missing. */
   public boolean hadAllMembers(StandingQuery query) {
     return missedFewer(query, 1);
   }
@@ -170,13 +168,13 @@ public final class LatestAnswers {
   /** Returns whether there is such an answer, and it had fewer than so many members missing. */
   public boolean missedFewer(StandingQuery query, int missing) {
     Answer last = withInterval(query);
- return last != null && last.missing() < missing;
+    return last != null && last.missing() < missing;
   }
 
   /** Returns whether there is such an answer, and it could be acted on. */
   public boolean wasUsable(StandingQuery query) {
     Answer last = withInterval(query);
- return last != null && last.result().actOn() != null;
+    return last != null && last.result().actOn() != null;
   }
 
   /** Returns whether the query's last answer was given without the catalog's confirmation. */
@@ -188,7 +186,7 @@ public final class LatestAnswers {
   /** Returns whether the query has been answered for an instant, or for a later one. */
   public boolean hasAnswered(StandingQuery query, long instantUs) {
     Answer last = withInterval(query);
- return last != null && last.timestampUs() >= instantUs;
+    return last != null && last.timestampUs() >= instantUs;
   }
 
   /** Returns the latest timestamp of any answer that has been given. */

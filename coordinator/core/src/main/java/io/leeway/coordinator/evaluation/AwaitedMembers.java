@@ -105,7 +105,7 @@ final class AwaitedMembers {
     return false;
   }
 
-/** Whether it has members in a zone that is no longer waited for. */
+  /** Whether it has members in a zone that is no longer waited for. */
   boolean isAnyDark(LiveQuery query, Roster roster) {
     if (darkZones.isEmpty()) {
       return false;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.model.reduction.Quantile;
 import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.TermResult;
@@ -16,6 +15,7 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.reduction.Extreme;
+import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.work.WorkMeter;

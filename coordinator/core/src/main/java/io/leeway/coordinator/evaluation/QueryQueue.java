@@ -223,7 +223,7 @@ final class QueryQueue {
     return queries;
   }
 
-private void take(int query) {
+  private void take(int query) {
     waiting.clear(query);
     tooWide.clear(query);
     held.clear(query);

@@ -477,7 +477,8 @@ public final class Certifier {
       }
       return known;
     }
-/** Whether the terms of a group's formula lack the same ones of the members that they share. */
+
+    /** Whether the terms of a group's formula lack the same ones of the members that they share. */
     public boolean termsAgree(Query query, Group group) {
       // A lone term may have others beside it that only show that there are series.
       if (query.expression().formula() instanceof Formula.Leaf
@@ -507,7 +508,8 @@ public final class Certifier {
       }
       return members;
     }
-/**
+
+    /**
      * A value over those that reported must not include a server that the answer names as missing.
      */
     private boolean lacksAllThatCountsLack(Expression expression, Group group) {
@@ -620,7 +622,7 @@ public final class Certifier {
     private boolean hasNothing(
         Expression expression, Group group, @Nullable List<TermResult> merged) {
       boolean hasAny = false;
- BitSet empty = new BitSet(0);
+      BitSet empty = new BitSet(0);
       for (int index = 0; index < group.terms().size(); index++) {
         ResolvedTerm term = group.terms().get(index);
         if (term.term().gaugeLabels() == null) {
@@ -765,7 +767,7 @@ public final class Certifier {
         WorkMeter meter) {
       meter.charge(STEPS_PER_TERM * group.terms().size());
       Expression expression = asked.expression();
- BitSet empty = new BitSet(0);
+      BitSet empty = new BitSet(0);
       for (int index = 0; index < terms.size(); index++) {
         ResolvedTerm term = group.terms().get(index);
 
@@ -924,7 +926,7 @@ public final class Certifier {
         asked.add(terms.get(index).term());
         anyHasNone |= all.get(index).summary().withNone() > 0;
       }
-return (widest >= 0 ? members.get(widest).members() : MemberSet.countInAny(members))
+      return (widest >= 0 ? members.get(widest).members() : MemberSet.countInAny(members))
           - (anyHasNone
               ? Reporters.countWithNone(all, members, answeredBy, undescribed.dividing(asked))
               : 0)

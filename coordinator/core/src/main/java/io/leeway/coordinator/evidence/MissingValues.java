@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import org.jspecify.annotations.Nullable;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.keyed.Combination;
@@ -23,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds a term's missing members to the values of those that reported. A missing member is one whose
@@ -112,7 +112,7 @@ final class MissingValues {
       fewest += some.assumed.hasOneValue() ? some.count : 0;
       most += some.assumed.hasOneValue() ? some.count : Double.POSITIVE_INFINITY;
     }
-return new TermResult.Counts(new Range(fewest, most), Range.exactly(known));
+    return new TermResult.Counts(new Range(fewest, most), Range.exactly(known));
   }
 
   /**
@@ -137,7 +137,8 @@ return new TermResult.Counts(new Range(fewest, most), Range.exactly(known));
       last = new Members(assumed);
       membersByRange = Map.of(assumed, last);
     } else if (!last.assumed.equals(assumed)) {
-      membersByRange = membersByRange.size() > 1 ? membersByRange : new LinkedHashMap<>(membersByRange);
+      membersByRange =
+          membersByRange.size() > 1 ? membersByRange : new LinkedHashMap<>(membersByRange);
       last = membersByRange.computeIfAbsent(assumed, Members::new);
     }
     last.count += members;
@@ -171,7 +172,7 @@ return new TermResult.Counts(new Range(fewest, most), Range.exactly(known));
         (assumed, members) -> {
           if (hasOneKey() && assumed.hasOneValue()) {
             distribution.add(assumed.range(), certainOf(assumed, members.count), members.count);
- } else {
+          } else {
             distribution.addUnknown(assumed.range());
           }
         });

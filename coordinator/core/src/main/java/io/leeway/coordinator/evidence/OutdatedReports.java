@@ -27,7 +27,7 @@ final class OutdatedReports {
   /** Takes a zone's reports before and after a change. */
   void add(int zone, LastReports before, LastReports after) {
     for (LastReport report : before.notKeptBy(after)) {
- if (report.hasValues() || report.isPending()) {
+      if (report.hasValues() || report.isPending()) {
         byServer
             .computeIfAbsent(new Server(zone, report.server()), first -> new ArrayList<>(1))
             .add(new Kept(report, beats));

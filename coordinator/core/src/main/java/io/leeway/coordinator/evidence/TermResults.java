@@ -305,7 +305,7 @@ final class TermResults {
     return parts;
   }
 
-/**
+  /**
    * Widens the ranges of some missing members to hold those of the runs that their records stand
    * for.
    */
@@ -331,8 +331,8 @@ final class TermResults {
     for (UndescribedRun run : runs) {
       List<Range> ranges = new ArrayList<>(metrics.size());
       for (Metric metric : metrics) {
- ranges.add(run.assumedRange(metric));
- }
+        ranges.add(run.assumedRange(metric));
+      }
       Range own = term.assumedRange(metrics, ranges, run.member());
       all = all == null ? own : all.hull(own);
     }

@@ -184,7 +184,7 @@ final class ToleranceRule {
     mayLackAnyGroup |= groups.mayLackAnyGroup() && query.alert() != null;
     if (!found.isEmpty()) {
       shortGroups = new HashMap<>(shortGroups);
- shortGroups.put(index, groups);
+      shortGroups.put(index, groups);
       found.stream().filter(group -> isGroupOfAnswer(group.keySet())).forEach(unknownGroups::add);
     }
   }

@@ -113,14 +113,15 @@ public final class LiveGroup implements Certifier.Group {
       return Map.of();
     }
     List<Vector> values = new ArrayList<>(terms.size());
+    long keys = 0;
     for (int index = 0; index < terms.size(); index++) {
       TermResult result = terms.get(index).trimLatest();
       values.add(
           result == null
               ? Vector.EMPTY
               : Operand.of(result, expression, index).overReported().atMiddles());
+      keys += 1 + values.get(index).size();
     }
-    long keys = values.stream().mapToLong(value -> 1 + value.listed().size()).sum();
     WorkMeter meter = new WorkMeter(PLANNING_STEPS_PER_KEY * keys);
     try {
       Formula.Inputs inputs = new Formula.Inputs(values, latest.instantUs(), meter);

@@ -30,7 +30,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -274,10 +273,12 @@ public final class LiveTerm extends ResolvedTerm {
       kept.set(values.find(key));
     }
     IntArrayList others = new IntArrayList(values.size());
-    for (int cell = kept.nextClearBit(0); cell < values.size(); cell = kept.nextClearBit(cell + 1)) {
+    for (int cell = kept.nextClearBit(0);
+        cell < values.size();
+        cell = kept.nextClearBit(cell + 1)) {
       others.add(cell);
     }
-IntComparator order = byPlace(cell -> combination().placeOf(values.lo(cell), values.hi(cell)));
+    IntComparator order = byPlace(cell -> combination().placeOf(values.lo(cell), values.hi(cell)));
     others.size(Foremost.moveToFront(others, leaders, order));
     others.forEach((int cell) -> kept.set(cell));
     return summary.withValues(values.only(kept::get));

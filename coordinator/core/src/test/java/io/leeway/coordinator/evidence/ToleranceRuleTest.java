@@ -2,7 +2,6 @@ package io.leeway.coordinator.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.TreeMap;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
@@ -12,9 +11,12 @@ import io.leeway.model.query.Query;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/** Finding holders and last reports is dear, so a term of one value with servers to spare skips it. */
+/**
+ * Finding holders and last reports is dear, so a term of one value with servers to spare skips it.
+ */
 class ToleranceRuleTest {
   private static final class HoldersSought extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -35,8 +37,10 @@ class ToleranceRuleTest {
   private static boolean seeksHolders(String by, int withSeries) {
     Query query =
         Query.parse(
-            "histogram_quantile(0.9, sum by (%s) (rate(wait_bucket[10s]))) within 1".formatted(by)
-                + " tolerate 5% missing").ofGroup(new TreeMap<>());
+                "histogram_quantile(0.9, sum by (%s) (rate(wait_bucket[10s]))) within 1"
+                        .formatted(by)
+                    + " tolerate 5% missing")
+            .ofGroup(new TreeMap<>());
     KeyedSummary cells = KeyedSummary.of(new KeyedValue(Key.of(""), 1, 1, withSeries, withSeries));
     TermSummary summary = new TermSummary(99, Combination.SUM, cells, Double.NaN, true, List.of());
     TermResult term =
