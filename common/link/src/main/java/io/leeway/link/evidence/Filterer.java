@@ -28,6 +28,10 @@ class Filterer {
   private final Combination combination;
   private int members;
   private Rule rule = Rule.exact(Listing.ALL);
+
+  /** Most plans change only the stretch, so the rule gets that only when it is asked for. */
+  private boolean isRestretched;
+
   private Slack others = Slack.NONE;
   private float stretch;
   private Growth growth = Growth.FIXED;
@@ -38,7 +42,27 @@ class Filterer {
   }
 
   final Rule rule() {
+    if (isRestretched) {
+      rule = rule.with(new Stretch(stretch, growth));
+      isRestretched = false;
+    }
     return rule;
+  }
+
+  /** Returns the rule, with any stretch. */
+  final Rule shape() {
+    return rule;
+  }
+
+  final void setStretch(Stretch next) {
+    stretch = next.amount();
+    growth = next.growth();
+    isRestretched = true;
+  }
+
+  /** Returns whether no cell has any slack under a stretch. */
+  final boolean isExactWith(Stretch some) {
+    return !namesKeys && others.isExact(some);
   }
 
   final int countMembers() {
@@ -54,10 +78,10 @@ class Filterer {
   }
 
   void setRule(Rule next) {
+    setStretch(next.stretch());
     rule = next;
+    isRestretched = false;
     others = next.others();
-    stretch = next.stretch().amount();
-    growth = next.stretch().growth();
     namesKeys = !next.named().isEmpty();
   }
 

@@ -3,9 +3,11 @@ package io.leeway.link.evidence;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Positions;
+import io.leeway.protocol.keyed.KeyMemo;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;
@@ -84,8 +86,8 @@ public final class Layout {
     @Override
     @SuppressWarnings("ReferenceEquality") // Equal keys are only looked up again.
     void setRule(Rule next) {
-      named = next.named() == rule().named() ? named : null;
-      if (next.listing() != rule().listing()) {
+      named = next.named() == shape().named() ? named : null;
+      if (next.listing() != shape().listing()) {
         wanted = null;
         lacksBuckets =
             subject.question().histogramQuantile() != null && !next.listing().equals(Listing.ALL);
@@ -100,6 +102,7 @@ public final class Layout {
   private static final class Scratch {
     final RowIndex index = new RowIndex();
     final Slacks slacks = new Slacks();
+    final KeyMemo memo = new KeyMemo();
     final Updates updates = new Updates(new KeyTable());
 
     /**
@@ -315,7 +318,7 @@ public final class Layout {
     Entry entry = entry(number);
     int[] wanted = listing == listings[number] ? entry.wanted : null;
     if (wanted == null) {
-      wanted = listing.wanted().stream().mapToInt(keys::numberOf).toArray();
+      wanted = listing.numberWanted(keys, SCRATCH.get().memo);
       entry.wanted = listing == listings[number] ? wanted : entry.wanted;
     }
     return wanted;
@@ -375,14 +378,14 @@ public final class Layout {
 
   /** {@linkplain Rows#preload() Preloads} what a digest of most of the subjects will read. */
   public void preload() {
-    int read = centres.preload() + keys.preload();
+    int read = centres.preload() + filters.values().preload() + keys.preload();
     for (int number = 0; number < size; number++) {
       Entry entry = entries[number];
       read +=
           entry == null ? 0 : entry.countMembers() + entry.cells + (entry.wanted == null ? 0 : 1);
     }
     for (int number = 0; number < size; number++) {
-      Entry entry = entries[number];
+      Entry entry = stale.get(number) ? entries[number] : null;
       read += entry == null || entry.named == null ? 0 : entry.named.preload();
     }
     preloaded = read;
@@ -418,7 +421,12 @@ public final class Layout {
       paused.or(plan.paused());
     }
     for (Plan.NewRule changed : plan.rules()) {
-      setRule(changed.number(), changed.replacing(rule(changed.number())));
+      Rule rule = changed.rule();
+      if (rule == null) {
+        setStretch(changed.number(), changed.stretch());
+      } else {
+        setRule(changed.number(), rule);
+      }
     }
   }
 
@@ -451,7 +459,7 @@ public final class Layout {
     require(told == changes.groups(), "a digest miscounts its groups");
     for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
       if (claims.subject(number) == null) {
-        writeFilters(number, claims);
+        claimFilters(number, claims);
         steps += 1 + centres.size(number);
       }
     }
@@ -583,8 +591,14 @@ public final class Layout {
       claims.values().addAll(updates.values(), number);
       entry.pack(centres, number, namedBy(entry), scratch.index, claims);
     } else if (kind == Updates.Kind.CHANGES) {
-      int shift = copyCentres(number, claims.values());
-      entry.widen(centres, number, claims.values(), shift, namedBy(entry), scratch.index);
+      int shift = claims.values().nextCell() - centres.start(number);
+      if (stale.get(number)) {
+        claims.values().addAll(centres, number);
+        entry.widen(centres, number, claims.values(), shift, namedBy(entry), scratch.index);
+      } else {
+        // A relay has always just worked these out. They are in the order of the centres.
+        claims.values().addAll(filters.values(), number);
+      }
       scratch.change(number, claims.values(), shift);
       entry.close(claims.values(), number);
     } else {
@@ -652,7 +666,20 @@ public final class Layout {
     return shift;
   }
 
-  /** Gives some tallies the filters of a subject. A coordinator keeps no other copy of them. */
+  /**
+   * Nearly every beat scales a sum's centres, so a coordinator keeps no copy of their filters.
+   * Those of any other subject last for many beats, and a copy saves fetching the parts of its
+   * rule.
+   */
+  private void claimFilters(int number, Tallies claims) {
+    if (question(number).combination() == Combination.SUM) {
+      writeFilters(number, claims);
+    } else {
+      claims.copy(filters(number), number);
+    }
+  }
+
+  /** Gives some tallies the filters of a subject. */
   private void writeFilters(int number, Tallies into) {
     Entry entry = entry(number);
     Rows values = into.values();
@@ -680,7 +707,7 @@ public final class Layout {
     if (!entry.namesKeys()) {
       return Slacks.Named.NONE;
     } else if (entry.named == null) {
-      entry.named = new Slacks.Named(entry.rule().named(), keys);
+      entry.named = new Slacks.Named(entry.shape().named(), keys, SCRATCH.get().memo);
     }
     return entry.named;
   }
@@ -744,6 +771,12 @@ public final class Layout {
     subjects[number] = subject;
     numbers.put(subject, number);
     return subject;
+  }
+
+  private void setStretch(int number, Stretch stretch) {
+    entry(number).setStretch(stretch);
+    areExact[number] = entry(number).isExactWith(stretch);
+    stale.set(number);
   }
 
   private void setRule(int number, Rule rule) {

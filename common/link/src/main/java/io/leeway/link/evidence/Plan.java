@@ -111,10 +111,6 @@ public record Plan(
       this(number, rule, rule.stretch());
     }
 
-    public Rule replacing(Rule old) {
-      return rule == null ? old.with(stretch) : rule;
-    }
-
     private void write(WireWriter out) {
       if (rule == null) {
         stretch.write(out.unsigned(2L * number));

@@ -1,6 +1,7 @@
 package io.leeway.link.evidence;
 
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyMemo;
 import io.leeway.protocol.keyed.KeyTable;
 import java.util.Arrays;
 import java.util.Map;
@@ -12,7 +13,7 @@ import java.util.Map;
 public final class Slacks {
   /** The keys that a rule names, by their numbers in a table, and their slacks. */
   static final class Named {
-    static final Named NONE = new Named(Map.of(), new KeyTable());
+    static final Named NONE = new Named(Map.of(), new KeyTable(), new KeyMemo());
 
     private final int[] keys;
     private final Slack[] slacks;
@@ -33,12 +34,12 @@ public final class Slacks {
       return keys.length + slacks.length;
     }
 
-    Named(Map<Key, Slack> named, KeyTable table) {
+    Named(Map<Key, Slack> named, KeyTable table, KeyMemo memo) {
       keys = new int[named.size()];
       slacks = new Slack[named.size()];
       int index = 0;
       for (Map.Entry<Key, Slack> one : named.entrySet()) {
-        keys[index] = table.numberOf(one.getKey());
+        keys[index] = memo.numberOf(table, one.getKey());
         slacks[index++] = one.getValue();
       }
     }

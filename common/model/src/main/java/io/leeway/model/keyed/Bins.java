@@ -77,6 +77,37 @@ final class Bins {
     }
   }
 
+  /** Counts all the bins that are below a range in one, and all those above it in another. */
+  void joinOutside(Range kept, Totals totals, Rows scratch) {
+    KeyTable keys = totals.keys();
+    scratch.clear(keys);
+    totals.writeAll(scratch, 0);
+    totals.clear(keys, totals.combination());
+    Range all = kept;
+    for (int cell = scratch.start(0), end = scratch.end(0); cell < end; cell++) {
+      Range bin = rangeOf(scratch.keyOf(cell));
+      all = all.contains(bin) ? all : all.hull(bin);
+    }
+    int below = -1;
+    int above = -1;
+    for (int cell = scratch.start(0), end = scratch.end(0); cell < end; cell++) {
+      Range bin = rangeOf(scratch.keyOf(cell));
+      int key = scratch.key(cell);
+      if (bin.hi() < kept.lo()) {
+        below = below < 0 ? keyOf(all.lo(), kept.lo(), keys) : below;
+        key = below;
+      } else if (bin.lo() > kept.hi()) {
+        above = above < 0 ? keyOf(kept.hi(), all.hi(), keys) : above;
+        key = above;
+      }
+      scratch.add(
+          key, scratch.lo(cell), scratch.hi(cell), scratch.surely(cell), scratch.possibly(cell));
+    }
+    int rest = scratch.rest(0);
+    scratch.close(1, scratch.lo(rest), scratch.hi(rest), scratch.possibly(rest));
+    totals.addRow(scratch, 1);
+  }
+
   private int keyOf(double lo, double hi, KeyTable keys) {
     edges[0] = lo;
     edges[1] = hi;

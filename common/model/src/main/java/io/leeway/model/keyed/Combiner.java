@@ -2,6 +2,7 @@ package io.leeway.model.keyed;
 
 import io.leeway.protocol.keyed.Ceilings;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyMemo;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Combiner {
   private final Totals totals = new Totals();
+  private final KeyMemo memo = new KeyMemo();
   private final Bins bins = new Bins();
   private final Contenders contenders = new Contenders(totals);
   private final Lister lister = new Lister(totals);
@@ -56,11 +58,9 @@ public final class Combiner {
       return null;
     }
     totals.setFloor(listing.window().lo());
-    int[] wanted = new int[listing.wanted().size()];
-    int count = 0;
-    for (Key key : listing.wanted()) {
-      wanted[count] = totals.keys().numberOf(key);
-      totals.slotOf(wanted[count++]);
+    int[] wanted = listing.numberWanted(totals.keys(), memo);
+    for (int key : wanted) {
+      totals.slotOf(key);
     }
     return wanted;
   }
@@ -148,6 +148,12 @@ public final class Combiner {
         && totals.possibly(Totals.REST) == 0) {
       bins.joinInPairs(totals);
     }
+  }
+
+  /** Leaves a distribution one bin for all that are below a range, and one for all above it. */
+  public void joinBinsOutside(Range kept) {
+    totals.settle();
+    bins.joinOutside(kept, totals, scratch);
   }
 
   /** Writes a row with every key, which may be more than one on the wire can hold. */

@@ -2,7 +2,6 @@ package io.leeway.model.keyed;
 
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
@@ -94,33 +93,6 @@ public final class Distribution {
     Range window = listing.window();
     return values <= MOST_BINS
         || (!window.isOpen() && listing.bits() <= bitsFor(window, 0, values));
-  }
-
-  /** Returns the same counts, with one bin for all that are below a range and one for all above. */
-  public static KeyedSummary coarsenedOutside(Range kept, KeyedSummary counts) {
-    Range all = kept;
-    for (int cell = 0; cell < counts.size(); cell++) {
-      all = all.hull(Bins.rangeOf(counts.key(cell)));
-    }
-    Key below = Key.NONE.withEdges(all.lo(), kept.lo());
-    Key above = Key.NONE.withEdges(kept.hi(), all.hi());
-    Rows rows = new Rows(new KeyTable(), 1, counts.size() + 1);
-    for (int cell = 0; cell < counts.size(); cell++) {
-      Range bin = Bins.rangeOf(counts.key(cell));
-      Key key = bin.hi() < kept.lo() ? below : bin.lo() > kept.hi() ? above : counts.key(cell);
-      rows.add(
-          rows.keys().numberOf(key),
-          counts.lo(cell),
-          counts.hi(cell),
-          counts.surely(cell),
-          counts.possibly(cell));
-    }
-    int rest = counts.rest();
-    rows.close(0, counts.lo(rest), counts.hi(rest), counts.possibly(rest));
-    Combiner combiner = new Combiner();
-    combiner.begin(rows.keys(), Combination.DISTRIBUTION, Listing.ALL);
-    combiner.add(rows, 0);
-    return combiner.uncut();
   }
 
   /** Adds some values, of which so many certainly exist and so many may. */

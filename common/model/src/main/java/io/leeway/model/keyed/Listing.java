@@ -2,6 +2,8 @@ package io.leeway.model.keyed;
 
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyMemo;
+import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -115,6 +117,16 @@ public record Listing(
       return leaders == 0 ? other.window : window;
     }
     return window.hull(other.window);
+  }
+
+  /** Returns the numbers of the keys that it wants in a table, which gains any that are new. */
+  public int[] numberWanted(KeyTable table, KeyMemo memo) {
+    int[] numbers = new int[wanted.size()];
+    int count = 0;
+    for (Key key : wanted) {
+      numbers[count++] = memo.numberOf(table, key);
+    }
+    return numbers;
   }
 
   boolean reaches(double lo, double hi) {

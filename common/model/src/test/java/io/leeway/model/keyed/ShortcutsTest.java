@@ -126,7 +126,8 @@ class ShortcutsTest {
       BigDecimal q = BigDecimal.valueOf(random.nextInt(101), 2);
       KeyedValue quantile = requireNonNull(new Distribution(counts.uncut()).quantile(q));
 
-      KeyedSummary fewer = Distribution.coarsenedOutside(quantile.range(), counts.uncut());
+      counts.joinBinsOutside(quantile.range());
+      KeyedSummary fewer = counts.uncut();
 
       assertThat(fewer.size()).isLessThanOrEqualTo(5);
       assertThat(new Distribution(fewer).quantile(q)).isEqualTo(quantile);

@@ -5,9 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Gives keys the numbers that they have in another table, in two steps. The first does not touch
- * that table, so the owners of many tables can take it side by side. It leaves out the keys that
- * have never been translated, and those are negative until the second.
+ * Gives keys the numbers that they have in another table, in two steps. The first only reads that
+ * table, so the owners of many tables can take it side by side. It leaves out the keys which that
+ * table lacks, and those are negative until the second.
  */
 public final class Renumbering {
   /** The places in one array that have been left out. */
@@ -41,8 +41,9 @@ public final class Renumbering {
       int key = numbers[place];
       numbers[place] = known[key];
       if (known[key] == KeyTable.NONE && key != KeyTable.NONE) {
-        numbers[place] = ~key;
-        leaveOut(numbers, place);
+        int found = into.find(from, key);
+        known[key] = Math.max(KeyTable.NONE, found);
+        numbers[place] = found < 0 ? leaveOut(numbers, place, key) : found;
       }
     }
   }
@@ -58,7 +59,8 @@ public final class Renumbering {
     gaps.clear();
   }
 
-  private void leaveOut(int[] numbers, int place) {
+  /** Returns what stands for the key meanwhile. */
+  private int leaveOut(int[] numbers, int place, int key) {
     if (gaps.isEmpty() || gaps.get(gaps.size() - 1).numbers != numbers) {
       gaps.add(new Gaps(numbers));
     }
@@ -67,5 +69,6 @@ public final class Renumbering {
       last.places = Arrays.copyOf(last.places, 2 * last.size + 8);
     }
     last.places[last.size++] = place;
+    return ~key;
   }
 }

@@ -14,7 +14,7 @@ import io.leeway.coordinator.terms.QuantileWindows;
 import io.leeway.coordinator.terms.TermStatistics;
 import io.leeway.coordinator.terms.TermStatistics.Told;
 import io.leeway.model.keyed.Combination;
-import io.leeway.model.keyed.Distribution;
+import io.leeway.model.keyed.Combiner;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.SharingTimes;
@@ -157,7 +157,10 @@ final class FeedbackSender {
       return term.trim(summary);
     }
     Range needed = QuantileWindows.neededFor(reported, result);
-    return summary.withValues(Distribution.coarsenedOutside(needed, summary.values()));
+    Combiner counts = new Combiner(Combination.DISTRIBUTION);
+    counts.add(summary.values());
+    counts.joinBinsOutside(needed);
+    return summary.withValues(counts.uncut());
   }
 
   private boolean isSenderFor(LiveTerm term) {

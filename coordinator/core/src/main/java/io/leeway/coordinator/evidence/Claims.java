@@ -15,6 +15,7 @@ public final class Claims {
   private final Digest digest;
   private final Tallies tallies;
   private final BitSet lackingAbsent;
+  private final BitSet lacking;
   private final boolean hasValues;
   private final Renumbering renumbering;
 
@@ -34,6 +35,12 @@ public final class Claims {
     this.digest = digest;
     this.tallies = tallies;
     this.lackingAbsent = lackingAbsent;
+    this.lacking = (BitSet) lackingAbsent.clone();
+    for (int number = 0; number < tallies.size(); number++) {
+      if (!tallies.unknown(number).isEmpty()) {
+        lacking.set(number);
+      }
+    }
     this.hasValues = true;
     this.renumbering = tallies.renumber(keys);
   }
@@ -44,6 +51,7 @@ public final class Claims {
     this.digest = whole.digest;
     this.tallies = new Tallies(new KeyTable());
     this.lackingAbsent = new BitSet();
+    this.lacking = lackingAbsent;
     this.hasValues = false;
     this.renumbering = tallies.renumber(tallies.values().keys());
   }
@@ -83,6 +91,11 @@ public final class Claims {
   Tallies tallies() {
     renumbering.finish();
     return tallies;
+  }
+
+  /** Returns the numbers of the tallies that lack some source's value. They must not be changed. */
+  BitSet lacking() {
+    return lacking;
   }
 
   /** Returns whether some of a tally's sources were not present. */

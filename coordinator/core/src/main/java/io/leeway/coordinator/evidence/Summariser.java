@@ -6,7 +6,6 @@ import io.leeway.link.evidence.Tallies;
 import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
-import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.reduction.HistogramSum;
@@ -224,9 +223,7 @@ public final class Summariser {
   private void fitBins(Range window) {
     if (combination == Combination.DISTRIBUTION && combiner.size() > FEW_BINS && !window.isOpen()) {
       Range kept = new Range(window.lo() - window.width(), window.hi() + window.width());
-      KeyedSummary fewer = Distribution.coarsenedOutside(kept, combiner.uncut());
-      combiner.begin(keys, combination, Listing.ALL);
-      combiner.add(fewer);
+      combiner.joinBinsOutside(kept);
     }
   }
 

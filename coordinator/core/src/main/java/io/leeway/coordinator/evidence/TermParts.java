@@ -6,6 +6,7 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.Rows;
+import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class TermParts {
   /** Ends every chain. */
   static final int END = 0;
+
+  /** A part that is not loose has this as its next loose one. */
+  private static final int IN_TOTAL = -1;
 
   /* These are the fields of a part. */
   private static final int NEXT = 0;
@@ -59,8 +63,7 @@ final class TermParts {
   /** The zones that have had another digest since they were folded. */
   private final BitSet amendedZones = new BitSet();
 
-  private final BitSet blunt = new BitSet();
-  private final BitSet loose = new BitSet();
+  private boolean[] blunt = {};
   private int[] firstLoose = {};
   private double[] terms = {};
   private int[] parts = {};
@@ -98,7 +101,6 @@ final class TermParts {
       if (how != null && tally >= 0 && evidence.isPlain(tally)) {
         addToTotal(term, how, evidence.tallies(), tally, ofZone.members(entry));
       } else {
-        loose.set(size - 1);
         parts[PART_FIELDS * (size - 1) + NEXT_LOOSE] = firstLoose[term];
         firstLoose[term] = size - 1;
       }
@@ -136,7 +138,7 @@ final class TermParts {
       return false;
     }
     int at = TERM_FIELDS * term;
-    sum.count((int) terms[at + REPORTING], !blunt.get(term), terms[at + PEAK]);
+    sum.count((int) terms[at + REPORTING], !blunt[term], terms[at + PEAK]);
     if (terms[at + SURELY] > 0) {
       sum.addCell(terms[at + LO], terms[at + HI], holders(at + SURELY), holders(at + POSSIBLY));
       sum.addSharpWidth(terms[at + LO], terms[at + HI], terms[at + SHARP_WIDTH]);
@@ -208,7 +210,7 @@ final class TermParts {
   }
 
   private void onChanged(int part, BitSet changed) {
-    if (!loose.get(part)) {
+    if (parts[PART_FIELDS * part + NEXT_LOOSE] == IN_TOTAL) {
       untotalled.set(parts[PART_FIELDS * part + TERM]);
     }
     changed.set(parts[PART_FIELDS * part + TERM]);
@@ -221,6 +223,7 @@ final class TermParts {
     parts[at + ZONE] = zone;
     parts[at + TALLY] = tally;
     parts[at + MEMBERS] = members;
+    parts[at + NEXT_LOOSE] = IN_TOTAL;
     subjects[size] = subject;
     terms[TERM_FIELDS * term + FIRST] = size++;
   }
@@ -230,9 +233,7 @@ final class TermParts {
     double peak = terms[at + REPORTING] == 0 ? Double.NaN : terms[at + PEAK];
     terms[at + PEAK] = how.further(peak, tallies.peak(tally));
     terms[at + REPORTING] += members;
-    if (!tallies.isSharp(tally)) {
-      blunt.set(term);
-    }
+    blunt[term] |= !tallies.isSharp(tally);
     if (tallies.values().size(tally) > 0) {
       addValue(at, how, tallies, tally, members);
     }
@@ -265,6 +266,7 @@ final class TermParts {
 
   private void makeRoom(int needed) {
     terms = DoubleArrays.grow(terms, TERM_FIELDS * index.size());
+    blunt = BooleanArrays.grow(blunt, index.size());
     firstLoose = IntArrays.grow(firstLoose, index.size());
     if (needed > subjects.length) {
       int room = Math.max(needed + needed / 2, index.lastParts + index.lastParts / 16);

@@ -89,10 +89,9 @@ public final class ZoneEvidence {
     this.mostKeyLength = mostKeyLengthOf(claimed);
     if (makeRoomForAll(claimed)) {
       this.tallies = claimed;
-      for (int number = 0; number < claimed.size(); number++) {
-        if (first.lacksAbsent(number) || !claimed.unknown(number).isEmpty()) {
-          noteLacking(number, !first.lacksAbsent(number));
-        }
+      BitSet some = first.lacking();
+      for (int number = some.nextSetBit(0); number >= 0; number = some.nextSetBit(number + 1)) {
+        noteLacking(number, !first.lacksAbsent(number));
       }
     } else {
       this.tallies = new Tallies(new KeyTable());
@@ -174,9 +173,7 @@ public final class ZoneEvidence {
     if (presence.complete()) {
       silent.or(zone.occupied());
       silent.andNot(presence.present());
-      Arrays.stream(silent.stream().toArray())
-          .filter(source -> !isSilent(source))
-          .forEach(silent::clear);
+      silent.andNot(presence.twins());
     }
     return silent;
   }
@@ -241,10 +238,9 @@ public final class ZoneEvidence {
   boolean isPlain(int number) {
     Rows values = tallies.values();
     int only = values.start(number);
-    return (values.size(number) == 0
-            || (values.size(number) == 1
-                && values.key(only) == KeyTable.NONE
-                && values.surely(only) > 0))
+    int size = values.size(number);
+    return (size == 0
+            || (size == 1 && values.key(only) == KeyTable.NONE && values.surely(only) > 0))
         && values.rest(number) == Rows.ABSENT
         && tallies.extraSeries(number) == 0
         && !lacking.get(number);
@@ -346,6 +342,10 @@ public final class ZoneEvidence {
 
   /** Counts a first digest's tallies against the limits, unless they do not all fit. */
   private boolean makeRoomForAll(Tallies claimed) {
+    boolean areKeysOrdinary = !countsKeyLength() && !Layout.hasLargeKeys(claimed.values().keys());
+    if (areKeysOrdinary && take(mostKeysOf(claimed), 0)) {
+      return true;
+    }
     long allCells = 0;
     long allLength = 0;
     for (int number = 0; number < claimed.size(); number++) {
@@ -382,8 +382,11 @@ public final class ZoneEvidence {
   }
 
   private static long mostKeyLengthOf(Tallies some) {
-    long keys = (long) some.values().cells() + some.ceilings().sizeOfAll();
-    return keys * some.values().keys().greatestLength();
+    return mostKeysOf(some) * some.values().keys().greatestLength();
+  }
+
+  private static long mostKeysOf(Tallies some) {
+    return (long) some.values().cells() + some.ceilings().sizeOfAll();
   }
 
   private boolean countsKeyLength() {

@@ -45,6 +45,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
@@ -69,6 +70,9 @@ final class Round {
   private final HandedOnLists handedOn;
   private final ZoneTimeouts zoneTimeouts = new ZoneTimeouts();
   private final Set<RelaySession> polled = new HashSet<>();
+
+  /** The queries that have asked since its last turn. Each relay is sent one poll for them all. */
+  private final List<String> unpolled = new ArrayList<>(0);
 
   private LocalAggregator own;
   private final AnswerTimes times;
@@ -186,11 +190,9 @@ final class Round {
   }
 
   /** Asks for a query to be answered at this instant between beats. */
-  void want(String id, long nowUs) {
-    LiveQuery query = registry.query(id);
-    if (query != null && queries.add(id) && begun) {
-      poll(List.of(query), context.relaySessions(), nowUs);
-      onQueryChanged(query, nowUs);
+  void want(String id) {
+    if (queries.add(id) && begun) {
+      unpolled.add(id);
     }
   }
 
@@ -379,6 +381,9 @@ final class Round {
       }
       begin(now);
     }
+    if (!unpolled.isEmpty()) {
+      pollForNewcomers(nowUs);
+    }
     evaluator.confirmByPeer(confirmedRevision, confirmedAsOfUs, now, this::onConfirmed);
     if (!testimonies.isEmpty()) {
       hearWitnesses(now);
@@ -404,6 +409,14 @@ final class Round {
                 || zoneTimeouts.isWaiting()
                 || context.isStillAnsweredElsewhere(instantUs));
     return Math.min(nextUs, Math.min(zoneTimeouts.checkAtUs(), deadline.nextStageAtUs(now, times)));
+  }
+
+  private void pollForNewcomers(long nowUs) {
+    List<LiveQuery> asking =
+        unpolled.stream().map(registry::query).filter(Objects::nonNull).toList();
+    unpolled.clear();
+    poll(asking, context.relaySessions(), nowUs);
+    asking.forEach(query -> onQueryChanged(query, nowUs));
   }
 
   private void hearWitnesses(TimeFix now) {

@@ -392,7 +392,7 @@ public final class Rounds {
   private @Nullable Round want(Refresh refresh, TimeFix now) {
     Round round = open(refresh.instantUs(), now);
     if (round != null) {
-      round.want(refresh.query(), now.monotonicUs());
+      round.want(refresh.query());
     }
     return round;
   }
