@@ -61,6 +61,11 @@ final class StandbyCheck {
   private long followUpAtUs = Long.MIN_VALUE;
   private BitSet told = new BitSet();
 
+  /** The positions in a roster of the sources that may be due an ask. The others have answered. */
+  private final BitSet open = new BitSet();
+
+  private List<SourceState> rosterOfOpen = List.of();
+
   StandbyCheck(DatagramPort port) {
     this.port = port;
   }
@@ -133,14 +138,24 @@ final class StandbyCheck {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // An equal roster only has its sources looked at again.
   private void followUp(
       List<SourceState> roster, long nowUs, Timetable timetable, Consumer<Frame> toOwner) {
+    if (hearsAgain || roster != rosterOfOpen) {
+      rosterOfOpen = roster;
+      open.clear();
+      open.set(0, roster.size());
+    }
     if (hearsAgain) {
       hearsAgain = false;
       roster.forEach(source -> source.standbyAsks().forget());
     }
     BitSet unanswering = new BitSet();
-    for (SourceState source : roster) {
+    for (int position = open.nextSetBit(0);
+        position >= 0;
+        position = open.nextSetBit(position + 1)) {
+      SourceState source = roster.get(position);
+      open.set(position, source.standbyAsks().dueAtUs() != Long.MAX_VALUE);
       if (nowUs >= source.standbyAsks().dueAtUs()) {
         ask(source, nowUs, timetable);
       }
@@ -180,6 +195,7 @@ final class StandbyCheck {
     if (source.address() != null) {
       greet(source);
       source.standbyAsks().onAsked(nowUs, timetable.beatUs());
+      open.set(Math.max(0, source.position()));
     }
   }
 

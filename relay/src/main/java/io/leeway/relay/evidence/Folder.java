@@ -62,10 +62,16 @@ final class Folder {
   /** By position, the number of the key that is a source's id, once it has been needed. */
   private final int[] serverKeys;
 
-  /* The sources whose plain readings a question's subjects have added. Each is in several of those, and becomes a last value once. */
+  /*
+   * A source is in several subjects of a question, which are folded in a run. So that its last value
+   * is dealt with once, these sets say whose plain readings the run has added, whose gauges it has
+   * kept, and whom it has found to lack a value.
+   */
   private final long[] plainSources;
-  private LastValues.@Nullable OfQuestion plainQuestion;
-  private int plainColumn;
+  private final BitSet keptGauges = new BitSet();
+  private final BitSet lacking = new BitSet();
+  private LastValues.@Nullable OfQuestion questionOfRun;
+  private int columnOfRun;
 
   /* These are of the subject that is being folded. */
   private final Map<Unknown, BitSet> unknown = new EnumMap<>(Unknown.class);
@@ -160,10 +166,12 @@ final class Folder {
     boolean mayBePlain =
         combination == Combination.SUM && choices.length == 1 && !columns.hasOverflows();
     int column = choices[0].column();
-    if (last != plainQuestion || column != plainColumn) {
+    if (last != questionOfRun || column != columnOfRun) {
       keepPlainValues();
-      plainQuestion = last;
-      plainColumn = column;
+      keptGauges.clear();
+      lacking.clear();
+      questionOfRun = last;
+      columnOfRun = column;
     }
     for (int member = 0; member < members.size(); member++) {
       int source = members.get(member);
@@ -175,7 +183,10 @@ final class Folder {
         Unknown reason = add(source, Columns.choose(choices, source), last);
         if (reason != null) {
           unknown.computeIfAbsent(reason, first -> new BitSet()).set(source);
-          last.keepNothing(source, reports.instantUs(), reason == Unknown.NO_SERIES);
+          if (choices.length > 1 || !lacking.get(source)) {
+            lacking.set(source, choices.length == 1);
+            last.keepNothing(source, reports.instantUs(), reason == Unknown.NO_SERIES);
+          }
         } else if (keys.footprint() > mostKeyBytes) {
           return false;
         }
@@ -191,8 +202,8 @@ final class Folder {
     for (int word = 0; word < plainSources.length; word++) {
       for (long left = plainSources[word]; left != 0; left &= left - 1) {
         int source = word * Long.SIZE + Long.numberOfTrailingZeros(left);
-        int offset = readings.offsetOf(readings.findPlain(source, plainColumn));
-        requireNonNull(plainQuestion).keepSeries(source, reports, offset, 0);
+        int offset = readings.offsetOf(readings.findPlain(source, columnOfRun));
+        requireNonNull(questionOfRun).keepSeries(source, reports, offset, 0);
       }
       plainSources[word] = 0;
     }
@@ -247,7 +258,10 @@ final class Folder {
       hi = passes.hi();
     }
     combiner().addServer(keyOf(source), lo, hi);
-    last.keepGauge(source, reports.instantUs(), lo, hi);
+    if (!keptGauges.get(source)) {
+      keptGauges.set(source);
+      last.keepGauge(source, reports.instantUs(), lo, hi);
+    }
     if (combination == Combination.MAX || combination == Combination.MIN) {
       peak =
           combination.further(

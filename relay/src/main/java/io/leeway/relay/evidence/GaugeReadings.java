@@ -1,9 +1,8 @@
 package io.leeway.relay.evidence;
 
 import io.leeway.protocol.datagram.Reading;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.Collections;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -14,43 +13,45 @@ final class GaugeReadings {
   private static final int FIELDS = 3;
 
   /** For each reading: its two ends, and the bits of its peak and its trough. */
-  private final LongArrayList fields = new LongArrayList();
+  private long[] fields = {};
+
+  private int size;
 
   /* By source: the names of its gauges, and where its readings begin. */
-  private final List<List<String>> names;
+  private final List<?>[] names;
   private final int[] starts;
 
   /* Most sources share one list of names, so the last search is remembered. */
-  private List<String> searched = List.of();
+  private List<?> searched = List.of();
   private String sought = "";
   private int found = -1;
 
   GaugeReadings(int sources) {
-    this.names = new ArrayList<>(Collections.nCopies(sources, List.of()));
+    this.names = new List<?>[sources];
+    Arrays.fill(names, List.of());
     this.starts = new int[sources];
   }
 
   void add(int source, SourceReport said) {
-    names.set(source, said.gauges());
-    starts[source] = fields.size();
-    if (fields.isEmpty()) {
-      fields.ensureCapacity(FIELDS * starts.length * said.gauges().size());
-    }
+    int more = FIELDS * said.gauges().size();
+    names[source] = said.gauges();
+    starts[source] = size;
+    fields = LongArrays.grow(fields, size == 0 ? more * starts.length : size + more);
     for (int gauge = 0; gauge < said.gauges().size(); gauge++) {
       Reading reading = said.report().readings().get(gauge);
-      fields.add(Double.doubleToRawLongBits(reading.lo()));
-      fields.add(Double.doubleToRawLongBits(reading.hi()));
-      fields.add(
+      fields[size++] = Double.doubleToRawLongBits(reading.lo());
+      fields[size++] = Double.doubleToRawLongBits(reading.hi());
+      fields[size++] =
           (long) Float.floatToRawIntBits(reading.peak()) << Integer.SIZE
-              | Integer.toUnsignedLong(Float.floatToRawIntBits(reading.trough())));
+              | Integer.toUnsignedLong(Float.floatToRawIntBits(reading.trough()));
     }
   }
 
   /** Returns a source's reading of a gauge, or -1 if it has none that is known. */
   @SuppressWarnings("ReferenceEquality") // Equal objects only cost another search.
   int find(int source, String gauge) {
-    if (names.get(source) != searched || gauge != sought) {
-      searched = names.get(source);
+    if (names[source] != searched || gauge != sought) {
+      searched = names[source];
       sought = gauge;
       found = searched.indexOf(gauge);
     }
@@ -59,18 +60,18 @@ final class GaugeReadings {
   }
 
   double lo(int reading) {
-    return Double.longBitsToDouble(fields.getLong(reading));
+    return Double.longBitsToDouble(fields[reading]);
   }
 
   double hi(int reading) {
-    return Double.longBitsToDouble(fields.getLong(reading + 1));
+    return Double.longBitsToDouble(fields[reading + 1]);
   }
 
   float peak(int reading) {
-    return Float.intBitsToFloat((int) (fields.getLong(reading + 2) >> Integer.SIZE));
+    return Float.intBitsToFloat((int) (fields[reading + 2] >> Integer.SIZE));
   }
 
   float trough(int reading) {
-    return Float.intBitsToFloat((int) fields.getLong(reading + 2));
+    return Float.intBitsToFloat((int) fields[reading + 2]);
   }
 }

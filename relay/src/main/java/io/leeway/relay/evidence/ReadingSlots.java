@@ -11,6 +11,8 @@ final class ReadingSlots {
   /** The number of every pair that is not asked for. */
   static final int NONE = 0;
 
+  private static final int BITS_OF_A_WORD = Integer.numberOfTrailingZeros(Long.SIZE);
+
   private final int wordsPerColumn;
 
   /* For each column and each 64 sources: which are asked, and the number of the first of them. */
@@ -44,7 +46,7 @@ final class ReadingSlots {
   }
 
   int of(int source, int column) {
-    int word = column * wordsPerColumn + source / Long.SIZE;
+    int word = column * wordsPerColumn + (source >>> BITS_OF_A_WORD);
     long bit = 1L << source;
     return (asked[word] & bit) == 0 ? NONE : firsts[word] + Long.bitCount(asked[word] & (bit - 1));
   }

@@ -130,8 +130,9 @@ final class ZoneReadings {
     }
     open(column);
     for (int member = 0; member < sources.size(); member++) {
-      isDemandedOf[sources.get(member)] = true;
-      fields[FIELDS * slots.of(sources.get(member), column) + USES]++;
+      int source = sources.get(member);
+      isDemandedOf[source] = true;
+      fields[FIELDS * slots.of(source, column) + USES]++;
     }
     int screen = columns.screenOf(columns.get(column));
     for (int member = 0; screen != Columns.NONE && member < sources.size(); member++) {

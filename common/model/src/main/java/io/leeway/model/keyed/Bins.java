@@ -8,6 +8,7 @@ import io.leeway.protocol.number.Range;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts values into the bins of a {@link Distribution}. Inside a listing's window the bins are the
@@ -18,7 +19,29 @@ import java.util.stream.IntStream;
  * <p>A bin's key is its two edges, so rows that have different bins can be merged.
  */
 final class Bins {
+  /** Remembers the last bin on one side of a window, in which most of a subject's values fall. */
+  private final class Side {
+    private @Nullable KeyTable table;
+    private long loBits;
+    private long hiBits;
+    private int key;
+
+    int keyOf(double lo, double hi, KeyTable keys) {
+      if (keys != table
+          || Double.doubleToRawLongBits(lo) != loBits
+          || Double.doubleToRawLongBits(hi) != hiBits) {
+        key = Bins.this.keyOf(lo, hi, keys);
+        table = keys;
+        loBits = Double.doubleToRawLongBits(lo);
+        hiBits = Double.doubleToRawLongBits(hi);
+      }
+      return key;
+    }
+  }
+
   private final double[] edges = new double[2];
+  private final Side below = new Side();
+  private final Side above = new Side();
 
   /* These are the gaps of the last listing, as it names them and as ranges. */
   private Set<Key> namedGaps = Set.of();
@@ -36,9 +59,9 @@ final class Bins {
     boolean isInLimits = listing.limits().lo() <= lo && hi <= listing.limits().hi();
     Range limits = isInLimits ? listing.limits() : Range.ALL;
     if (hi < window.lo()) {
-      return keyOf(limits.lo(), window.lo(), keys);
+      return below.keyOf(limits.lo(), window.lo(), keys);
     } else if (lo > window.hi()) {
-      return keyOf(window.hi(), limits.hi(), keys);
+      return above.keyOf(window.hi(), limits.hi(), keys);
     }
     for (Range gap : gapsOf(listing)) {
       if (gap.lo() < lo && hi < gap.hi()) {

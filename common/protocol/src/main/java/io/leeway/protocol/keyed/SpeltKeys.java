@@ -2,7 +2,6 @@ package io.leeway.protocol.keyed;
 
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.io.ByteArrayOutputStream;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -26,11 +25,12 @@ final class SpeltKeys {
   private int[] numbers = {};
   private @Nullable Object[] passed = {};
 
+  private int size;
   private int longest;
   private int footprint;
 
   int size() {
-    return numbers.length;
+    return size;
   }
 
   int preload() {
@@ -41,22 +41,25 @@ final class SpeltKeys {
     return footprint;
   }
 
+  /** Most reports that have new keys have only a few, so the arrays keep some room to spare. */
   void addAll(List<Key> keys) {
-    ByteArrayOutputStream all = new ByteArrayOutputStream();
-    all.writeBytes(bytes);
-    int next = starts.length;
-    starts = Arrays.copyOf(starts, next + keys.size());
+    if (size + keys.size() > numbers.length) {
+      numbers = Arrays.copyOf(numbers, roomFor(size, keys.size()));
+      passed = Arrays.copyOf(passed, numbers.length);
+      starts = Arrays.copyOf(starts, numbers.length + 1);
+    }
+    int used = starts[size];
+    WireWriter out = new WireWriter();
     for (Key key : keys) {
       longest = Math.max(longest, key.length());
-      WireWriter out = new WireWriter();
       key.write(out);
-      all.writeBytes(out.toBytes());
-      starts[next++] = all.size();
+      numbers[size++] = -1;
+      starts[size] = used + out.size();
     }
-    bytes = all.toByteArray();
-    numbers = Arrays.copyOf(numbers, starts.length - 1);
-    Arrays.fill(numbers, passed.length, size(), -1);
-    passed = Arrays.copyOf(passed, size());
+    if (starts[size] > bytes.length) {
+      bytes = Arrays.copyOf(bytes, roomFor(used, out.size()));
+    }
+    System.arraycopy(out.toBytes(), 0, bytes, used, out.size());
     footprint = bytes.length + Integer.BYTES * (starts.length + numbers.length + passed.length);
   }
 
@@ -71,7 +74,7 @@ final class SpeltKeys {
 
   /** Returns the number in a table of the key that has a name here, or -1 if none has. */
   int numberOf(int name, KeyTable table) {
-    if (name >= numbers.length) {
+    if (name >= size) {
       return -1;
     }
     return numberedIn.refersTo(table) ? remembered(name, table) : table.numberOf(decode(name));
@@ -110,7 +113,7 @@ final class SpeltKeys {
   boolean numberIfPassed(int first, int length, Object test, int[] cells, int start) {
     int[] known = numbers;
     @Nullable Object[] tests = passed;
-    if (length > known.length - first) {
+    if (length > size - first) {
       return false;
     }
     for (int name = first, at = start; name < first + length; name++) {
@@ -130,6 +133,10 @@ final class SpeltKeys {
 
   void notePassed(int name, Object test) {
     passed[name] = test;
+  }
+
+  private static int roomFor(int used, int more) {
+    return used + Math.max(more, used / 8);
   }
 
   private Key decode(int number) {
