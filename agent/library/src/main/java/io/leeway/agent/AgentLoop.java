@@ -55,8 +55,7 @@ public final class AgentLoop implements AutoCloseable {
   private final Thread thread;
   private final ByteBuffer received = ByteBuffer.allocateDirect(2 * Datagram.MAX_BYTES);
   private final Map<String, Hosted> hosted = new ConcurrentHashMap<>();
-  private final PriorityQueue<Timer> timers =
-      new PriorityQueue<>(Comparator.comparingLong(Timer::dueUs));
+  private final Timers<Hosted> timers = new Timers<>();
 
   /** A stack linked through the sources themselves, so that waking one allocates nothing. */
   private final AtomicReference<@Nullable Hosted> woken = new AtomicReference<>();
@@ -74,8 +73,6 @@ public final class AgentLoop implements AutoCloseable {
 
   /** The socket has been read since then without being found empty. */
   private long backlogSinceUs = Long.MAX_VALUE;
-
-  private record Timer(long dueUs, Hosted hosted) {}
 
   public AgentLoop(InetSocketAddress bindAddress, String threadName) throws IOException {
     selector = Selector.open();
@@ -124,13 +121,18 @@ public final class AgentLoop implements AutoCloseable {
       throw new IllegalArgumentException(
           "a source named " + entry.source.id() + " is already running");
     }
+    entry.isHosted = true;
     entry.wake();
     return entry.source;
   }
 
   /** Stops a source without telling its relay, as a crash would. */
   public void remove(Source source) {
-    hosted.computeIfPresent(source.id(), (id, entry) -> entry.source == source ? null : entry);
+    Hosted entry = hosted.get(source.id());
+    if (entry != null && entry.source == source) {
+      entry.isHosted = false;
+      hosted.remove(source.id(), entry);
+    }
   }
 
   /** Whether its last turn ran to its end. */
@@ -254,18 +256,18 @@ public final class AgentLoop implements AutoCloseable {
   /** Returns the time until the next one, or zero if some may still be due. */
   private long pollTimers() {
     for (int i = 0; i < TIMERS_PER_TURN; i++) {
-      Timer timer = timers.peek();
-      if (timer == null) {
+      if (timers.isEmpty()) {
         return IDLE_US;
       }
-      long waitUs = timer.dueUs() - Clock.SYSTEM.monotonicUs();
+      long dueUs = timers.firstDueUs();
+      long waitUs = dueUs - Clock.SYSTEM.monotonicUs();
       if (waitUs > 0) {
         return waitUs;
       }
-      timers.remove();
-      if (timer.hosted().dueUs == timer.dueUs()) {
-        timer.hosted().dueUs = Long.MAX_VALUE;
-        timer.hosted().poll();
+      Hosted entry = timers.removeFirst();
+      if (entry.dueUs == dueUs) {
+        entry.dueUs = Long.MAX_VALUE;
+        entry.poll();
       }
     }
     return 0;
@@ -276,6 +278,7 @@ public final class AgentLoop implements AutoCloseable {
     final Predicate<Datagram> passes;
     final PacketCodec codec;
     final AtomicBoolean isWoken = new AtomicBoolean();
+    volatile boolean isHosted;
     @Nullable Hosted nextWoken;
     long dueUs = Long.MAX_VALUE;
 
@@ -304,14 +307,14 @@ public final class AgentLoop implements AutoCloseable {
     }
 
     void poll() {
-      if (hosted.get(source.id()) != this) {
+      if (!isHosted) {
         return;
       }
       source.shareMemoryAmong(hosted.size());
       long nextUs = source.poll();
       if (nextUs < dueUs) {
         dueUs = nextUs;
-        timers.add(new Timer(nextUs, this));
+        timers.add(nextUs, this);
       }
     }
 

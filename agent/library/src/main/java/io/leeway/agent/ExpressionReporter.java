@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.time.ClockTimes;
 import io.leeway.agent.series.ClockSlips;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.Streaks;
@@ -64,6 +65,15 @@ final class ExpressionReporter {
   /** A condition on each series, and its row in the readings. */
   private record Condition(int row, Streaks streaks) {}
 
+  /**
+   * Readings that were encoded ahead of their instant. They hold between two times, unless the
+   * store's results have come to have another edition.
+   */
+  private record Draft(EncodedReadings readings, long fromUs, long untilUs, long edition) {}
+
+  /** An evaluation logs its results within about this long of its scrape. */
+  private static final long EVALUATION_US = 2_000;
+
   private final SeriesStore store;
   private final GaugeSeries gauges;
   private final ReadingsEncoder encoder = new ReadingsEncoder();
@@ -74,6 +84,7 @@ final class ExpressionReporter {
   private final ExpressionPieces pieces = new ExpressionPieces();
   private int reportBytes;
   private Sheet sheet = new Sheet();
+  private @Nullable Draft draft;
   private final List<Long> questionIds = new ArrayList<>(0);
   private int charges;
 
@@ -151,6 +162,7 @@ final class ExpressionReporter {
   }
 
   void recover() {
+    dropDraft();
     encoder.startAgain();
     evaluateAll();
   }
@@ -161,6 +173,7 @@ final class ExpressionReporter {
   }
 
   private void evaluateAll() {
+    dropDraft();
     List<ServerExpression> all = expressionsOf(byId.values());
     gauges.atInstant().setExpressions(all, questionsOf(byId.values()));
     all.addAll(droppedWindows.windows());
@@ -179,6 +192,7 @@ final class ExpressionReporter {
   }
 
   private void addLine(Ordered ordered) {
+    dropDraft();
     Decoded decoded = ordered.decoded();
     ExpressionReader reader =
         decoded.expression().map(this::readerOf).orElse(ExpressionReader.NOT_EVALUATED);
@@ -307,7 +321,43 @@ final class ExpressionReporter {
 
   /** The relay lacks names that earlier reports spelt out. */
   void onNewReader() {
+    dropDraft();
     encoder.startAgain();
+  }
+
+  /**
+   * Encodes the readings of an instant that lies between two later times, so that its report
+   * has little left to do. Conditions need the readings themselves, and so get no draft.
+   */
+  void draft(long fromUs, long untilUs) {
+    dropDraft();
+    long edition = sheet.isSteady() && conditions.isEmpty() ? store.editionOfResults() : -1;
+    if (edition >= 0 && !byId.isEmpty()) {
+      Readings readings = readSheet(fromUs, untilUs);
+      if (sheet.isSteady() && encoder.hasNamedAllOf(readings)) {
+        draft = new Draft(encoder.encode(readings), fromUs, untilUs, edition);
+      }
+    }
+  }
+
+  private void dropDraft() {
+    if (draft != null && draft.readings().hasNewNames()) {
+      encoder.startAgain();
+    }
+    draft = null;
+  }
+
+  /**
+   * Returns how long before an instant its readings should begin. That is the longest lag that a
+   * clock can hide, unless a scrape within it would widen them. Nobody checks the lag of what
+   * conditions remember, so theirs always cover it.
+   */
+  long coverUs(long instantUs, long shortestUs) {
+    long longestUs = ClockTimes.UNSEEN_LAG_US;
+    return conditions.isEmpty()
+            && store.wasScrapedBetween(instantUs - longestUs - EVALUATION_US, instantUs - shortestUs)
+        ? shortestUs
+        : longestUs;
   }
 
   /** For an instant between two readings of the monotonic clock. Null if there are none. */
@@ -319,14 +369,29 @@ final class ExpressionReporter {
     if (byId.isEmpty()) {
       return null;
     }
+    Draft made = draft;
+    EncodedReadings encoded;
+    if (made != null
+        && made.fromUs() <= fromUs
+        && untilUs <= made.untilUs()
+        && made.edition() == store.editionOfResults()) {
+      encoded = made.readings();
+      draft = null;
+    } else {
+      dropDraft();
+      gauges.atInstant().evaluate(fromUs, untilUs);
+      encoded = encoder.encode(readSheet(fromUs, untilUs));
+    }
+    reportBytes = encoded.size();
+    return encoded;
+  }
+
+  private Readings readSheet(long fromUs, long untilUs) {
     store.beginReport();
-    gauges.atInstant().evaluate(fromUs, untilUs);
     Readings readings = READINGS.get();
     readings.clear(encoder.keys());
     sheet.read(fromUs, untilUs, readings);
-    EncodedReadings encoded = encoder.encode(readings);
-    reportBytes = encoded.size();
-    return encoded;
+    return readings;
   }
 
   /** Shows the use of each budget, through the meter that is given for it. */

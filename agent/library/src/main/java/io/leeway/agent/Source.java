@@ -113,6 +113,7 @@ public final class Source implements StateMachine {
   private long nextBeatUs = NEVER;
   private long lastBeatUs = Long.MIN_VALUE;
   private long lastBeatPassedAtUs;
+  private long draftedForUs = NEVER;
   private long askedForUs = NEVER;
   private long requestQueuedUs;
   private long reportedForUs = NEVER;
@@ -522,7 +523,22 @@ public final class Source implements StateMachine {
       }
     }
     long lookAtUs = now.monotonicBefore(nextBeatUs) - lookAheadUs;
-    return now.monotonicUs() < lookAtUs ? lookAtUs : reportDueAtUs(now);
+    if (now.monotonicUs() < lookAtUs) {
+      return lookAtUs;
+    }
+    draftReport(now);
+    return reportDueAtUs(now);
+  }
+
+  /** Every source reports just after the beat, so each does what it can before then. */
+  private void draftReport(TimeFix now) {
+    long coveredFromUs = now.monotonicBefore(nextBeatUs) - ClockTimes.UNSEEN_LAG_US;
+    if (draftedForUs != nextBeatUs && now.monotonicUs() < coveredFromUs) {
+      draftedForUs = nextBeatUs;
+      // The time may have become a little less certain by the report.
+      long untilUs = now.monotonicAfter(nextBeatUs) + ClockTimes.TOLERABLE_DRIFT_US;
+      expressions.draft(now.monotonicUs() + 1, untilUs);
+    }
   }
 
   /** Clock uncertainty already delays a report, so it is subtracted from the source's offset. */
@@ -601,13 +617,14 @@ public final class Source implements StateMachine {
               .history()
               .hasStepBetween(fromUs - ClockTimes.NEAR_STEP_US, untilUs + ClockTimes.NEAR_STEP_US);
     }
-    long seriesFromUs = beforeUs - ClockTimes.UNSEEN_LAG_US;
+    long seriesCoverUs = expressions.coverUs(beforeUs, coverUs);
+    long seriesFromUs = beforeUs - seriesCoverUs;
     EncodedReadings ofSeries =
         isNewBeat
             ? expressions.readBeat(seriesFromUs, untilUs, instantUs, timetable)
             : expressions.read(seriesFromUs, untilUs);
     long coveredUs =
-        Math.min(coverUs + steadyUs, ofSeries == null ? NEVER : ClockTimes.UNSEEN_LAG_US);
+        Math.min(coverUs + steadyUs, ofSeries == null ? NEVER : seriesCoverUs);
     boolean gainsByTime =
         isNearAStep
             && !time.believesWall()

@@ -423,6 +423,16 @@ public final class SeriesStore {
     return demand == null ? null : demand.log().readOverflow(fromUs, untilUs, most);
   }
 
+  /** Returns a number that stays the same until a result is logged, or -1 while some may be. */
+  public long editionOfResults() {
+    return evaluator.editionOfResults();
+  }
+
+  /** Returns whether a scrape came between two recent times. It may overlook one of several. */
+  public boolean wasScrapedBetween(long fromUs, long untilUs) {
+    return evaluator.wasScrapedBetween(fromUs, untilUs);
+  }
+
   /** Renews the small allowance of work that readers share, since a report waits for them. */
   public void beginReport() {
     readingBudget.beginEvaluation(true);

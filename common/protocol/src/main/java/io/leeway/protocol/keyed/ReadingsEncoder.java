@@ -70,6 +70,11 @@ public final class ReadingsEncoder {
     return keys;
   }
 
+  /** Returns whether earlier reports have spelt out all the expressions and keys of these. */
+  public boolean hasNamedAllOf(Readings readings) {
+    return readings.values().keys() == keys && sentKeys == keys.size() && readings.hasIds(lastIds);
+  }
+
   /** Takes the readings of one token's expressions. */
   public EncodedReadings encode(Map<Long, ExpressionReading> readings) {
     return encode(readings, Map.of());

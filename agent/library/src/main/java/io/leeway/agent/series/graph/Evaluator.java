@@ -106,7 +106,7 @@ public final class Evaluator implements FeedSink {
   private final WorkBudget budget;
   private final WastedWork wasted;
   private final Graph graph;
-  private final Lock lock = new ReentrantLock();
+  private final ReentrantLock lock = new ReentrantLock();
   private final List<Root> roots = new ArrayList<>();
   private final Backlog backlog = new Backlog();
   private Block[] blocks = {};
@@ -126,6 +126,13 @@ public final class Evaluator implements FeedSink {
 
   /** It stays set if a change throws, after which no node can be trusted. */
   private boolean isChanging;
+
+  /** This counts the changes that have begun. No result is logged except in one. */
+  private volatile long changes;
+
+  // The last two scrapes were handed over at these times.
+  private volatile long scrapedAtUs = Long.MIN_VALUE;
+  private volatile long scrapedBeforeUs = Long.MIN_VALUE;
 
   /** The cells that the graph's nodes are charged, or more if some have been freed since. */
   private long cells;
@@ -267,6 +274,22 @@ public final class Evaluator implements FeedSink {
     return most;
   }
 
+  /**
+   * Returns a number that stays the same for as long as no result is logged, or -1 while some may
+   * be. It never waits.
+   */
+  public long editionOfResults() {
+    long begun = changes;
+    return lock.isLocked() ? -1 : begun;
+  }
+
+  /** Returns whether one of the last two scrapes came in some span. It never waits. */
+  public boolean wasScrapedBetween(long fromUs, long untilUs) {
+    long atUs = scrapedAtUs;
+    atUs = atUs > untilUs ? scrapedBeforeUs : atUs;
+    return fromUs <= atUs && atUs <= untilUs;
+  }
+
   /** Notes that the server's id is new, and takes no lock to do so. */
   public void onNewId() {
     isIdNew = true;
@@ -364,7 +387,9 @@ public final class Evaluator implements FeedSink {
               feed.setLoss(
                   scrape.mayHaveLostMetrics() ? Loss.of(feed.config(), Loss.Kind.UNHEARD) : null);
             }
-            feed.onRead(scrape, context, Math.min(readAtUs, clock.monotonicUs()));
+            scrapedBeforeUs = scrapedAtUs;
+            scrapedAtUs = clock.monotonicUs();
+            feed.onRead(scrape, context, Math.min(readAtUs, scrapedAtUs));
             keepRecordingsWithinMemory();
             adoptRequest(/* isAtScrape= */ true);
             for (Block block : blocks) {
@@ -571,10 +596,16 @@ public final class Evaluator implements FeedSink {
         });
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the holder of the lock counts.
+  private void countChange() {
+    changes++;
+  }
+
   /** Makes a change. If the last one failed half way, every expression first starts afresh. */
   private void change(Runnable step) {
     lock.lock();
     try {
+      countChange();
       if (isChanging) {
         blocks = new Block[0];
         roots.clear();

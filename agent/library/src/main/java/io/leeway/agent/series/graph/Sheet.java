@@ -40,6 +40,7 @@ public final class Sheet {
   private int[] keys = {};
 
   private Tape[] distinctTapes = {};
+  private boolean isSteady;
 
   /**
    * Adds a line for an expression, given its id and the number of the token that it is charged to.
@@ -57,6 +58,7 @@ public final class Sheet {
     fields[FIELDS * lines + ID] = id;
     fields[FIELDS * lines + TOKEN] = token;
     readers[lines] = reader;
+    isSteady = false;
     return lines++;
   }
 
@@ -70,6 +72,7 @@ public final class Sheet {
     }
     Prefetch.keep(prefetch());
     boolean hasMoved = false;
+    isSteady = true;
     for (int line = 0, at = 0, firstKey = 0; line < lines; line++, at += FIELDS) {
       Tape tape = tapes[line];
       int start = (int) fields[at + START];
@@ -79,9 +82,12 @@ public final class Sheet {
         reason = problems[line];
       } else if (tape != null && tape.hasGoneStaleBy(untilUs)) {
         reason = Objects.requireNonNullElse(problems[line], Unknown.INPUT_FAILED);
+        isSteady &= problems[line] != null;
       } else {
         reason = readers[line].read(fromUs, untilUs, rows);
         hasMoved |= findPlace(line, rows.keys());
+        Place place = places[line];
+        isSteady &= place != null && place.problem() == reason;
       }
       into.close(fields[at + ID], (int) fields[at + TOKEN], reason);
       firstKey += count;
@@ -89,6 +95,14 @@ public final class Sheet {
     if (hasMoved) {
       flatten();
     }
+  }
+
+  /**
+   * Returns whether the last reading found every line on a tape, and none stale. No such line
+   * depends on gauges, or on the clock.
+   */
+  public boolean isSteady() {
+    return isSteady;
   }
 
   /** Returns whether a line's place has changed. */
