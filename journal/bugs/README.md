@@ -980,3 +980,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6358](bug-6358-a-page-changed-its-number-with-its-row.md) | A page that was sent without its row could get another number with it, and so page twice. |
 | [6359](bug-6359-the-bench-lacked-two-new-settings.md) | The bench gave relays and coordinators other JVM options than a release does. |
 | [6360](bug-6360-a-late-write-lacks-its-pages-number.md) | A page that was sent without its row can still get another number with it. |
+| [6800](bug-6800-two-lists-of-values-read-alike.md) | A profile took two lists of a label's values for one if their texts were equal. |

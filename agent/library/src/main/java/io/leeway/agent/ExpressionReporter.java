@@ -1,6 +1,5 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.time.ClockTimes;
 import io.leeway.agent.series.ClockSlips;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.agent.series.Streaks;
@@ -27,6 +26,7 @@ import io.leeway.protocol.keyed.Readings;
 import io.leeway.protocol.keyed.ReadingsEncoder;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.ClockStep;
+import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -326,8 +326,8 @@ final class ExpressionReporter {
   }
 
   /**
-   * Encodes the readings of an instant that lies between two later times, so that its report
-   * has little left to do. Conditions need the readings themselves, and so get no draft.
+   * Encodes the readings of an instant that lies between two later times, so that its report has
+   * little left to do. Conditions need the readings themselves, and so get no draft.
    */
   void draft(long fromUs, long untilUs) {
     dropDraft();
@@ -355,7 +355,8 @@ final class ExpressionReporter {
   long coverUs(long instantUs, long shortestUs) {
     long longestUs = ClockTimes.UNSEEN_LAG_US;
     return conditions.isEmpty()
-            && store.wasScrapedBetween(instantUs - longestUs - EVALUATION_US, instantUs - shortestUs)
+            && store.wasScrapedBetween(
+                instantUs - longestUs - EVALUATION_US, instantUs - shortestUs)
         ? shortestUs
         : longestUs;
   }

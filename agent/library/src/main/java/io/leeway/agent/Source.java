@@ -623,8 +623,7 @@ public final class Source implements StateMachine {
         isNewBeat
             ? expressions.readBeat(seriesFromUs, untilUs, instantUs, timetable)
             : expressions.read(seriesFromUs, untilUs);
-    long coveredUs =
-        Math.min(coverUs + steadyUs, ofSeries == null ? NEVER : seriesCoverUs);
+    long coveredUs = Math.min(coverUs + steadyUs, ofSeries == null ? NEVER : seriesCoverUs);
     boolean gainsByTime =
         isNearAStep
             && !time.believesWall()

@@ -2,7 +2,9 @@ package io.leeway.agent;
 
 import java.util.Arrays;
 
-/** A heap of things by when each is due. Its times are in one array, so ordering fetches no thing. */
+/**
+ * A heap of things by when each is due. Its times are in one array, so ordering fetches no thing.
+ */
 final class Timers<T> {
   private long[] duesUs = new long[1];
   private Object[] things = new Object[1];

@@ -1,6 +1,5 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.keyed.Decoded;
 import static io.leeway.agent.SourceFixture.MS;
 import static io.leeway.agent.SourceFixture.RELAY;
 import static java.util.Objects.requireNonNull;
@@ -17,6 +16,7 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.keyed.Decoded;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.time.ClockTimes;
@@ -142,6 +142,7 @@ class DraftedReportsTest {
   }
 
   private static EncodedExpression sumOf(String metric) {
-    return EncodedExpression.of(Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of(metric)));
+    return EncodedExpression.of(
+        Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of(metric)));
   }
 }

@@ -73,6 +73,7 @@ final class Rehearsal implements Clock {
       }
       input.advance();
       input.publish();
+      store.profile().withoutValues();
       nowUs += stepUs;
       readings.clear(encoder.keys());
       sheet.read(nowUs, nowUs, readings);

@@ -113,7 +113,8 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
    */
   Duration spread() {
     long burstUs =
-        (long) (sources * (REPORT_US + readings() * READING_US + series * SERIES_IN_BURST_US)) / cores;
+        (long) (sources * (REPORT_US + readings() * READING_US + series * SERIES_IN_BURST_US))
+            / cores;
     return Duration.of(
         burstUs < 2 * ReportTimes.SPREAD_US
             ? ReportTimes.SPREAD_US
