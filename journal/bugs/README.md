@@ -967,7 +967,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6065](bug-6065-a-rotation-hid-a-refused-server.md) | A rotation of keys hid a server that was refused. |
 | [6066](bug-6066-narrowed-pins-kept-a-member-out.md) | An enrolled server could not rejoin after its zone's pins were narrowed. |
 | [6630](bug-6630-a-page-of-an-outage-beside-a-dead-region.md) | Beside a dead region, a page that came and went in an outage of the catalog never ended. |
-| [6632](bug-6632-a-dead-zone-pauses-a-wait-after-a-restart.md) | After a restart during a `for`, a long dead zone keeps a healthy alert unknown. It is open. |
+| [6632](bug-6632-a-dead-zone-pauses-a-wait-after-a-restart.md) | After a restart during a `for`, a long dead zone keeps a healthy alert unknown. |
 | [6660](bug-6660-days-of-loading.md) | An SLO's windows of days were unknown beside a dead server. |
 | [6661](bug-6661-long-rates-take-more-room.md) | The agents' own long windows take the room of needed ones. |
 | [6352](bug-6352-a-test-ordered-from-an-ended-run.md) | A test's relay gave its order to an agent's run that had ended. |

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param version given by the catalog. A write counts only if it has the version that it replaces
  * @param sinceUs when the wait began, or when the alert fired
  * @param atUs the instant of the evidence on which the row was last written
+ * @param excused the servers that the page does not wait for. A waiting row has one member of each
+ *     zone that was silent at {@code atUs}
  * @param members the fewest members that the query has had while the alert fired
  * @param waited how far the wait of {@code for} had come by {@code atUs}. An open row has one only
  *     if it is kept open while its alert waits again

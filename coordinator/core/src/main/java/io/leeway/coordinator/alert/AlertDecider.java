@@ -158,11 +158,11 @@ final class AlertDecider {
         condition.overAll() == Truth.UNKNOWN
             && condition.overTolerated() != Truth.TRUE
             && !coverage.isComplete()
-            && (row == null || !coverage.missing().areAllAmong(row.excused()));
+            && !excusesAll(row, coverage);
     if (isInDoubt
         && isWaiting
         && !lacksItsOwnServer(query, value)
-        && hasLostAZone(coverage.missing(), silence)) {
+        && hasLostAZone(coverage.missing(), row, silence)) {
       return AlertHistory.Verdict.PAUSED;
     } else if (condition.overTolerated() == Truth.UNKNOWN && lacksMostSteps(value.result())) {
       return AlertHistory.Verdict.PAUSED;
@@ -184,7 +184,7 @@ final class AlertDecider {
         && !coverage.tolerated()
         && row != null
         && row.phase() != Page.Phase.CLOSING
-        && !coverage.missing().areAllAmong(row.excused())
+        && !excusesAll(row, coverage)
         && isReplayed(query)) {
       return AlertHistory.Verdict.DOUBTED;
     }
@@ -202,12 +202,16 @@ final class AlertDecider {
 
   /**
    * Returns whether a zone is unheard that was heard when the condition last held. It is unheard if
-   * it is silent, or if all of its members are awaited, as when its coordinator is late.
+   * it is silent, or if all of its members are awaited, as when its coordinator is late. After a
+   * restart, the waiting row says which were silent.
    */
-  private boolean hasLostAZone(MissingMembers missing, @Nullable Silence silence) {
+  private boolean hasLostAZone(MissingMembers missing, @Nullable Page row, @Nullable Silence silence) {
+    Set<String> ofSilentZones =
+        !hasHeld() && row != null && row.phase() == Page.Phase.WAITING ? row.excused().ids() : Set.of();
     return Stream.concat(
             missing.parts().stream().filter(part -> part.reason() == Reason.ZONE_SILENT),
             silence == null ? Stream.empty() : silence.awaitedZones())
+        .filter(zone -> ofSilentZones.isEmpty() || zone.ids().noneMatch(ofSilentZones::contains))
         .anyMatch(zone -> !zone.ids().allMatch(missingWhenHeld.sources()::contains));
   }
 
@@ -241,6 +245,10 @@ final class AlertDecider {
     return gaps.leaveDoubt()
         && result.reported() == null
         && 2 * gaps.missingUs() > gaps.lengthUs() - gaps.earlyUs();
+  }
+
+  private static boolean excusesAll(@Nullable Page row, Coverage coverage) {
+    return row != null && row.isActive() && coverage.missing().areAllAmong(row.excused());
   }
 
   private static boolean hasPage(@Nullable Page row) {

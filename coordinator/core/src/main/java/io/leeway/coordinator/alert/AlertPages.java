@@ -399,6 +399,9 @@ final class AlertPages {
         successors.onHolding(row, seen.finding(), catalog);
       }
       advance(row, endUs.isPresent() ? Sighting.clear(endUs.getAsLong()) : seen);
+      if (!row.isActive() && !writes.isEmpty()) {
+        writes.computeIfPresent(row.labels(), (same, next) -> withSilentZones(next, group.result()));
+      }
       if (lastHolders != null) {
         nameHolders(row, seen, lastHolders.follow(seen.finding(), seen.instantUs(), catalog));
       }
@@ -442,6 +445,19 @@ final class AlertPages {
       Silence silence = found.silence();
       return silence != null
           && silence.byKnownReportsWithout(MissingMembers.NONE).of(found.series()) == Truth.TRUE;
+    }
+
+    /** An aggregate's waiting row lists one member of each zone that its condition held without. */
+    private Page withSilentZones(Page row, Result result) {
+      if (row.phase() != Page.Phase.WAITING || !row.labels().get(Schema.INSTANCE).isEmpty()) {
+        return row;
+      }
+      List<String> members =
+          result.coverage().missing().parts().stream()
+              .filter(part -> part.reason() == Reason.ZONE_SILENT)
+              .flatMap(part -> part.ids().limit(1))
+              .toList();
+      return members.isEmpty() ? row : row.excusing(Excused.of(members));
     }
 
     private boolean awaitsMaintenance(Page row, Sighting seen) {

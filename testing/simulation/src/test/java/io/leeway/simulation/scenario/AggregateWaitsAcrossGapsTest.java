@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A "for" that no one agent judges fires only if its condition held at every beat, and soon after
@@ -181,7 +180,6 @@ class AggregateWaitsAcrossGapsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 6632: after a restart, a zone that has long been silent counts as just lost")
   void aZoneThatWasSilentThroughoutAWaitDoesNotPauseItAfterARestart() {
     fleet.put("q", "max(steady) > 80 for 5m tolerate 1 missing");
     fleet.runBeats(3);
