@@ -6,7 +6,7 @@ Found by an independent test of the operator's tools.
 
 **Cause.** A disk that fails erases its mark, and then vouches for nothing before its next start. A gap needs over half of the coordinators.
 
-**Mend.** At a clean stop, a disk that has no mark is given one that is after every step that it was sent. It then vouches for the time in which it is down, and for nothing that it failed to store. Steps stop while the disk still has a reserve, so there is room for that.
+**Mend.** At a clean stop, a disk that has no mark is given one that is after every step that it was sent. It then vouches for the time in which it is down, and for nothing that it failed to store. An erased mark keeps its room for that, under another name. The first mend deleted it, and on a real full disk the history took the room at once.
 After a crash, or if even that write fails, those seconds are still lost.
 
 **Test.** `StepFilesTest.aDiskThatFailedUntilTheStopStillVouchesForTheTimeAfterIt`.

@@ -20,6 +20,6 @@ Those queries only raise a value that lacks a server, but agents suspend them no
 | Mark them in their text. | They would share no window with the same rate in a rule, and an upgrade would empty them. |
 | Suspend any long window first. | A needed one may have taken days to fill. |
 
-**Cost.** While they have no room, a long rate can miss what a server counted while it was missing, as in 5264, and the status warns. An agent also takes a user's own long rate for spare if it has a short twin.
+**Cost.** While they have no room, a long rate can miss what a server counted while it was missing, as in 5264, and the agent's log or the status says so. An agent also takes a user's own long rate for spare if it has a short twin.
 
-**Tests.** `LongRatesTest.longRatesLeaveAnAgentRoomForAShortOne`, `AdmissionTest.theAgentsOwnLongWindowsTakeNoRoomFromNeededSteps` and `KeeperTest.nobodyWaitsForSpareStepsThatHaveNoRoom`.
+**Tests.** `LongRatesTest.longRatesLeaveAnAgentRoomForAShortOne`, `AdmissionTest.theAgentsOwnLongWindowsTakeNoRoomFromNeededSteps` and `KeeperTest.nobodyWaitsForSpareStepsThatHaveNoRoom`. On real processes, all 24 SLOs were then clear for the three minutes that were watched.

@@ -205,9 +205,12 @@ final class AlertDecider {
    * it is silent, or if all of its members are awaited, as when its coordinator is late. After a
    * restart, the waiting row says which were silent.
    */
-  private boolean hasLostAZone(MissingMembers missing, @Nullable Page row, @Nullable Silence silence) {
+  private boolean hasLostAZone(
+      MissingMembers missing, @Nullable Page row, @Nullable Silence silence) {
     Set<String> ofSilentZones =
-        !hasHeld() && row != null && row.phase() == Page.Phase.WAITING ? row.excused().ids() : Set.of();
+        !hasHeld() && row != null && row.phase() == Page.Phase.WAITING
+            ? row.excused().ids()
+            : Set.of();
     return Stream.concat(
             missing.parts().stream().filter(part -> part.reason() == Reason.ZONE_SILENT),
             silence == null ? Stream.empty() : silence.awaitedZones())

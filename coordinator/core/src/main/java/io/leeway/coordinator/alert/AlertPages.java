@@ -400,7 +400,8 @@ final class AlertPages {
       }
       advance(row, endUs.isPresent() ? Sighting.clear(endUs.getAsLong()) : seen);
       if (!row.isActive() && !writes.isEmpty()) {
-        writes.computeIfPresent(row.labels(), (same, next) -> withSilentZones(next, group.result()));
+        writes.computeIfPresent(
+            row.labels(), (same, next) -> withSilentZones(next, group.result()));
       }
       if (lastHolders != null) {
         nameHolders(row, seen, lastHolders.follow(seen.finding(), seen.instantUs(), catalog));

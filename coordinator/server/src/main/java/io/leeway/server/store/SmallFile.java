@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.jspecify.annotations.Nullable;
 
 /** A file of one record, which is replaced whole. */
@@ -24,7 +25,7 @@ public record SmallFile(Path path) {
 
   /** After a crash the file has these contents, or those that it had. */
   public void write(byte[] contents) throws IOException {
-    Path draft = path.resolveSibling(path.getFileName() + ".tmp");
+    Path draft = draft();
     Files.deleteIfExists(draft);
     CheckedFile file = CheckedFile.create(draft);
     try {
@@ -35,5 +36,18 @@ public record SmallFile(Path path) {
     } finally {
       file.close();
     }
+  }
+
+  /** Removes the file, but keeps its room on a full disk for the next write. */
+  public void withdraw() throws IOException {
+    try {
+      Files.move(path, draft(), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  private Path draft() {
+    return path.resolveSibling(path.getFileName() + ".tmp");
   }
 }

@@ -75,7 +75,7 @@ final class StepArchive {
       append(briefAndLasting.get(0), brief, nowUs);
       append(briefAndLasting.get(1), lasting, nowUs);
     } catch (IOException | RuntimeException e) {
-      Files.deleteIfExists(mark.path());
+      mark.withdraw();
       throw e;
     }
   }
@@ -101,7 +101,7 @@ final class StepArchive {
       }
       writeMark(atUs);
     } catch (IOException e) {
-      Files.deleteIfExists(mark.path());
+      mark.withdraw();
       throw e;
     }
   }

@@ -79,6 +79,7 @@ class StepFilesTest {
 
     assertThat(timesOf("a")).containsExactly(1L, 2L);
     assertThat(folder.resolve("mark")).doesNotExist();
+    assertThat(folder.resolve("mark.tmp")).as("the room for a last mark").isNotEmptyFile();
     assertThat(troubles.current()).singleElement().asString().contains("steps of windows");
     Files.delete(obstacle);
     Files.move(moved, obstacle);
