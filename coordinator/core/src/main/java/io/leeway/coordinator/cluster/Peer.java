@@ -56,7 +56,7 @@ final class Peer {
   /** Until the link has carried a greeting, frames are dropped as if there were no link. */
   private boolean isGreeted;
 
-  /** Whether nothing had shown that the peer heard the link before this one. */
+  /** Whether the peer had left the link before this one unanswered, or had closed its own too. */
   private boolean wasUnanswered;
 
   private int heartbeatTurns = 1;
@@ -158,7 +158,7 @@ final class Peer {
       outgoing = null;
     }
     if (outgoing == null && nowUs - dialledAtUs >= RETRY_US) {
-      wasUnanswered = inTouchAtUs <= dialledAtUs;
+      wasUnanswered = inTouchAtUs <= dialledAtUs || (everInTouch && incoming == null);
       isGreeted = false;
       dialledAtUs = nowUs;
       outgoing = dialer.dial(address);
