@@ -10,6 +10,7 @@ import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.frame.LoadReport;
 import io.leeway.coordinator.frame.WatchedQueries;
 import io.leeway.coordinator.share.AnsweredQueries;
+import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Frame;
 import io.leeway.protocol.time.Clock;
@@ -66,7 +67,9 @@ public final class Shedding {
   private boolean isAtWork;
   private int warmBeats;
   private long strainedBeats;
-  private int expectedAnswers;
+
+  /** The numbers of the queries that were served here when the beat came. */
+  private BitSet expected = new BitSet();
 
   public Shedding(
       Clock clock, Peers peers, TermRegistry registry, AnsweredQueries answered, PutPacer pacer) {
@@ -148,11 +151,19 @@ public final class Shedding {
     for (Answer answer : answers) {
       if (answer.reason() != Reason.OVERLOADED && timetable.isBeat(answer.timestampUs())) {
         given++;
-        // Shedding would make no answer usable whose windows are still filling.
-        late += answer.timestampUs() < lateBeforeUs && answer.reason() != Reason.WARMING_UP ? 1 : 0;
+        late += answer.timestampUs() < lateBeforeUs && isMissed(answer) ? 1 : 0;
       }
     }
     meter.onAnswers(given, late, nowUs);
+  }
+
+  /**
+   * Returns whether a late answer is one that shedding could have saved. It is not while its windows
+   * are filling, or if its query has only just been taken on, from a peer or for a client.
+   */
+  private boolean isMissed(Answer late) {
+    LiveQuery query = registry.query(late.query());
+    return late.reason() != Reason.WARMING_UP && query != null && expected.get(query.number());
   }
 
   /**
@@ -180,7 +191,7 @@ public final class Shedding {
       isBeatMeasured = false;
       peers.slowOwners().onBeat(peers.loads(nowUs));
       strainedBeats = worst.isStrained() ? strainedBeats + 1 : 0;
-      expectedAnswers = countServedHere();
+      expected = findServedHere();
       meter.onBeat(beatAtUs, nowUs);
       spare.onBeat(
           worst.headroomPercent(),
@@ -207,7 +218,7 @@ public final class Shedding {
     if (nowUs - meter.measuredAtUs() > timetable.beatUs() + LivenessTimes.LONGEST_TURN_US) {
       level.onPause();
     }
-    BeatLoad load = meter.measure(expectedAnswers, busiestEvaluatorUs.getAsLong(), nowUs);
+    BeatLoad load = meter.measure(expected.cardinality(), busiestEvaluatorUs.getAsLong(), nowUs);
     if (warmBeats == WARM_UP_BEATS) {
       level.setMakingRoom(
           peers.willRelieve(catalog.placement(), catalog.rosters().latest().zones().size()));
@@ -237,9 +248,9 @@ public final class Shedding {
     return shed.isEmpty() ? Set.of() : ranks.order().ownersShedAt(levelInForce, ofCritical);
   }
 
-  private int countServedHere() {
+  private BitSet findServedHere() {
     BitSet served = (BitSet) answered.numbers().clone();
     served.andNot(registry.shed());
-    return served.cardinality();
+    return served;
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** There are 1,000 queries of equal weight, and 600 of them are critical. */
 class ShedLevelTest {
@@ -124,6 +125,16 @@ class ShedLevelTest {
     assertThat(after(12, SATURATED)).isLessThan(50);
 
     assertThat(after(7, new BeatLoad(0.78, 0.7, 1))).isEqualTo(NO_SHEDDING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 3961: queries stay shed for several beats after a long burst has ended",
+      withExceptions = AssertionError.class)
+  void allAreServedTwoBeatsAfterALongBurst() {
+    after(12, SATURATED);
+
+    assertThat(after(2, new BeatLoad(0.6, 0.5, 1))).isEqualTo(NO_SHEDDING);
   }
 
   @Test
