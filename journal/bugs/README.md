@@ -981,5 +981,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6359](bug-6359-the-bench-lacked-two-new-settings.md) | The bench gave relays and coordinators other JVM options than a release does. |
 | [6950](bug-6950-a-last-retry-hid-the-wait.md) | A write that waited out the client's timeout could fail without saying when to try again. |
 | [6951](bug-6951-every-poll-went-through-every-zone.md) | While a coordinator was down, every poll of the others went through every zone. |
+| [6952](bug-6952-unpaced-puts-stalled-a-million.md) | The puts that go unpaced stalled the coordinators of a million servers. |
 | [6360](bug-6360-a-late-write-lacks-its-pages-number.md) | A page that was sent without its row can still get another number with it. |
 | [6800](bug-6800-two-lists-of-values-read-alike.md) | A profile took two lists of a label's values for one if their texts were equal. |

@@ -20,8 +20,14 @@ public final class PutPacer {
   /** A token regains so many of those at each beat. */
   private static final int PUTS_AT_EACH_BEAT = 4;
 
+  /** Every coordinator applies every put, so more coordinators than this share those two out. */
+  private static final int FEW_COORDINATORS = 4;
+
   /** A cluster with fewer queries is not paced, since a new one is slow until it is compiled. */
   private static final int FEW_QUERIES = 1_000;
+
+  /** A put searches the whole fleet, so in a larger one than this fewer queries go unpaced. */
+  private static final long FEW_SERVERS = 60_000;
 
   /** But any cluster is paced for so many beats after it has had to shed. */
   private static final int BEATS_OF_CAUTION = 60;
@@ -42,6 +48,10 @@ public final class PutPacer {
   private Set<String> criticalShedOwners = Set.of();
   private int putsInFlight;
   private int cautiousBeats;
+  private int coordinators = 1;
+  private int burst = PUTS_IN_A_BURST;
+  private int regained = PUTS_AT_EACH_BEAT;
+  private long unpacedQueries = FEW_QUERIES;
 
   public PutPacer(QueryBudget budget) {
     this.budget = budget;
@@ -51,12 +61,21 @@ public final class PutPacer {
     this.time = time;
   }
 
+  /** Takes the size of the cluster. */
+  public void setSize(int coordinators, int servers) {
+    this.coordinators = coordinators;
+    int sharers = Math.max(FEW_COORDINATORS, coordinators);
+    burst = Math.max(1, PUTS_IN_A_BURST * FEW_COORDINATORS / sharers);
+    regained = Math.max(1, PUTS_AT_EACH_BEAT * FEW_COORDINATORS / sharers);
+    unpacedQueries = FEW_QUERIES * FEW_SERVERS / Math.max(FEW_SERVERS, servers);
+  }
+
   /** Takes the tokens that have a query shed at a beat, and those that have a critical one shed. */
   public void onBeat(Set<String> shedOwners, Set<String> criticalShedOwners) {
     this.shedOwners = shedOwners;
     this.criticalShedOwners = criticalShedOwners;
     cautiousBeats = shedOwners.isEmpty() ? Math.max(0, cautiousBeats - 1) : BEATS_OF_CAUTION;
-    usedByOwner.replaceAll((owner, used) -> used - PUTS_AT_EACH_BEAT);
+    usedByOwner.replaceAll((owner, used) -> used - regained);
     usedByOwner.values().removeIf(used -> used <= 0);
   }
 
@@ -66,8 +85,11 @@ public final class PutPacer {
       return Outcome.busy(
           "the coordinators are overloaded, and are shedding queries like this one; delete some, or add coordinators",
           LivenessTimes.OVERLOADED_RETRY_US);
-    } else if ((budget.registeredQueries() < FEW_QUERIES && cautiousBeats == 0)
-        || usedByOwner.getOrDefault(owner, 0) < PUTS_IN_A_BURST) {
+    }
+    // Each of the other coordinators may have as many puts on their way.
+    long queries = budget.registeredQueries() + (long) putsInFlight * coordinators;
+    if ((queries < unpacedQueries && cautiousBeats == 0)
+        || usedByOwner.getOrDefault(owner, 0) < burst) {
       return null;
     }
     long waitUs = time.waitUsFor(putsInFlight + 1);
@@ -79,7 +101,7 @@ public final class PutPacer {
 
   /** Counts a put that was not refused, and returns what must be run once it has an outcome. */
   Runnable onAdmitted(String owner) {
-    usedByOwner.merge(owner, 1, (used, one) -> Math.min(PUTS_IN_A_BURST, used + one));
+    usedByOwner.merge(owner, 1, (used, one) -> Math.min(burst, used + one));
     putsInFlight++;
     return () -> putsInFlight--;
   }

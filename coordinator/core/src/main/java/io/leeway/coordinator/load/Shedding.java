@@ -158,8 +158,8 @@ public final class Shedding {
   }
 
   /**
-   * Returns whether a late answer is one that shedding could have saved. It is not while its windows
-   * are filling, or if its query has only just been taken on, from a peer or for a client.
+   * Returns whether a late answer is one that shedding could have saved. It is not while its
+   * windows are filling, or if its query has only just been taken on, from a peer or for a client.
    */
   private boolean isMissed(Answer late) {
     LiveQuery query = registry.query(late.query());
@@ -203,6 +203,8 @@ public final class Shedding {
           !registry.queries().isEmpty(),
           catalog.rosters().latest().sources()
               / Math.max(1, catalog.placement().coordinators().size()));
+      pacer.setSize(
+          catalog.placement().coordinators().size(), catalog.rosters().latest().sources());
       pacer.onBeat(ownersOfShed(/* ofCritical= */ false), ownersOfShed(/* ofCritical= */ true));
     }
   }

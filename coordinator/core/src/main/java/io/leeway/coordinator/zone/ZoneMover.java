@@ -204,7 +204,8 @@ final class ZoneMover {
     List<RelayConnection> relays = connections.of(zone.name());
     return !relays.isEmpty()
         && relays.stream()
-            .allMatch(relay -> relay.hasFoundUnreachable(addressOf(coordinator), heededIfBy(nowUs)));
+            .allMatch(
+                relay -> relay.hasFoundUnreachable(addressOf(coordinator), heededIfBy(nowUs)));
   }
 
   /**

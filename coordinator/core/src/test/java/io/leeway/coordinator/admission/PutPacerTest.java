@@ -32,6 +32,23 @@ class PutPacerTest {
     assertThat(admittedOfAHundred("team")).isEqualTo(100);
   }
 
+  /** Bug 6952. */
+  @Test
+  void inALargeClusterFewPutsGoUnpaced() {
+    pacer.setTime(puts -> 1);
+    pacer.setSize(16, 1_000_000);
+    int onTheirWay = 0;
+    while (onTheirWay < 100 && pacer.refusalOf("team", false) == null) {
+      pacer.onAdmitted("team");
+      onTheirWay++;
+    }
+    assertThat(onTheirWay).isEqualTo(8);
+
+    pacer.onBeat(Set.of(), Set.of());
+
+    assertThat(admittedOfAHundred("team")).isEqualTo(1);
+  }
+
   private int admittedOfAHundred(String owner) {
     int admitted = 0;
     while (admitted < 100 && pacer.refusalOf(owner, false) == null) {

@@ -4,10 +4,10 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
-import io.leeway.simulation.world.Conditions;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.RelayHost;
