@@ -21,4 +21,4 @@ One replay each of `--planet --sources 1500 --queries 200 --seconds 120 --seed 4
 
 ## What is left: bug 6300
 
-A gain of a few milliseconds looks like jitter, and a larger one can hide in a delay that begins with it. Readings could cover as long after the instant as they do before it, but [that cost noisy data a quarter of its bounded answers](bug-210-slewed-and-paused-clocks.md#a-lag-of-under-15-ms) the first time. `SmallLagTest.aShortSlewForwardsGivesNoEarlierValue` is expected to fail.
+A gain of a few milliseconds looks like jitter, and a larger one can hide in a delay that begins with it. Readings could cover as long after the instant as they do before it, but [that cost noisy data a quarter of its bounded answers](bug-210-slewed-and-paused-clocks.md#a-lag-of-under-15-ms) the first time. The 15 ms before the instant are now the chief cause of answers that are too wide in a calm fleet of series. An agent could see a slew by itself against `CLOCK_MONOTONIC_RAW`, which Java 17 cannot read without native code. `SmallLagTest.aShortSlewForwardsGivesNoEarlierValue` is expected to fail.

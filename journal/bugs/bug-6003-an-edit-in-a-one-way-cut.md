@@ -12,4 +12,7 @@ Found by an independent check of a record against the promises.
 
 **Cost.** A write for which a coordinator is late takes one more round trip to the relays. A cut that begins between the trial and the requirement, of a region whose coordinator was already late, still stops it.
 
+**On real processes** the region answered through four of four such cuts. In an earlier run, on three cores that other tests shared, it did so through the first cut. In the second it recovered, and was unconfirmed for good from about 18 s.
+That has another shape than this bug, which never recovers, but its logs were not kept and it was not traced.
+
 **Test.** `CutRegionTest.anEditAtTheStartOfAOneWayCutStopsNoOtherQuery`.

@@ -8,6 +8,6 @@ Found by an independent test of the operator's tools.
 
 **Cause.** A history is told from the last by ZooKeeper's epoch, which only a bundled member's `accept-loss` raises.
 
-**A mend to try.** Count accepted losses in a node.
+**A mend to try.** Count accepted losses in a node. The manual's steps only delete things, so that needs a command which raises the count, and every check of a rollback must then add it to the epoch's.
 
 **Test.** `ExternalZooKeeperTest.answersToALostRevisionLoseItsNumber`, which is expected to fail.
