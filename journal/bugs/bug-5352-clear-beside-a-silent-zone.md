@@ -24,6 +24,6 @@ An answer that has no member in a zone which is only late has both ends opened a
 **What is assumed.** Once a zone is known to have no relay, it is taken to gain no first member of a query. Such a query stays bounded, and its firings stand while the zone is late too. Otherwise one dead site would stop every query that its pins do not rule out.
 
 **Cost.** While a zone of its members is silent, a sum, a mean, a `max` or a quantile has no upper end, and no `within_bound`. An alert with no tolerance that new servers could end, such as one on a mean, is unknown.
-A first version answered each such query again at every late partial, which `LatePartialsTest` caught. [Three checks changed](../changed-checks.md).
+A first version answered each such query again at every late partial, which `LatePartialsTest` caught. It also opened the values of ranked servers beside a late zone, which failed `Usable` in seed 43. [Three checks changed](../changed-checks.md).
 
 **Tests.** In `LateListTest`, `noIntervalLeavesItOut`, `anIntervalHoldsTheServersThatStartInAZoneThatIsCutOff`, `anAlertFiresOverAllOnlyIfNoNewServerCouldEndIt` and `aLateZoneOpensASumThatHasNoMemberThereAndLeavesItUsable`.

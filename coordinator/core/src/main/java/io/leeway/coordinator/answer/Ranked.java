@@ -40,6 +40,13 @@ public record Ranked(
         source, labels, Range.ALL, hasAllMembers ? range : reported, 1, Integer.MAX_VALUE);
   }
 
+  /** Returns what is left of it beside any number of other members, which add only to a group. */
+  Ranked besideUnknownMembers(boolean hasAllMembers) {
+    return labels.isEmpty()
+        ? new Ranked(source, labels, range, reported, bestRank, Integer.MAX_VALUE)
+        : unconfirmed(hasAllMembers);
+  }
+
   Range overReported() {
     return reported == null ? range : reported;
   }

@@ -358,7 +358,7 @@ public record Result(
     }
     Range overKnown = reported == null && coverage.isWhole() ? range : reported;
     List<Ranked> leaders =
-        ranking.stream().map(leader -> leader.unconfirmed(coverage.isComplete())).toList();
+        ranking.stream().map(leader -> leader.besideUnknownMembers(coverage.isComplete())).toList();
     Result open = new Measurement(coverage, Range.ALL, overKnown, peak, leaders).label(bound);
     return new Result(
         Status.WIDENED,

@@ -2,6 +2,7 @@ package io.leeway.simulation.scenario;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
@@ -9,6 +10,7 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import java.util.List;
@@ -129,7 +131,7 @@ class LateListTest {
 
     assertThat(answersBesideNewServers())
         .isNotEmpty()
-        .allMatch(answer -> answer.range().lo() <= truth && truth <= answer.range().hi())
+        .allMatch(answer -> requireNonNull(answer.range()).contains(Range.exactly(truth)))
         .allMatch(answer -> answer.result().actOn() == Basis.REPORTED);
   }
 
@@ -170,8 +172,20 @@ class LateListTest {
     assertThat(answersAsItJoins("q", 1_400_000))
         .filteredOn(answer -> answer.members() == 2)
         .isNotEmpty()
-        .allMatch(answer -> answer.range().isOpen())
+        .allMatch(answer -> requireNonNull(answer.range()).isOpen())
         .allMatch(answer -> answer.result().actOn() == Basis.REPORTED);
+  }
+
+  @Test
+  void aLateZoneOpensTheRanksOfServersAndNotTheirValues() {
+    scene.startRun("a3", "a", 1);
+    scene.put("q", "topk(1, load{run='r1'}) within 1 tolerate 1 missing");
+
+    assertThat(answersAsItJoins("q", 1_400_000))
+        .filteredOn(answer -> answer.members() == 1)
+        .flatExtracting(answer -> answer.result().ranking())
+        .isNotEmpty()
+        .allMatch(leader -> !leader.range().isOpen() && leader.worstRank() > 1);
   }
 
   private List<Answer> answersBesideNewServers() {
