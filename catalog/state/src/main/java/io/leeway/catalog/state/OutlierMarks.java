@@ -1,6 +1,7 @@
 package io.leeway.catalog.state;
 
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -110,6 +111,10 @@ public final class OutlierMarks {
   private final Map<String, BitSet> bySource = new LinkedHashMap<>();
   private long changes;
 
+  /* These are the count of changes at the last that was of any zone, and of each one by its number. */
+  private long allChangedAt;
+  private final Map<Integer, Long> zoneChangedAt = new HashMap<>();
+
   /** Returns null if the source has no marks. The caller must not change the set. */
   public @Nullable BitSet of(String source) {
     return bySource.get(source);
@@ -124,10 +129,22 @@ public final class OutlierMarks {
     return changes;
   }
 
+  /**
+   * Returns whether the marks of a zone's members may have changed since {@link #changes} was some
+   * number. Only the latest version of a zone is told apart from the others.
+   */
+  public boolean mayDifferIn(Zone zone, long since, RosterHistory rosters) {
+    return since != changes
+        && (zone != rosters.latest().zone(zone.number())
+            || since < Math.max(allChangedAt, zoneChangedAt.getOrDefault(zone.number(), 0L)));
+  }
+
   void apply(List<Change> all, RosterHistory rosters) {
     changes++;
     for (Change change : all) {
-      if (rosters.member(change.source()) != null) {
+      Zone home = rosters.zoneOf(change.source());
+      if (home != null) {
+        zoneChangedAt.put(home.number(), changes);
         BitSet marks = bySource.computeIfAbsent(change.source(), first -> new BitSet());
         marks.andNot(change.cleared());
         marks.or(change.set());
@@ -143,7 +160,7 @@ public final class OutlierMarks {
 
   /** Marks these sources, since any may last have been heard outside a narrower range. */
   void markAll(Mark mark, int metric, List<String> sources) {
-    changes++;
+    allChangedAt = ++changes;
     sources.forEach(
         source -> bySource.computeIfAbsent(source, first -> new BitSet()).set(mark.bitFor(metric)));
   }
@@ -228,7 +245,7 @@ public final class OutlierMarks {
 
   /** A new metric may take the index of one that was deleted. */
   void forgetMetric(int metric) {
-    changes++;
+    allChangedAt = ++changes;
     bySource.values().forEach(marks -> marks.clear(metric * Mark.COUNT, (metric + 1) * Mark.COUNT));
   }
 

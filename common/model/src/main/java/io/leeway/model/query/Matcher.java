@@ -7,6 +7,7 @@ import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.expression.Texts;
 import java.lang.ref.SoftReference;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ public final class Matcher {
   public static final long MAX_STEPS_TO_COMPILE = 100_000;
 
   private static final int INSTRUCTIONS_PER_STEP = 10;
+  private static final int FEW_VALUES = 16;
 
   /** A regular expression that only lists values, as {@code ams|fra} does. */
   private static final Pattern PLAIN_LIST = Pattern.compile("[\\w|:/-]*");
@@ -74,6 +76,9 @@ public final class Matcher {
    * collector may take it when it must.
    */
   private volatile @Nullable SoftReference<Patterns.Compiled> compiled;
+
+  /** Found on demand. Threads that race find equal lists. */
+  private volatile @Nullable List<String> fewValues;
 
   /** A regular expression is not checked until it is used. */
   public Matcher(String label, Operator operator, String value) {
@@ -133,6 +138,25 @@ public final class Matcher {
   /** The one value that passes an equality, although it may {@link #passesAbsent} too. */
   public @Nullable String onlyValue() {
     return operator == Operator.EQUALS ? value : null;
+  }
+
+  /**
+   * Returns the values that pass an equality or a short plain list, as dashboards write one, and
+   * otherwise nothing. Their servers can be looked up. One without the label may pass too.
+   */
+  public List<String> fewValues() {
+    List<String> values = fewValues;
+    if (values == null) {
+      values =
+          operator == Operator.EQUALS || operator == Operator.MATCHES ? namedValues() : List.of();
+      boolean isShort = values.size() <= FEW_VALUES && !values.contains("");
+      values =
+          operator == Operator.EQUALS || isShort
+              ? List.copyOf(new LinkedHashSet<>(values))
+              : List.of();
+      fewValues = values;
+    }
+    return values;
   }
 
   /**

@@ -103,6 +103,17 @@ public final class Positions implements Comparable<Positions> {
     return of(both);
   }
 
+  /** Returns these and some others, of which none is among these. */
+  Positions plus(Positions others) {
+    if (size() == 0 || others.size() == 0) {
+      return size() == 0 ? others : this;
+    }
+    int[] all = Arrays.copyOf(positions, size() + others.size());
+    System.arraycopy(others.positions, 0, all, size(), others.size());
+    Arrays.sort(all);
+    return new Positions(all);
+  }
+
   /** Returns those that are not among some others. */
   public Positions without(Positions others) {
     IntList rest = new IntArrayList();

@@ -53,7 +53,7 @@ final class RosterDifference {
   private List<SlotChange> candidatesFor(Selector selector) {
     List<SlotChange> fewest = changes;
     for (Matcher matcher : selector.matchers()) {
-      String value = matcher.onlyValue();
+      String value = matcher.fewValues().size() == 1 ? matcher.fewValues().get(0) : null;
       boolean isOfServers =
           before.labelNames().contains(matcher.label())
               || after.labelNames().contains(matcher.label());

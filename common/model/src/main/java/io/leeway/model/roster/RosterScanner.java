@@ -126,12 +126,13 @@ public final class RosterScanner {
 
   /**
    * What it would cost to find a selector's members, beyond what any search does. Each matcher but
-   * an equality is tried on every value of its label, and its verdicts are applied to every source.
+   * an equality or a short list is tried on every value of its label, and its verdicts are applied
+   * to every source.
    */
   public long stepsToSearch(Selector selector, Roster roster) {
     long steps = matchingCost(selector, roster);
     for (Matcher matcher : selector.matchers()) {
-      if (matcher.onlyValue() == null && !isLeftToSeries(matcher, roster)) {
+      if (matcher.fewValues().isEmpty() && !isLeftToSeries(matcher, roster)) {
         steps += countValues(matcher.label(), roster) / LOOKUPS_PER_STEP;
         steps += roster.sources() / SOURCES_PER_STEP;
       }
@@ -187,7 +188,8 @@ public final class RosterScanner {
     selectors
         .flatMap(selector -> selector.matchers().stream())
         .filter(
-            matcher -> matcher.onlyValue() != null && roster.labelNames().contains(matcher.label()))
+            matcher ->
+                !matcher.fewValues().isEmpty() && roster.labelNames().contains(matcher.label()))
         .forEach(matcher -> indexes.computeIfAbsent(matcher.label(), ZoneIndex::new));
     List.copyOf(indexes.values()).parallelStream()
         .forEach(index -> index.moveTo(roster, new RosterScanner(Progress.IGNORED)));
@@ -307,17 +309,17 @@ public final class RosterScanner {
   private int[] findCandidateZones(Selector selector, List<Holders> indexed) {
     IntList fewest = null;
     for (Matcher matcher : selector.matchers()) {
-      String value = matcher.onlyValue();
       if (searched.lacksLabel(matcher.label())) {
         if (!matcher.acceptsAbsent(true) && !matcher.acceptsAbsent(false)) {
           return new int[0];
         }
-      } else if (value != null && !searched.zones().isEmpty()) {
+      } else if (!matcher.fewValues().isEmpty() && !searched.zones().isEmpty()) {
         ZoneIndex index = indexOf(matcher.label());
-        IntList having = index.holdersOf(value).zones();
+        Holders holders = index.holdersOfAny(matcher.fewValues());
+        IntList having = holders.zones();
         IntList lacking = index.holdersOf("").zones();
         if (lacking.isEmpty() || matcher.equals(matcher.asWritten())) {
-          indexed.add(index.holdersOf(value));
+          indexed.add(holders);
         } else {
           having =
               IntList.of(

@@ -16,8 +16,9 @@ import java.util.function.Consumer;
 
 /**
  * Finds the selectors that may pick some servers, without looking at the others. It is a tree whose
- * edges are matchers, so selectors that begin alike are tested together, and an equality is found
- * by its value. Regular expressions are left out, since the budget may yet suspend a costly one.
+ * edges are matchers, so selectors that begin alike are tested together, and an equality or a short
+ * list is found by its value. Regular expressions are left out, since the budget may yet suspend a
+ * costly one.
  */
 final class SelectorIndex {
   /** The edges that test one label. */
@@ -139,10 +140,10 @@ final class SelectorIndex {
     if (node == null) {
       node = new SelectorIndex();
       branch.edges.put(matcher, node);
-      String value = matcher.onlyValue();
-      if (value == null) {
+      if (matcher.fewValues().isEmpty()) {
         branch.inequalities.put(matcher, node);
-      } else {
+      }
+      for (String value : matcher.fewValues()) {
         branch.equalTo.computeIfAbsent(value, first -> new ArrayList<>(1)).add(node);
       }
     }
@@ -161,9 +162,10 @@ final class SelectorIndex {
     if (node.isEmpty()) {
       branch.edges.remove(matcher);
       branch.inequalities.remove(matcher);
-      branch.equalTo.computeIfPresent(
-          matcher.onlyValue(),
-          (value, nodes) -> nodes.remove(node) && nodes.isEmpty() ? null : nodes);
+      for (String value : matcher.fewValues()) {
+        branch.equalTo.computeIfPresent(
+            value, (same, nodes) -> nodes.remove(node) && nodes.isEmpty() ? null : nodes);
+      }
     }
     if (branch.edges.isEmpty()) {
       byLabel.remove(matcher.label());

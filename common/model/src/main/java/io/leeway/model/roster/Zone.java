@@ -674,9 +674,8 @@ public final class Zone {
   synchronized @Nullable Positions select(Selector selector) {
     Positions chosen = null;
     for (Matcher matcher : selector.matchers()) {
-      String value = matcher.onlyValue();
-      if (value != null && !isLeftToSeries(matcher)) {
-        Positions having = passingEquality(matcher, value);
+      if (!matcher.fewValues().isEmpty() && !isLeftToSeries(matcher)) {
+        Positions having = passingByValue(matcher);
         if (having == null) {
           return null;
         }
@@ -685,7 +684,7 @@ public final class Zone {
     }
     chosen = chosen == null ? Positions.of(occupied) : chosen;
     for (Matcher matcher : selector.matchers()) {
-      if (matcher.onlyValue() == null && chosen.size() > 0 && !isLeftToSeries(matcher)) {
+      if (matcher.fewValues().isEmpty() && chosen.size() > 0 && !isLeftToSeries(matcher)) {
         chosen = passingAmong(chosen, matcher);
       }
     }
@@ -698,19 +697,18 @@ public final class Zone {
         && commonNames().allPassWithout(matcher);
   }
 
-  private @Nullable Positions passingEquality(Matcher matcher, String value) {
+  private @Nullable Positions passingByValue(Matcher matcher) {
     Map<String, Positions> byValue = byValueOf(matcher.label());
-    Positions having = byValue.get(value);
-    Positions lacking = matcher.passesAbsent() || value.isEmpty() ? byValue.get("") : null;
-    if (lacking == null) {
-      return having;
+    Positions passing = Positions.NONE;
+    for (String value : matcher.fewValues()) {
+      passing =
+          value.isEmpty() ? passing : passing.plus(byValue.getOrDefault(value, Positions.NONE));
     }
-    BitSet passing = new BitSet();
-    passingAbsent(lacking, matcher).addTo(passing);
-    if (having != null && !value.isEmpty()) {
-      having.addTo(passing);
+    Positions lacking = byValue.get("");
+    if (lacking != null && (matcher.acceptsAbsent(true) || matcher.acceptsAbsent(false))) {
+      passing = passing.plus(passingAbsent(lacking, matcher));
     }
-    return Positions.of(passing);
+    return passing.size() == 0 ? null : passing;
   }
 
   private Positions passingAbsent(Positions lacking, Matcher matcher) {

@@ -46,6 +46,27 @@ final class ZoneIndex {
       return members.get(index);
     }
 
+    /** Returns the members that have this value or another. */
+    private Holders plus(Holders others) {
+      if (zones.isEmpty() || others.zones.isEmpty()) {
+        return zones.isEmpty() ? others : this;
+      }
+      Holders both = new Holders();
+      for (int own = 0, other = 0; own < zones.size() || other < others.zones.size(); ) {
+        int zone = Math.min(zoneAt(own), others.zoneAt(other));
+        Positions here = zoneAt(own) == zone ? members.get(own++) : Positions.NONE;
+        here = others.zoneAt(other) == zone ? here.plus(others.members.get(other++)) : here;
+        both.zones.add(zone);
+        both.sizes.add(here.size());
+        both.members.add(here);
+      }
+      return both;
+    }
+
+    private int zoneAt(int index) {
+      return index < zones.size() ? zones.getInt(index) : Integer.MAX_VALUE;
+    }
+
     private int indexOf(int zone) {
       return Arrays.binarySearch(zones.elements(), 0, zones.size(), zone);
     }
@@ -99,6 +120,15 @@ final class ZoneIndex {
   /** The result is valid until the index is next moved. */
   Holders holdersOf(String value) {
     return byValue.getOrDefault(value, Holders.NONE);
+  }
+
+  /** The same for the members that have any of some distinct values. */
+  Holders holdersOfAny(List<String> values) {
+    Holders all = Holders.NONE;
+    for (String value : values) {
+      all = all.plus(holdersOf(value));
+    }
+    return all;
   }
 
   int values() {

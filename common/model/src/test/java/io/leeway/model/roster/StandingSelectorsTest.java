@@ -28,6 +28,9 @@ class StandingSelectorsTest {
               "{pool!='0', site='3'}",
               "{site=~'0|2'}",
               "{site='2', pool!~'1'}",
+              "{site=~'1', pool=~'0|2|2'}",
+              "{pool=~'1|'}",
+              "{site=~'nowhere|3', pool='1'}",
               "{site='nowhere'}")
           .map(Selector::parse)
           .toList();
@@ -71,6 +74,24 @@ class StandingSelectorsTest {
     assertThat(scanner.findMembers(Selector.parse("{customer='c'}"), roster).members()).isZero();
     assertThat(steps).isZero();
     assertThat(scanner.findMembers(Selector.parse("{customer=''}"), roster).members()).isOne();
+  }
+
+  /** Bug 1510: each such put searched every zone, for a tenth of a second at a million servers. */
+  @Test
+  void listedValuesAreLookedUpAsEqualitiesAre() {
+    Roster roster = Roster.EMPTY;
+    for (int zone = 0; zone < 200; zone++) {
+      roster =
+          roster.withZone(zone + 1, zone, "z" + zone, List.of(member("s" + zone, "" + zone, "7")));
+    }
+    scanner.findMembers(Selector.parse("{site='0', pool='7'}"), roster);
+    Selector listing = Selector.parse("{site=~'3|150', pool=~'7'}");
+
+    steps = 0;
+    assertThat(scanner.stepsToSearch(listing, roster)).isZero();
+    assertThat(scanner.findMembers(listing, roster).members()).isEqualTo(2);
+
+    assertThat(steps).isOne();
   }
 
   @Test

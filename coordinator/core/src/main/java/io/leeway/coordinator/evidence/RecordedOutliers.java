@@ -58,8 +58,10 @@ public final class RecordedOutliers {
    */
   private final Set<Note> unwritten = new LinkedHashSet<>();
 
-  /** For each zone, the positions that have each mark. It is of one state of the marks. */
-  private final Map<Zone, Map<Integer, BitSet>> byZone = new WeakHashMap<>();
+  /** The positions in a zone that have each mark, as of a count of the marks' changes. */
+  private record Index(Map<Integer, BitSet> byBit, long changes) {}
+
+  private final Map<Zone, Index> byZone = new WeakHashMap<>();
 
   /** By zone number, the listed runs that were heard outside a range and have no mark yet. */
   private final Map<Integer, List<UndescribedRun>> joiningOutliers = new HashMap<>();
@@ -385,10 +387,12 @@ public final class RecordedOutliers {
     OutlierMarks marks = replica.catalog().fleet().outliers();
     List<Metric> metrics = replica.catalog().rosters().latest().metrics();
     if (marks != indexed || marks.changes() != indexedChanges || !metrics.equals(indexedMetrics)) {
+      if (marks != indexed) {
+        byZone.clear();
+      }
       indexed = marks;
       indexedChanges = marks.changes();
       indexedMetrics = metrics;
-      byZone.clear();
       changes++;
     }
   }
@@ -399,9 +403,12 @@ public final class RecordedOutliers {
       return new BitSet();
     }
     followCatalog();
-    return byZone
-        .computeIfAbsent(zone, absent -> index(zone, marks))
-        .getOrDefault(bit, new BitSet());
+    Index index = byZone.get(zone);
+    if (index == null || marks.mayDifferIn(zone, index.changes(), replica.catalog().rosters())) {
+      index = new Index(index(zone, marks), marks.changes());
+      byZone.put(zone, index);
+    }
+    return index.byBit().getOrDefault(bit, new BitSet());
   }
 
   private static Map<Integer, BitSet> index(Zone zone, OutlierMarks marks) {

@@ -195,7 +195,8 @@ public final class UndescribedMembers {
     if (home != null
         && !isTaken
         && home.member(position).labels().equals(run.member().labels())
-        && home.member(position).fingerprint().equals(run.member().fingerprint())) {
+        && (home.member(position).equals(run.member())
+            || home.member(position).fingerprint().equals(run.member().fingerprint()))) {
       return Optional.empty();
     } else if (home == null || isTaken) {
       return !isTaken && isResting.test(id)

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog's pins by the numbers of their zones, which all queries share. */
@@ -53,8 +52,8 @@ public final class ZonePins {
       Pinned pinned = byLabel.get(matcher.label());
       if (pinned != null) {
         BitSet refusing = (BitSet) pinned.zones().clone();
-        String only = matcher.onlyValue();
-        for (String value : only == null ? pinned.byValue().keySet() : Set.of(only)) {
+        List<String> few = matcher.fewValues();
+        for (String value : few.isEmpty() ? pinned.byValue().keySet() : few) {
           if (matcher.accepts(value)) {
             refusing.andNot(pinned.byValue().getOrDefault(value, new BitSet()));
           }
