@@ -112,15 +112,26 @@ public record Pins(SortedMap<String, List<String>> byLabel) {
    * lacks.
    */
   public boolean allowsMemberOf(Selector selector) {
-    return selector.matchers().stream().allMatch(this::mayPass);
+    for (Matcher matcher : selector.matchers()) {
+      if (!mayPass(matcher)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean mayPass(Matcher matcher) {
     String label = matcher.label();
     List<String> values = byLabel.get(label);
-    return values == null
-        || Member.isIdLabel(label)
-        || values.stream().anyMatch(value -> value.isEmpty() || matcher.accepts(value));
+    if (values == null || Member.isIdLabel(label)) {
+      return true;
+    }
+    for (String value : values) {
+      if (value.isEmpty() || matcher.accepts(value)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean allowsValue(String label, Member member) {

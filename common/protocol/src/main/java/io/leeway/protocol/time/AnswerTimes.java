@@ -50,6 +50,9 @@ public record AnswerTimes(
   /** It is prolonged by at most this much, which leaves as long again for a second partial. */
   public static final long LONGEST_PROLONGATION_US = LOCAL_DUE_US - 2 * DIGEST_WAIT_US;
 
+  /** After the deadline, late evidence is gathered for so long before answers are given again. */
+  private static final long IMPROVEMENT_GAP_US = 400_000;
+
   /** Partials of one instant are at least this far apart. */
   public static final long AMENDMENT_US = 15_000;
 
@@ -131,6 +134,15 @@ public record AnswerTimes(
    */
   public static long restAfterRunsUs(int runs) {
     return Math.min(runs / 100 * 2_000L, 2 * PROBE_WORK_US);
+  }
+
+  /**
+   * Returns when answers that could wait are given again for late evidence: after those of the
+   * deadline have been delivered, and from then on at intervals.
+   */
+  public static long improvementAtUs(long nowUs, long deadlineAtUs) {
+    long firstUs = deadlineAtUs + DELIVERY_US;
+    return nowUs < firstUs ? firstUs : nowUs + IMPROVEMENT_GAP_US;
   }
 
   /** Returns how much longer a first partial that takes so long waits for the last digests. */

@@ -12,10 +12,12 @@ import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,23 @@ final class Absentees {
 
     private final Map<MissingMembers, Step> byMissing = new IdentityHashMap<>();
     private long instantUs;
+
+    /** The ids that a roster was found to lack, which takes a search of every zone. */
+    private final Set<String> unrecorded = new HashSet<>();
+
+    private Roster searched = Roster.EMPTY;
+
+    private @Nullable Zone zoneOf(String server, Roster roster, Catalog catalog) {
+      if (roster != searched) {
+        searched = roster;
+        unrecorded.clear();
+      }
+      Zone zone = unrecorded.contains(server) ? null : Absentees.zoneOf(server, roster, catalog);
+      if (zone == null) {
+        unrecorded.add(server);
+      }
+      return zone;
+    }
   }
 
   private final Steps steps;
@@ -60,6 +79,7 @@ final class Absentees {
     } else if (steps.instantUs != answer.timestampUs()) {
       steps.instantUs = answer.timestampUs();
       steps.byMissing.clear();
+      steps.unrecorded.clear();
     }
     MissingMembers missing = answer.result().coverage().missing();
     Roster roster = catalog.rosters().inForceAt(answer.timestampUs());
@@ -107,7 +127,7 @@ final class Absentees {
     if (roster == null) {
       return null;
     }
-    Zone home = zoneOf(server, roster, catalog);
+    Zone home = steps.zoneOf(server, roster, catalog);
     if (home == null || home.isOfUnenrolled()) {
       return followed == null || followed.lost().find(server, null) != null
           ? null

@@ -79,7 +79,11 @@ final class UnseenBeat {
   }
 
   int cells() {
-    return heard.stream().mapToInt(term -> term.values().size() + term.missing().size()).sum();
+    int cells = 0;
+    for (Heard term : heard) {
+      cells += term.values().size() + term.missing().size();
+    }
+    return cells;
   }
 
   /** Returns the same beat, to be judged without what was heard. */

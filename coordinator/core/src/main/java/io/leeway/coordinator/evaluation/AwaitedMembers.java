@@ -85,6 +85,18 @@ final class AwaitedMembers {
     return false;
   }
 
+  /** Returns whether some term awaits more members than the query tolerates. */
+  boolean areTooManyAwaited(LiveQuery query, Roster roster) {
+    Tolerance tolerance = query.standing().query().tolerance();
+    for (LiveTerm term : query.terms()) {
+      if (term.existsIn(roster)
+          && !tolerance.allows(countUnheard(term, roster), term.resolveMembers(roster).members())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether some members' coordinator has spoken for their zone without knowing of the query. */
   boolean isAnyUnsummarised(LiveQuery query, Roster roster) {
     for (LiveTerm term : query.terms()) {

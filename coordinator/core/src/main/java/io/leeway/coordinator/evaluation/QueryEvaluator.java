@@ -52,6 +52,7 @@ public final class QueryEvaluator {
   private final QueryQueue queue = new QueryQueue();
   private final AwaitedMembers members;
   private final AwaitedLists lists;
+  private final Improvements improvements;
   private final EarlyProbes earlyProbes;
   private final TermTuner tuner;
   private final List<Feedback> feedback = new ArrayList<>();
@@ -86,6 +87,7 @@ public final class QueryEvaluator {
     this.queries = queries;
     this.members = new AwaitedMembers(merger);
     this.lists = new AwaitedLists(merger);
+    this.improvements = new Improvements(members);
     this.earlyProbes = new EarlyProbes(queries, registry.time(), context);
     this.deadline = deadline;
     this.context = context;
@@ -264,12 +266,14 @@ public final class QueryEvaluator {
   public void onQueryChanged(LiveQuery query) {
     if (!registry.time().isLong(query.standing().id())) {
       queue.reopen(query.number());
+      improvements.forget(query);
       reconsider(query);
     }
   }
 
   public void reconsiderAll() {
     members.forgetCounts();
+    improvements.forgetAll();
     reconsider(context.answered().numbers());
   }
 
@@ -290,6 +294,7 @@ public final class QueryEvaluator {
     }
     boolean hadNewsOfRuns = certifier.hasNewsOfRuns();
     queue.addDue(nowUs);
+    reconsider(improvements.takeDue(nowUs));
 
     long dueUs = instantUs + times.dueUs();
     long beatDueUs =
@@ -332,7 +337,7 @@ public final class QueryEvaluator {
     if (!hasBacklog && !feedback.isEmpty()) {
       actOnFeedback(pacing);
     }
-    long nextUs = Math.min(queue.nextDueUs(), tuner.flush(nowUs));
+    long nextUs = Math.min(Math.min(queue.nextDueUs(), improvements.dueAtUs()), tuner.flush(nowUs));
     return hasBacklog ? nowUs + 1 : Math.min(nextUs, lists.endsAtUs(now, beatDueUs, dueUs));
   }
 
@@ -444,7 +449,10 @@ public final class QueryEvaluator {
     if (query.isShed()) {
       giveUp(query, Reason.OVERLOADED);
       return;
+    } else if (improvements.putsOff(query, roster, pacing.nowUs(), pacing.deadlineAtUs())) {
+      return;
     }
+    improvements.forget(query);
     if (!isConfirmed(query)) {
       unconfirmed.set(query.number());
       if (!deadline.isEvidenceDue()) {
@@ -510,6 +518,9 @@ public final class QueryEvaluator {
             standing, groups.get(), draft.answer(), registry.time().meterFor(standing));
       } else if (mayGive(query, draft)) {
         context.alerts().offer(draft.answer());
+        if (!draft.narrowable() && isConfirmed(query) && mayBeImprovedLater(standing)) {
+          improvements.onAnswered(query, draft.answer());
+        }
       }
       if (draft.narrowable()) {
         queue.markTooWide(query.number());
@@ -520,6 +531,11 @@ public final class QueryEvaluator {
         queue.markSettled(query.number());
       }
     }
+  }
+
+  /** A step or a reply is made of the answer that stands at some moment, so neither can wait. */
+  private boolean mayBeImprovedLater(StandingQuery standing) {
+    return queries.isBeat() && !standing.isQuestion() && !standing.query().manner().isOfSteps();
   }
 
   /** Returns whether an alert reaches beyond a cut, and has some members that are heard here. */

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** Counts the holders of each of a term's groups, by the values of labels in their profiles. */
 record GroupHolders(SoughtSeries sought, MemberSet members, Holdings holdings) {
@@ -56,8 +57,11 @@ record GroupHolders(SoughtSeries sought, MemberSet members, Holdings holdings) {
     return new Groups(labels, listed, isOpen);
   }
 
-  /** Counts the holders among some servers that do not list the values of one of some labels. */
-  int countUnlisting(List<InZone> servers, List<String> labels) {
+  /**
+   * Counts the holders among some servers that do not list the values of one of some labels. It
+   * stops as soon as they are too many.
+   */
+  int countUnlisting(List<InZone> servers, List<String> labels, IntPredicate areTooMany) {
     int count = 0;
     for (InZone some : servers) {
       Zone zone = members.roster().zone(some.zone());
@@ -69,6 +73,9 @@ record GroupHolders(SoughtSeries sought, MemberSet members, Holdings holdings) {
           if (holdings.profilesOf(zone, member).stream()
               .anyMatch(profile -> sought.mayHaveAnyValueIn(profile, ofSeries))) {
             count++;
+            if (areTooMany.test(count)) {
+              return count;
+            }
           }
         }
       }

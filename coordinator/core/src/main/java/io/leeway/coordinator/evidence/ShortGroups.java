@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -139,9 +140,11 @@ final class ShortGroups {
     KeyedSummary held = result.summary().values();
     KeyedSummary cells = term.isOfHistogram() ? HistogramCells.holdersOf(held) : held;
     int left = IntStream.range(0, cells.size()).map(at -> serversWith(cells, at)).max().orElse(0);
+    IntPredicate areTooMany = gone -> !spares(gone, left);
     return !held.hasRest()
         && !spares(missingHolders, term.hasKeys() ? left : countOnlyGroup(held))
-        && !spares(holders.countUnlisting(result.lastReported().withoutReport(), picked), left);
+        && areTooMany.test(
+            holders.countUnlisting(result.lastReported().withoutReport(), picked, areTooMany));
   }
 
   private static boolean testsSamples(ServerExpression expression) {
