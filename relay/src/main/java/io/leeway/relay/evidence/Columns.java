@@ -14,7 +14,6 @@ import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.protocol.number.Range;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -34,7 +33,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +91,7 @@ public final class Columns {
     }
 
     /** Nearly every source has room for all that was deferred, and gets it column by column. */
-    void orderDeferred(@Nullable Columns earlier) {
+    void orderDeferred() {
       BitSet crowded = new BitSet();
       for (int source = 0; source < deferredCounts.length; source++) {
         if (orderedCounts[source] + deferredCounts[source] > mostPerSource) {
@@ -102,7 +100,7 @@ public final class Columns {
           for (Int2ObjectMap.Entry<BitSet> column : deferred.int2ObjectEntrySet()) {
             own.set(column.getIntKey(), column.getValue().get(source));
           }
-          orderWhatFits(source, own, earlier);
+          orderWhatFits(source, own);
         }
       }
       for (Int2ObjectMap.Entry<BitSet> column : deferred.int2ObjectEntrySet()) {
@@ -118,7 +116,7 @@ public final class Columns {
   private final Layout layout;
   private final List<Column> columns = new ArrayList<>();
   private final Long2IntMap indexById = new Long2IntOpenHashMap(0, Hash.VERY_FAST_LOAD_FACTOR);
-  private final Map<KeyValidator, KeyValidator> validators = new HashMap<>();
+  private final KnownColumns known;
 
   /** By subject: its variants, and last what its other sources are asked. */
   private final Choice[][] choicesBySubject;
@@ -146,7 +144,6 @@ public final class Columns {
   /** By column, its shards, once any source has needed them. */
   private final Map<Integer, List<Shard>> shards = new HashMap<>();
 
-  private final Map<String, Range> declared = new HashMap<>();
   private final List<Extreme> extremes = new ArrayList<>();
 
   private final BitSet fresh = new BitSet();
@@ -156,55 +153,51 @@ public final class Columns {
   private boolean hasNewOverflow;
   private long memberBytes;
 
-  /**
-   * Takes over the columns that an earlier version of the layout had too, since each is costly to
-   * decode.
-   */
-  Columns(Layout layout, Assignment assignment, ZoneBudget budget, @Nullable Columns earlier) {
+  /** Takes over from an earlier version of the layout which sources have too many keys. */
+  Columns(
+      Layout layout,
+      Assignment assignment,
+      ZoneBudget budget,
+      KnownColumns known,
+      @Nullable Columns earlier) {
     this.layout = layout;
+    this.known = known;
     int sources = assignment.sources().size();
-    assignment.metrics().forEach(metric -> declared.put(metric.name(), metric.range()));
     this.choicesBySubject = new Choice[layout.size()][];
     this.mostPerSource = budget.expressionsOfEach(sources);
     this.orderedSums = new long[sources];
     this.orderedCounts = new int[sources];
-    if (earlier != null) {
-      earlier.columns.stream()
-          .map(Column::validator)
-          .filter(Objects::nonNull)
-          .forEach(known -> validators.put(known, known));
-    }
     this.subjectsByColumn = layout.numbers();
-    Wishes wishes = wishesOf(earlier);
+    Wishes wishes = wishesOf();
     int asked = columns.size();
     int[] columnsBySubject = new int[layout.size()];
     for (int number : subjectsByColumn) {
       columnsBySubject[number] = columnOf(number);
     }
     IntArrays.radixSortIndirect(subjectsByColumn, columnsBySubject, true);
-    wishes.orderDeferred(earlier);
+    wishes.orderDeferred();
     for (Plan.Warmup warmup : layout.warmups()) {
       charges.addWarmup(warmup.expression().id());
-      int index = indexOf(warmup.expression(), earlier);
+      int index = indexOf(warmup.expression());
       order(setOf(warmup.sources()), index);
     }
     if (earlier != null) {
       earlier.overflowing.forEach(
           (id, some) ->
               some.get(0, sources).stream().forEach(source -> noteOverflow(source, id, true)));
-      orderShards(earlier);
+      orderShards();
     }
-    orderExtremes(asked, earlier);
+    orderExtremes(asked);
     charges.compact();
   }
 
   /** Orders the extremes on which the first so many columns rely, in the room that is left. */
-  private void orderExtremes(int asked, @Nullable Columns earlier) {
+  private void orderExtremes(int asked) {
     Map<End, Extreme> byEnd = new LinkedHashMap<>();
     for (int index = 0; index < asked; index++) {
       Column column = columns.get(index);
       for (End end : column.reliesOn()) {
-        int extreme = indexFor(Extreme.expressionFor(end), column.encoded().id(), earlier);
+        int extreme = indexFor(Extreme.expressionFor(end), column.encoded().id());
         byEnd
             .computeIfAbsent(end, first -> new Extreme(end, extreme, new BitSet()))
             .relying()
@@ -228,18 +221,18 @@ public final class Columns {
 
   /** Notes whether a source has too many keys for an expression, so that it needs its shards. */
   void noteOverflow(int source, long expression, boolean overflows) {
-    BitSet known =
+    BitSet noted =
         overflows
             ? overflowing.computeIfAbsent(expression, (long first) -> new BitSet())
             : overflowing.get(expression);
-    if (known != null && known.get(source) != overflows && isOrderedOf(source, expression)) {
-      known.set(source, overflows);
+    if (noted != null && noted.get(source) != overflows && isOrderedOf(source, expression)) {
+      noted.set(source, overflows);
       hasNewOverflow |= overflows;
     }
   }
 
   /** Asks the sources that overflow for shards, and returns whether there may be new columns. */
-  boolean orderShards(@Nullable Columns earlier) {
+  boolean orderShards() {
     if (!hasNewOverflow) {
       return false;
     }
@@ -249,7 +242,7 @@ public final class Columns {
     overflowing.forEach(
         (id, sources) -> {
           for (Shard shard : shards.computeIfAbsent(indexOf(id), this::divide)) {
-            int index = indexFor(shard.expression(), id, earlier);
+            int index = indexFor(shard.expression(), id);
             order(sources, index);
           }
         });
@@ -373,7 +366,7 @@ public final class Columns {
    * Goes through the subjects, the oldest first. Those that have no variants share their question's
    * choice.
    */
-  private Wishes wishesOf(@Nullable Columns earlier) {
+  private Wishes wishesOf() {
     Wishes wishes = new Wishes();
     Choice[][] byQuestion = new Choice[layout.questions()][];
     BitSet[] groups = new BitSet[layout.groups()];
@@ -382,7 +375,7 @@ public final class Columns {
       boolean isUsual = subject.variants().isEmpty();
       Choice[] choices = isUsual ? byQuestion[layout.questionNumber(number)] : null;
       if (choices == null) {
-        choices = choicesOf(subject, earlier);
+        choices = choicesOf(subject);
       }
       if (isUsual) {
         byQuestion[layout.questionNumber(number)] = choices;
@@ -422,18 +415,18 @@ public final class Columns {
     return whole == null ? List.of() : Shard.allOf(whole, wanted);
   }
 
-  private Choice[] choicesOf(Subject subject, @Nullable Columns earlier) {
+  private Choice[] choicesOf(Subject subject) {
     List<Choice> choices = new ArrayList<>(1);
     for (Variant variant : subject.variants()) {
       Variant.Asked asked = variant.asked();
       choices.add(
           new Choice(
               variant.sources(),
-              indexOf(asked.expression(), earlier),
+              indexOf(asked.expression()),
               asked.standsForGauge(),
-              indexOf(asked.count(), earlier)));
+              indexOf(asked.count())));
     }
-    int usual = indexOf(subject.question().expression(), earlier);
+    int usual = indexOf(subject.question().expression());
     choices.add(new Choice(Positions.NONE, usual, false, NONE));
     return choices.toArray(Choice[]::new);
   }
@@ -442,12 +435,12 @@ public final class Columns {
    * A source that has no room for them all first gets the screens that several of them share. It
    * then gets the expressions with the rarest screens, since a crowd is likely to be screened out.
    */
-  private void orderWhatFits(int source, BitSet deferred, @Nullable Columns earlier) {
+  private void orderWhatFits(int source, BitSet deferred) {
     Map<@Nullable EncodedExpression, Integer> sharers = new HashMap<>();
     for (int index : deferred.stream().toArray()) {
       Column column = columns.get(index);
       if (column.screen() != null && sharers.merge(column.screen(), 1, Integer::sum) == 2) {
-        order(source, indexFor(column.screen(), column.encoded().id(), earlier));
+        order(source, indexFor(column.screen(), column.encoded().id()));
       }
     }
     deferred.stream()
@@ -480,26 +473,20 @@ public final class Columns {
   }
 
   /** Returns the column of an expression that is evaluated for the sake of another. */
-  private int indexFor(EncodedExpression expression, long served, @Nullable Columns earlier) {
+  private int indexFor(EncodedExpression expression, long served) {
     charges.addFor(expression.id(), served);
-    return indexOf(expression, earlier);
+    return indexOf(expression);
   }
 
-  private int indexOf(@Nullable EncodedExpression expression, @Nullable Columns earlier) {
+  private int indexOf(@Nullable EncodedExpression expression) {
     if (expression == null) {
       return NONE;
     }
     int column = indexById.computeIfAbsent(expression.id(), (long first) -> columns.size());
     if (column == columns.size()) {
-      Column known = earlier == null ? null : earlier.find(expression);
-      columns.add(known == null ? new Column(expression, validators, declared) : known);
+      columns.add(known.of(expression));
       orderedByColumn.add(new BitSet());
     }
     return column;
-  }
-
-  private @Nullable Column find(EncodedExpression expression) {
-    int column = indexOf(expression.id());
-    return column == NONE ? null : columns.get(column);
   }
 }

@@ -46,6 +46,7 @@ public final class DigestChecker {
   private final ZoneBudget budget;
   private final LastValues lastValues;
   private final Folder.Kept kept;
+  private final KnownColumns known;
   private Columns columns;
 
   /**
@@ -58,7 +59,13 @@ public final class DigestChecker {
   }
 
   public DigestChecker(Assignment assignment, ZoneBudget budget) {
-    this(assignment, emptyLayout(assignment), budget, null, new LastValues(assignment, budget));
+    this(
+        assignment,
+        emptyLayout(assignment),
+        budget,
+        null,
+        new LastValues(assignment, budget),
+        new KnownColumns());
   }
 
   private DigestChecker(
@@ -66,7 +73,10 @@ public final class DigestChecker {
       Layout layout,
       ZoneBudget budget,
       @Nullable DigestChecker earlier,
-      LastValues lastValues) {
+      LastValues lastValues,
+      KnownColumns known) {
+    this.known = known;
+    known.declare(assignment.metrics());
     this.budget = budget;
     this.assignment = assignment;
     this.moved = new MovedOutliers(assignment);
@@ -74,7 +84,7 @@ public final class DigestChecker {
     this.breaches = earlier == null ? new SeriesBreaches() : earlier.breaches;
     this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources(), breaches);
     this.columns =
-        earlier == null ? new Columns(layout, assignment, budget, null) : earlier.columns;
+        earlier == null ? new Columns(layout, assignment, budget, known, null) : earlier.columns;
     this.areColumnsStale = earlier != null;
     this.lastValues = lastValues;
     List<Key> servers = assignment.sources().stream().map(source -> Key.of(source.id())).toList();
@@ -91,15 +101,20 @@ public final class DigestChecker {
     layout.reassign(next.sources().size(), next.occupied().cardinality());
     lastValues.reassign(next);
     breaches.onReassigned(assignment.sources(), next.sources());
-    return new DigestChecker(next, layout, budget, this, lastValues);
+    return new DigestChecker(next, layout, budget, this, lastValues, known);
   }
 
-  /** What a session leaves to the next: its last values, and what its series have breached. */
+  /**
+   * What a session leaves to the next: its last values, its columns, and what its series have
+   * breached.
+   */
   public static final class Bequest {
     private final LastValues lastValues;
     private final SeriesBreaches breaches;
+    private final KnownColumns known;
 
-    private Bequest(LastValues lastValues, SeriesBreaches breaches) {
+    private Bequest(LastValues lastValues, SeriesBreaches breaches, KnownColumns known) {
+      this.known = known;
       this.lastValues = lastValues;
       this.breaches = breaches;
     }
@@ -116,20 +131,18 @@ public final class DigestChecker {
      *     count
      */
     public DigestChecker heir(Assignment next, ZoneBudget budget, boolean isUnbroken) {
-      DigestChecker heir;
       if (isUnbroken) {
         lastValues.carryInto(next);
-        heir = new DigestChecker(next, emptyLayout(next), budget, null, lastValues);
-      } else {
-        heir = new DigestChecker(next, budget);
       }
+      LastValues values = isUnbroken ? lastValues : new LastValues(next, budget);
+      DigestChecker heir = new DigestChecker(next, emptyLayout(next), budget, null, values, known);
       heir.breaches.inheritFrom(breaches);
       return heir;
     }
   }
 
   public Bequest bequest() {
-    return new Bequest(lastValues, breaches);
+    return new Bequest(lastValues, breaches, known);
   }
 
   private static Layout emptyLayout(Assignment assignment) {
@@ -144,7 +157,8 @@ public final class DigestChecker {
   public Columns columns() {
     if (areColumnsStale) {
       areColumnsStale = false;
-      columns = new Columns(layout, assignment, budget, columns);
+      columns = new Columns(layout, assignment, budget, known, columns);
+      known.keepOnly(columns.all());
       outliers.watch(columns.all());
     }
     return columns;
@@ -187,7 +201,7 @@ public final class DigestChecker {
     ZoneReadings.Inputs inputs =
         new ZoneReadings.Inputs(reports, columns, outliers, layout.keys(), left);
     TrueTallies truth = new TrueTallies(inputs, layout, kept.notingAbsences(isWhole), listings);
-    if (columns.orderShards(null)) {
+    if (columns.orderShards()) {
       outliers.watch(columns.all());
     }
     return truth;

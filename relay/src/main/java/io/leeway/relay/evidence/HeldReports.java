@@ -69,6 +69,23 @@ final class HeldReports {
     bytes += report.footprint();
   }
 
+  /**
+   * Moves an entry to its source's other shelf, and returns true, if that already holds a later
+   * report and this one keeps other entries. Nearly all of a beat's entries move so.
+   */
+  boolean moveAcross(int shelf, long instantUs, Readings report) {
+    int other = shelf ^ 1;
+    if (readings[other] != report
+        || instants[other] != instantUs
+        || instants[shelf] >= instantUs
+        || entries[shelf] == 1) {
+      return false;
+    }
+    entries[shelf]--;
+    entries[other]++;
+    return true;
+  }
+
   void addEntry(int shelf) {
     entries[shelf]++;
   }

@@ -124,10 +124,18 @@ final class LastValues {
      */
     void keepSeries(int position, InstantReports reports, int offset, int inPlaceOfGauge) {
       long instantUs = reports.instantUs();
+      Readings readings = reports.readingsOf(position);
+      int place = inPlaceOfGauge << COUNT_SHIFT | (offset + 1) << OFFSET_SHIFT | IS_PLACE;
       int before = placeOf(position);
-      if (instantOf(position, before) >= instantUs) {
-        return;
+      if (before != NO_PLACE && held.moveAcross(shelfOf(position, before), instantUs, readings)) {
+        places[position / PLACES_PER_PAGE][position % PLACES_PER_PAGE] = place | (~before & 1);
+        onValue(position);
+      } else if (instantOf(position, before) < instantUs) {
+        replace(position, before, instantUs, readings, place);
       }
+    }
+
+    private void replace(int position, int before, long instantUs, Readings readings, int place) {
       onValue(position);
       // Making way for this report must not decode the values that it replaces.
       if (before == NO_PLACE) {
@@ -136,8 +144,6 @@ final class LastValues {
       } else {
         leave(position, before);
       }
-      Readings readings = reports.readingsOf(position);
-      int place = inPlaceOfGauge << COUNT_SHIFT | (offset + 1) << OFFSET_SHIFT | IS_PLACE;
       int shelf = hold(position, instantUs, readings);
       if (shelf >= 0) {
         setPlace(position, place | HeldReports.sideOf(shelf));

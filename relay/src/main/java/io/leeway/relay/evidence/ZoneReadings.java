@@ -14,6 +14,7 @@ import io.leeway.protocol.keyed.PlainSums;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.keyed.Rows;
+import io.leeway.protocol.keyed.Spellings;
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -35,6 +36,8 @@ final class ZoneReadings {
    * The reading of a source that has shown by a {@linkplain Screens screen} that it has no series.
    */
   private static final int NO_SERIES = ReadingSlots.NONE;
+
+  private static final int SPELLINGS = 4_096;
 
   private static final Unknown[] REASONS = Unknown.values();
 
@@ -68,6 +71,7 @@ final class ZoneReadings {
 
   private final Rows kept = new Rows(new KeyTable());
   private final PlainRows compact = new PlainRows();
+  private @Nullable Spellings spellings;
   private final Rows passing = new Rows(kept.keys());
 
   /* The readings with values of the report that is being decoded, and how many values the tallies want of each. */
@@ -373,6 +377,12 @@ final class ZoneReadings {
         return;
       }
       file(!keeps ? ENCODED : isPlain ? PLAIN : KEPT, offset, size, keeps ? keep() : 0);
+    }
+
+    @Override
+    public Spellings spellings() {
+      spellings = spellings == null ? new Spellings(SPELLINGS) : spellings;
+      return spellings;
     }
 
     @Override

@@ -48,6 +48,11 @@ public final class ReadingsDecoder {
      */
     void end(@Nullable Unknown reason, int offset, int size, boolean isPlain);
 
+    /** Returns what finds the numbers of new keys, if it reads the reports of many agents. */
+    default @Nullable Spellings spellings() {
+      return null;
+    }
+
     /** Returns the rows into which it would rather have the readings that fit them, if any. */
     default @Nullable PlainRows plainRows() {
       return null;
@@ -313,7 +318,7 @@ public final class ReadingsDecoder {
       int cell = first;
       while ((cell = names.numberPassed(into, cell, test)) < into.nextCell()) {
         int name = into.key(cell);
-        into.setKey(cell, names.remembered(name, table));
+        into.setKey(cell, names.remembered(name, table, sink.spellings()));
         Key key = into.keyOf(cell++);
         if (!key.isReportable()) {
           return Unknown.KEY_TOO_LARGE;

@@ -1,9 +1,7 @@
 package io.leeway.protocol.keyed;
 
-import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.lang.ref.WeakReference;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -77,13 +75,18 @@ final class SpeltKeys {
     if (name >= size) {
       return -1;
     }
-    return numberedIn.refersTo(table) ? remembered(name, table) : table.numberOf(decode(name));
+    return numberedIn.refersTo(table)
+        ? remembered(name, table, null)
+        : table.numberOf(decode(name));
   }
 
   /** Does the same for a name that it has, and the table that it last turned to. */
-  int remembered(int name, KeyTable table) {
+  int remembered(int name, KeyTable table, @Nullable Spellings spellings) {
     if (numbers[name] < 0) {
-      numbers[name] = table.numberOf(decode(name));
+      numbers[name] =
+          spellings == null
+              ? table.numberOf(decode(name))
+              : spellings.numberOf(bytes, starts[name], starts[name + 1], table);
     }
     return numbers[name];
   }
@@ -140,7 +143,6 @@ final class SpeltKeys {
   }
 
   private Key decode(int number) {
-    int length = starts[number + 1] - starts[number];
-    return WireReader.decode(ByteBuffer.wrap(bytes, starts[number], length), Key::read);
+    return Spellings.decode(bytes, starts[number], starts[number + 1]);
   }
 }
