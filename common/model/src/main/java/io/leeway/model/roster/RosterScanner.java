@@ -7,6 +7,7 @@ import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.ZoneIndex.Holders;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches rosters, which is work that grows with the fleet. A {@link Roster} and a {@link
@@ -33,6 +35,16 @@ public final class RosterScanner {
   private static final int LOOKUPS_PER_STEP = 4;
   private static final int SOURCES_PER_STEP = 32;
 
+  /** With so many zones, a pattern is first tried on the fleet's values, to rule zones out. */
+  private static final int MANY_ZONES = 500;
+
+  /** Servers can make up any number of labels. */
+  private static final int COUNTS_KEPT = 256;
+
+  /** A label's values in a roster, which is held weakly since none may be asked about again. */
+  private record Count(WeakReference<Roster> roster, long values) {}
+
+  private final Map<String, Count> countByLabel = new HashMap<>();
   private final Map<String, ZoneIndex> indexByLabel = new HashMap<>();
   private final Deque<RosterDifference> newestDifferences = new ArrayDeque<>();
   private final Map<Selector, MemberSetCache> retained = new HashMap<>();
@@ -140,13 +152,24 @@ public final class RosterScanner {
     return steps;
   }
 
-  /** A value counts once for each zone that has it. */
+  /** A value counts once for each zone that has it. Only the zones that have changed are asked. */
   private long countValues(String label, Roster roster) {
-    long values = 0;
-    for (Zone zone : scan(roster.zones())) {
-      values += zone.byValueOf(label).size();
+    Count last = countByLabel.get(label);
+    Roster earlier = last == null ? null : last.roster().get();
+    long values = last == null || earlier == null ? 0 : last.values();
+    earlier = requireNonNullElse(earlier, Roster.EMPTY);
+    for (int number : scan(IntList.of(roster.zonesUnlike(earlier)))) {
+      values += countValues(label, roster.zone(number)) - countValues(label, earlier.zone(number));
     }
+    if (countByLabel.size() > COUNTS_KEPT) {
+      countByLabel.clear();
+    }
+    countByLabel.put(label, new Count(new WeakReference<>(roster), values));
     return values;
+  }
+
+  private static int countValues(String label, @Nullable Zone zone) {
+    return zone == null ? 0 : zone.byValueOf(label).size();
   }
 
   /** For a loop that does the work of one zone for each item. Each turn is reported as progress. */
@@ -328,6 +351,16 @@ public final class RosterScanner {
                       .distinct()
                       .toArray());
         }
+        fewest = fewest == null || having.size() < fewest.size() ? having : fewest;
+      }
+    }
+    for (Matcher matcher : selector.matchers()) {
+      if ((fewest == null ? searched.zones().size() : fewest.size()) >= MANY_ZONES
+          && matcher.fewValues().isEmpty()
+          && !Member.isIdLabel(matcher.label())
+          && !searched.lacksLabel(matcher.label())
+          && !matcher.acceptsAbsent(false)) {
+        IntList having = indexOf(matcher.label()).zonesPassing(matcher, this);
         fewest = fewest == null || having.size() < fewest.size() ? having : fewest;
       }
     }

@@ -1,9 +1,11 @@
 package io.leeway.model.roster;
 
+import io.leeway.model.query.Matcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +131,19 @@ final class ZoneIndex {
       all = all.plus(holdersOf(value));
     }
     return all;
+  }
+
+  /** Returns the numbers, rising, of the zones in which some member may pass a test. */
+  IntList zonesPassing(Matcher matcher, RosterScanner scanner) {
+    BitSet zones = new BitSet();
+    byValue.forEach(
+        (value, holders) -> {
+          if (value.isEmpty() || matcher.accepts(value)) {
+            holders.zones.forEach((int zone) -> zones.set(zone));
+          }
+          scanner.onStep();
+        });
+    return IntList.of(zones.stream().toArray());
   }
 
   int values() {

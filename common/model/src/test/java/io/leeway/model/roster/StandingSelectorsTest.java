@@ -95,6 +95,23 @@ class StandingSelectorsTest {
   }
 
   @Test
+  void aPatternInALargeFleetFindsAndCostsTheSameAsInEachZone() {
+    Roster roster = Roster.EMPTY;
+    for (int zone = 0; zone < 600; zone++) {
+      roster =
+          roster.withZone(zone + 1, zone, "z" + zone, List.of(member("s" + zone, "" + zone, "7")));
+    }
+    for (int change = 0; change < 100; change++) {
+      roster = changeAtRandom(roster);
+      Selector selector = Selector.parse("{site=~'" + change % 4 + ".?', pool=~'[0-7]'}");
+
+      check(scanner.findMembers(selector, roster), selector, (zone, member) -> true);
+      assertThat(scanner.stepsToSearch(selector, roster))
+          .isEqualTo(new RosterScanner(() -> {}).stepsToSearch(selector, roster));
+    }
+  }
+
+  @Test
   void aChangeIsShownOnlyToTheSelectorsThatPickItsServer() {
     List<Member> members =
         IntStream.range(0, 1_000).mapToObj(pool -> member("s" + pool, "0", "" + pool)).toList();

@@ -56,10 +56,14 @@ public final class NeededZones {
     if (latest == roster && catalog.fleet().runs().pins() == pins) {
       return;
     }
+    Roster before = roster == null || catalog.fleet().runs().pins() != pins ? Roster.EMPTY : roster;
     roster = latest;
     pins = catalog.fleet().runs().pins();
-    enrolled.clear();
-    for (Zone zone : latest.zones()) {
+    for (int number : latest.zonesUnlike(before)) {
+      Zone zone = latest.zone(number);
+      if (zone == null) {
+        continue;
+      }
       enrolled.set(zone.number(), !zone.isOfUnenrolled());
       Pins ofZone = catalog.fleet().runs().pinsOf(zone.name());
       Compared last = compared.put(zone.number(), new Compared(zone, ofZone));
@@ -79,7 +83,10 @@ public final class NeededZones {
             zone.number(), ofZone.limitAnyLabel() && !unchecked.allMatch(ofZone::allows));
       }
     }
-    compared.keySet().removeIf(zone -> zone >= latest.zones().size());
+    if (compared.size() > latest.zones().size()) {
+      enrolled.clear(latest.zones().size(), compared.size());
+      compared.keySet().removeIf(zone -> zone >= latest.zones().size());
+    }
     beyondTheirPins.and(enrolled);
   }
 }

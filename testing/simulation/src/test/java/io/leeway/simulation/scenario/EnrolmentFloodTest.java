@@ -4,7 +4,10 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.LogEntry;
+import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.frame.RecordedZones;
 import io.leeway.coordinator.frame.ZoneAmendment;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Bug 1510: a cluster that was behind gave itself more work, and never caught up. */
@@ -137,6 +141,38 @@ class EnrolmentFloodTest {
 
     assertThat(scene.catalog().rosters().zoneNamed("late")).isNotNull();
     assertThat(records).isNotEmpty().allMatch(sent -> sent.records().isEmpty());
+  }
+
+  @Test
+  void coordinatorsThatReadTheLogLateDoNotAllSettleEachChange() {
+    IntStream.range(0, 7).forEach(more -> scene.addCoordinator());
+    scene.run(5 * BEAT_US);
+    List<Command> settlings = new ArrayList<>();
+    scene
+        .world
+        .log()
+        .witness(
+            new CatalogReplica.Observer() {
+              @Override
+              public void onApplied(Command command) {
+                if (command instanceof TimeChange.SettleRoster) {
+                  settlings.add(command);
+                }
+              }
+
+              @Override
+              public void onReplaced() {}
+            });
+    scene.world.log().impair((host, way) -> way == Way.WRITING, Conditions.delayed(170_000, 0));
+    scene.runPastBeat(SECOND_US / 10);
+    settlings.clear();
+
+    Command change = new Command.Enrol("late", List.of());
+    scene.world.log().commit(LogEntry.encode(scene.nowUs(), List.of(change)));
+    scene.run(SECOND_US);
+
+    assertThat(scene.catalog().rosters().isSettledUpTo(scene.catalog().revision())).isTrue();
+    assertThat(settlings).hasSizeBetween(1, 6);
   }
 
   private void writeEvery(long gapUs) {
