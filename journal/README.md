@@ -163,6 +163,7 @@ These explain today's design.
 | [flat-data-path](flat-data-path.md) | Values are numbered keys and rows of primitive arrays, and a number is retired only with its whole table. |
 | [cheaper-zones](cheaper-zones.md) | A digest's cells are passed over fewer times, and sums are planned in turns. The work by zone fell by a factor of 1.6, where 3 was the aim. |
 | [folding](folding.md) | A coordinator folds each zone as it arrives, and plans a term only when there is news of it. Only the second gained much. |
+| [lighter-relays](lighter-relays.md) | Relays read floats straight from reports, inline more, keep their work through a new session, and stop reminding agents of charges. That saved about a quarter, where half was the aim. |
 | [relay-by-numbers](relay-by-numbers.md) | A session names each key once, slacks are found by number, and a ranking probes only the groups that make it wide. Relays are still far from their budget. |
 | [flat-relay](flat-relay.md) | A relay decodes reports into shared rows and folds them subject by subject. That ended its garbage, and about 60% of its time. |
 | [living-series-in-real-processes](living-series-in-real-processes.md) | 60,000 servers of series collapsed four times, and now hold at 98.4% usable on 9 central cores. What a slow zone does, and why every target is still missed. |

@@ -11,7 +11,7 @@ An agent takes a set's number for one more token, so no message has changed. A t
 
 The relay orders an expression whose token has changed in reply to each of the agent's next four reports. Where tokens compete, it also reminds the agent of every charge after five reports, and then at doubling intervals (`TokenChanges`). That covers lost orders and a change of relay.
 
-**Not chosen.** To charge a shared aggregate to the token with the fewest members would let a token with a few huge queries adopt others' aggregates, and blind them. To have reports confirm their charges would cost bytes in every report, and do nothing for agents that are already installed.
+**Not chosen.** To charge a shared aggregate to the token with the fewest members would let a token with a few huge queries adopt others' aggregates, and blind them. To have reports confirm their charges would cost bytes in every report, and do nothing for agents that are already installed. [Later they did](../lighter-relays.md), since the reminders cost more.
 
 **Test.** `SharedAggregateTest`.
 
