@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -85,16 +86,27 @@ final class AwaitedMembers {
     return false;
   }
 
-  /** Returns whether some term awaits more members than the query tolerates. */
-  boolean areTooManyAwaited(LiveQuery query, Roster roster) {
+  /** Returns whether some term lacks more members than the query tolerates. */
+  boolean areTooManyLacking(LiveQuery query, Roster roster) {
     Tolerance tolerance = query.standing().query().tolerance();
     for (LiveTerm term : query.terms()) {
-      if (term.existsIn(roster)
-          && !tolerance.allows(countUnheard(term, roster), term.resolveMembers(roster).members())) {
+      if (term.existsIn(roster) && !allows(tolerance, term, roster)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** The term is merged only if those that are awaited do not settle it. */
+  private boolean allows(Tolerance tolerance, LiveTerm term, Roster roster) {
+    int all = term.resolveMembers(roster).members();
+    if (!tolerance.allows(countUnheard(term, roster), all)) {
+      return false;
+    } else if (!merger.hasGivenUpAny(term)) {
+      return true;
+    }
+    TermSummary merged = merger.merge(term);
+    return tolerance.allows(all - merged.withNone() - merged.reporting(), all);
   }
 
   /** Whether some members' coordinator has spoken for their zone without knowing of the query. */

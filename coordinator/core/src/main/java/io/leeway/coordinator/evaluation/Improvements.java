@@ -53,7 +53,7 @@ final class Improvements {
         answered.get(query.number())
             && (usable.get(query.number())
                 ? members.isAnyAwaited(query, roster) || members.isAnyMissing(query)
-                : members.areTooManyAwaited(query, roster));
+                : members.areTooManyLacking(query, roster));
     if (mayWait) {
       putOff.set(query.number());
       dueAtUs = Math.min(dueAtUs, AnswerTimes.improvementAtUs(nowUs, deadlineAtUs));

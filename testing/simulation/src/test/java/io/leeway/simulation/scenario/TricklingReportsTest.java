@@ -29,6 +29,13 @@ class TricklingReportsTest {
     assertThat(answersTo("q", told)).extracting(Answer::missing).containsExactly(4, 3, 1);
   }
 
+  @Test
+  void anAnswerIsNotGivenAgainForEachReportThatLeavesItUnusable() {
+    List<Told> told = answersWhileReportsTrickle("sum(load) within 1% tolerate 1 missing");
+
+    assertThat(answersTo("q", told)).extracting(Answer::missing).containsExactly(4, 1);
+  }
+
   private List<Told> answersWhileReportsTrickle(String query) {
     scene.put("q", query);
     scene.source("a1").kill();
