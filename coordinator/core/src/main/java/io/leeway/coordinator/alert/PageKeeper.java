@@ -69,9 +69,6 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     /** That of the rows that it was last held against. */
     @Nullable Edition reviewed;
 
-    /** Whether that review asked for any write but a wait's progress. */
-    boolean hasAskedForMore;
-
     Followed(long sinceUs, AlertPages pages, Answer latest) {
       this.sinceUs = sinceUs;
       this.pages = pages;
@@ -152,10 +149,6 @@ public final class PageKeeper implements AnsweredQueries.Pages {
               latestTimeUs.getAsLong());
       queue(query, review.writes());
       followed.reviewed = replica.catalog().pages().editionOf(query.id());
-      followed.hasAskedForMore = false;
-      for (Page row : review.writes()) {
-        followed.hasAskedForMore |= !isProgress(row);
-      }
       long beatUs = replica.catalog().settings().timetable().beatUs();
       if (!firings.isConfirmedAfter(answer.timestampUs() - beatUs)) {
         // A firing under a row that cannot be confirmed asks for no write that could stall.
@@ -196,7 +189,6 @@ public final class PageKeeper implements AnsweredQueries.Pages {
     due.remove(query.id());
     leftToAnother.remove(query.id());
     followed.reviewed = null;
-    followed.hasAskedForMore = true;
     Answer certain =
         asLastKnown.withAlerts(group -> overHeardZones(group.result()), PageKeeper::overHeardZones);
     long nowUs = latestTimeUs.getAsLong();
@@ -274,13 +266,13 @@ public final class PageKeeper implements AnsweredQueries.Pages {
 
   /**
    * Returns whether a review could now come out otherwise. Most writes only repeat another
-   * coordinator's, or say how far a wait has come.
+   * coordinator's, or say how far a wait has come. A write that loses to such progress is news
+   * itself.
    */
   private boolean isNews(PageChange.Row written, Page row, Followed followed) {
     boolean foundNoRoom = row.version() == written.page().version();
-    boolean isIdle = isProgress(written.page()) && !followed.hasAskedForMore;
     return foundNoRoom
-        || (!isIdle
+        || (!isProgress(written.page())
             && !replica.catalog().pages().editionOf(written.query()).equals(followed.reviewed));
   }
 

@@ -1,7 +1,7 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
