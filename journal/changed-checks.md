@@ -920,3 +920,7 @@ The test of [bug 6252](bugs/bug-6252-a-window-overlooks-a-living-server.md), whi
 
 `PagesWithoutRowsTest.aRestoredPageWaitsForAServerThatWasLastHeardAtFault`, which had never passed, wrote a restore's pages without its beginning and its end. It now writes those too, as `leeway restore` does, since [the mend](bugs/bug-6200-a-restored-page-keeps-old-excuses.md) goes by them.
 It demands the same, and also that the page end once the server is well.
+
+## Awaiting a second reader: the mark of a disk that fails
+
+A test in `StepFilesTest` demanded that a failing disk have no mark, which was [bug 6067](bugs/bug-6067-a-full-disk-makes-an-upgrade-a-loss.md). It now demands the exact mark, which is after the step that was not stored, so the disk still vouches for none of those.

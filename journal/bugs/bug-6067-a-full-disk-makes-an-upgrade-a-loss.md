@@ -6,7 +6,8 @@ Found by an independent test of the operator's tools.
 
 **Cause.** A disk that fails erases its mark, and then vouches for nothing before its next start. A gap needs over half of the coordinators.
 
-**Mend.** At a clean stop, a disk that has no mark is given one that is after every step that it was sent. It then vouches for the time in which it is down, and for nothing that it failed to store. An erased mark keeps its room for that, under another name. The first mend deleted it, and on a real full disk the history took the room at once.
-After a crash, or if even that write fails, those seconds are still lost.
+**Mend.** Each time that it fails, the disk is given a mark that is after every step that it was sent. It then vouches for the time in which it is down, and for nothing that it failed to store. If even that write fails, it has no mark, as before.
 
-**Test.** `StepFilesTest.aDiskThatFailedUntilTheStopStillVouchesForTheTimeAfterIt`.
+**Failed attempts.** Both passed the test, and the real script showed them up. The first wrote the mark at a clean stop, which a coordinator's process does not have. And deleting the old mark gave its room to other files, so it is now renamed until the next is written.
+
+**Test.** `StepFilesTest.aDiskThatFailedUntilTheStopStillVouchesForTheTimeAfterIt`, and the neighbour before it, which reads the mark with no stop.

@@ -56,7 +56,7 @@ public interface StepDisk {
   long clusterOf(HistoryId history);
 
   /**
-   * Stores records, and then the mark. If it cannot, it erases the mark.
+   * Stores records, and then the mark. If it cannot, it moves the mark past them, or erases it.
    *
    * @param brief those that are needed for no more than {@link #BRIEF_DAYS}
    */

@@ -93,6 +93,9 @@ final class StepFiles implements StepDisk, StepBackup {
     if (waitingBytes.get() > MAX_WAITING_BYTES) {
       troubles.note(Troubles.Kind.STEPS_DROPPED, "");
       droppedUntilUs = endOf(batch);
+      if (!isStuck()) {
+        run(this::flush);
+      }
       return;
     }
     waitingBytes.addAndGet(batch.bytes);
@@ -143,7 +146,7 @@ final class StepFiles implements StepDisk, StepBackup {
 
   /** Writes what is waiting, unless that takes long. */
   void close() {
-    CompletableFuture.runAsync(this::flushForTheLastTime, worker)
+    CompletableFuture.runAsync(this::flush, worker)
         .thenRunAsync(this::closeArchive, tidier)
         .completeOnTimeout(null, PATIENCE_MS / 2, MILLISECONDS)
         .join();
@@ -234,15 +237,15 @@ final class StepFiles implements StepDisk, StepBackup {
       open().setMark(Math.max(markUs, droppedUntilUs));
     } catch (IOException | RuntimeException e) {
       noteFailure(e);
+      markFailure();
     }
   }
 
   /**
-   * A disk that has failed has no mark. It is given one that is after all its steps, so that it can
-   * still vouch for the time in which its coordinator is down.
+   * A disk that has failed has lost its mark. It is given one that is after all its steps, so that
+   * it can still vouch for any time in which its coordinator is down.
    */
-  private void flushForTheLastTime() {
-    flush();
+  private void markFailure() {
     StepArchive open = archive;
     try {
       if (open != null && markUs != NO_MARK) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import io.leeway.server.store.SmallFile;
 import org.junit.jupiter.api.io.TempDir;
 
 class StepFilesTest {
@@ -69,7 +70,7 @@ class StepFilesTest {
   }
 
   @Test
-  void stepsWaitInMemoryWhileTheDiskFailsAndTheMarkIsErasedMeanwhile() throws IOException {
+  void stepsWaitInMemoryWhileTheDiskFailsAndTheMarkIsPastThemMeanwhile() throws IOException {
     files.write(List.of(), List.of(record("a", 1)), 2, clock.wallUs());
     files.whenTidied().join();
     Path moved = Files.move(folder.resolve("lasting"), folder.resolve("moved"));
@@ -78,8 +79,8 @@ class StepFilesTest {
     files.write(List.of(), List.of(record("a", 2)), 3, clock.wallUs());
 
     assertThat(timesOf("a")).containsExactly(1L, 2L);
-    assertThat(folder.resolve("mark")).doesNotExist();
-    assertThat(folder.resolve("mark.tmp")).as("the room for a last mark").isNotEmptyFile();
+    assertThat(requireNonNull(new SmallFile(folder.resolve("mark")).read()).getLong())
+        .isEqualTo(clock.wallUs());
     assertThat(troubles.current()).singleElement().asString().contains("steps of windows");
     Files.delete(obstacle);
     Files.move(moved, obstacle);

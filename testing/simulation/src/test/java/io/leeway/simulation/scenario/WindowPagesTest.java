@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -152,7 +153,7 @@ class WindowPagesTest {
 
     CoordinatorApi api = fleet.world.coordinators().get(0).coordinatorApi();
     assertThat(fleet.latest("q").result().alert()).isEqualTo(AlertState.CLEAR);
-    assertThat(api.subqueriesOf(api.catalog().queries().get("q")))
+    assertThat(api.subqueriesOf(requireNonNull(api.catalog().queries().get("q"))))
         .singleElement()
         .extracting(hidden -> List.copyOf(api.latest(hidden).result().missingSources()))
         .isEqualTo(List.of("s0"));
