@@ -26,7 +26,7 @@ A step that is not on the disk may never have been made, which may be tolerated,
 | --- | --- |
 | Call it lost if a checksum fails. | A deleted file, or a log that was cut short, fails none. |
 | Have each record name the one before. | That misses the loss of the tail, which holds the steps that matter most. |
-| **Store each confirmed gap, and a mark.** Before the mark, absence is loss. | It needs no knowledge of what went wrong. A write that fails deletes the mark, which works on a full disk. |
+| **Store each confirmed gap, and a mark.** Before the mark, absence is loss. | It needs no knowledge of what went wrong. A write that fails moves the mark past its steps, or else deletes it, which works on a full disk. |
 
 A keeper vouches only for the time after its mark. One voucher is not enough: a coordinator that was down would confirm a gap for steps that its peer made and then lost with its disk.
 All would be too many, since then an outage and one lost disk would spoil a month. So a gap needs over half of those that reply. A disk that hangs cannot delete its mark, which is bug 3900. Only the catalog could tell that from a crash, and it does not know when each coordinator last ran.

@@ -9,6 +9,7 @@ import io.leeway.coordinator.keeper.StepDisk.Reading;
 import io.leeway.coordinator.keeper.StepRecord;
 import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.time.StepTimes;
+import io.leeway.server.store.SmallFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import io.leeway.server.store.SmallFile;
 import org.junit.jupiter.api.io.TempDir;
 
 class StepFilesTest {
