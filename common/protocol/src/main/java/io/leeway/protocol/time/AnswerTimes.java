@@ -53,6 +53,9 @@ public record AnswerTimes(
   /** After the deadline, late evidence is gathered for so long before answers are given again. */
   private static final long IMPROVEMENT_GAP_US = 400_000;
 
+  /** A partial that takes less than this is made again for any change. */
+  private static final long COSTLY_PARTIAL_US = 5_000;
+
   /** Partials of one instant are at least this far apart. */
   public static final long AMENDMENT_US = 15_000;
 
@@ -184,6 +187,21 @@ public record AnswerTimes(
   public long deadlineUs() {
     long farthestPeerUs = Math.max(peerRoundTripUs, lostPeerRoundTripUs);
     return LATEST_DEADLINE_US - Math.max(relayRoundTripUs, farthestPeerUs) / 2;
+  }
+
+  /**
+   * Returns until how long after a beat an amendment may leave out the terms that still wait for a
+   * tally. It is no later than the given time if it may not. What has come is published a little before
+   * the evidence is due, and again while there is time to probe it.
+   *
+   * @param costUs how long the beat's first partial took
+   */
+  public long patientUntilUs(long sinceBeatUs, long costUs) {
+    long beforeDueUs = LOCAL_DUE_US - PROBE_WORK_US;
+    if (costUs < COSTLY_PARTIAL_US) {
+      return sinceBeatUs;
+    }
+    return sinceBeatUs < beforeDueUs ? beforeDueUs : deadlineUs() - 2 * probePassUs();
   }
 
   /** From a probe until its effect, and that of the other coordinators' probes, is seen. */

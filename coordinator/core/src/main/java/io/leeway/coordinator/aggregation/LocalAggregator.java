@@ -153,6 +153,16 @@ public final class LocalAggregator {
 
   /** What has changed since the last call; null if nothing has. */
   public @Nullable Partial amend(Collection<LiveTerm> terms, long nowUs) {
+    return amend(terms, nowUs, nowUs);
+  }
+
+  /**
+   * The same, but a term that still waits for a tally may keep its last summary until some time.
+   * When reports trickle in, the largest terms would otherwise be summarised, sent and answered
+   * again for each zone's.
+   */
+  public @Nullable Partial amend(Collection<LiveTerm> terms, long nowUs, long patientUntilUs) {
+    boolean putsOff = nowUs < patientUntilUs && evidence.putOffIncomplete(schedule.awaited());
     List<Request> stale = new ArrayList<>();
     evidence.takeRecounted(
         term -> {
@@ -172,6 +182,9 @@ public final class LocalAggregator {
     changedZones.clear();
     staleTerms.clear();
     schedule.onPublished(nowUs);
+    if (putsOff) {
+      schedule.putOffUntil(patientUntilUs);
+    }
     return partial;
   }
 

@@ -27,6 +27,7 @@ final class PartialSchedule {
   private long lastArrivalAtUs = Long.MIN_VALUE;
   private long restUntilUs = Long.MIN_VALUE;
   private long patienceUs;
+  private long putOffUntilUs = NEVER;
 
   PartialSchedule(int zones) {
     this.roundTripUs = new long[zones];
@@ -70,7 +71,18 @@ final class PartialSchedule {
 
   void onPublished(long nowUs) {
     changedAtUs = NEVER;
+    putOffUntilUs = NEVER;
     restUntilUs = nowUs + AnswerTimes.AMENDMENT_US;
+  }
+
+  /** The last partial has left out some changes, which must be published by a time. */
+  void putOffUntil(long atUs) {
+    putOffUntilUs = atUs;
+  }
+
+  /** Returns the zones whose first digests are on their way. The caller must not change them. */
+  BitSet awaited() {
+    return awaited;
   }
 
   /** Puts the next partial off in proportion to what the last amendment cost. */
@@ -81,7 +93,7 @@ final class PartialSchedule {
   /** On the monotonic clock, and never if there is nothing new. */
   long dueAtUs() {
     if (changedAtUs == NEVER) {
-      return NEVER;
+      return Math.max(putOffUntilUs, restUntilUs);
     }
     long dueAtUs = Math.max(changedAtUs, restUntilUs);
     for (int zone = awaited.nextSetBit(0); zone >= 0; zone = awaited.nextSetBit(zone + 1)) {
@@ -89,7 +101,7 @@ final class PartialSchedule {
         dueAtUs = Math.max(dueAtUs, prolonged(waitUntilUs[zone]));
       }
     }
-    return dueAtUs;
+    return Math.min(dueAtUs, Math.max(putOffUntilUs, restUntilUs));
   }
 
   /** Returns a time until which a partial would wait, even if so many more zones had come. */

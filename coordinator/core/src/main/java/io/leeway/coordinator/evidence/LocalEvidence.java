@@ -75,6 +75,12 @@ public final class LocalEvidence {
   /** The numbers of the folded terms that may count other members than their last summaries do. */
   private final BitSet recounted = new BitSet();
 
+  /** The same for the terms that only later digests of heard zones have changed. */
+  private final BitSet supplemented = new BitSet();
+
+  /** Those of them that are not to be summarised yet. */
+  private final BitSet putOff = new BitSet();
+
   /** The numbers of the folded terms whose tallies may be sharper than their last summaries. */
   private final BitSet sharpened = new BitSet();
 
@@ -167,7 +173,7 @@ public final class LocalEvidence {
         }
         known.add(claims);
         if (parts != null) {
-          parts.onAmended(known, changesMembers ? recounted : sharpened);
+          parts.onAmended(known, changesMembers ? supplemented : sharpened);
         }
       }
     } catch (RuntimeException e) {
@@ -186,8 +192,42 @@ public final class LocalEvidence {
     return index == null ? all : index.addedSince(foldedSerial);
   }
 
+  /**
+   * Has the next {@link #takeRecounted} leave out the terms that later digests have changed, and
+   * that still wait for a tally. Their summaries stay as if those digests were late. It returns
+   * whether there are any.
+   *
+   * @param unheard the zones whose first digests are on their way
+   */
+  public boolean putOffIncomplete(BitSet unheard) {
+    if (parts == null || supplemented.isEmpty()) {
+      return false;
+    }
+    for (int zone = heardZones.nextSetBit(0); zone >= 0; zone = heardZones.nextSetBit(zone + 1)) {
+      if (!heard(zone).isComplete()) {
+        parts.findUntallied(heard(zone), putOff);
+      }
+    }
+    for (int at = supplemented.nextSetBit(0);
+        at >= 0 && !unheard.isEmpty();
+        at = supplemented.nextSetBit(at + 1)) {
+      ResolvedTerm term = putOff.get(at) ? null : requireNonNull(index).withNumber(at);
+      if (term != null && term.resolveMembers(roster).touches(unheard)) {
+        putOff.set(at);
+      }
+    }
+    putOff.and(supplemented);
+    putOff.andNot(recounted);
+    return !putOff.isEmpty();
+  }
+
   /** Shows, and then forgets, the folded terms that may count other members by now. */
   public void takeRecounted(Consumer<ResolvedTerm> action) {
+    supplemented.andNot(putOff);
+    recounted.or(supplemented);
+    supplemented.clear();
+    supplemented.or(putOff);
+    putOff.clear();
     for (int at = recounted.nextSetBit(0); at >= 0; at = recounted.nextSetBit(at + 1)) {
       ResolvedTerm term = requireNonNull(index).withNumber(at);
       if (term != null && isFolded(term)) {

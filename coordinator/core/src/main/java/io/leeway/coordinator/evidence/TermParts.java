@@ -129,6 +129,16 @@ final class TermParts {
     }
   }
 
+  /** Adds to a set the numbers of the terms that have members in a zone, and no tally there. */
+  void findUntallied(ZoneEvidence evidence, BitSet found) {
+    int zone = evidence.zone().number();
+    for (int part = starts[zone]; part < ends[zone]; part++) {
+      if (parts[PART_FIELDS * part + TALLY] < 0 && findTally(part, evidence) < 0) {
+        found.set(parts[PART_FIELDS * part + TERM]);
+      }
+    }
+  }
+
   /**
    * Adds a term's running total to a summary if it stands for all but its loose parts, and says
    * whether.

@@ -389,7 +389,7 @@ final class Round {
       hearWitnesses(now);
     }
     if (nowUs >= own.dueAtUs()) {
-      publishChanges(nowUs);
+      publishChanges(now);
     }
     if (isBeat()) {
       reportDarkZones(nowUs);
@@ -431,9 +431,12 @@ final class Round {
     }
   }
 
-  private void publishChanges(long nowUs) {
+  private void publishChanges(TimeFix now) {
+    long nowUs = now.monotonicUs();
+    long sinceUs = now.time().latestUs() - instantUs;
+    long patienceUs = times.patientUntilUs(sinceUs, firstPartialTookUs) - sinceUs;
     long begunAtUs = context.monotonicUs();
-    Partial partial = own.amend(queries.terms(), nowUs);
+    Partial partial = own.amend(queries.terms(), nowUs, nowUs + patienceUs);
     if (partial == null) {
       return;
     }

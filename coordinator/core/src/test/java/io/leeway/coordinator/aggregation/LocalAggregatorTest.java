@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import io.leeway.link.evidence.Presence;
 import io.leeway.coordinator.Fixtures;
 import io.leeway.coordinator.ScriptedRelay;
 import io.leeway.coordinator.answer.Absence;
@@ -179,6 +180,54 @@ class LocalAggregatorTest {
   }
 
   @Test
+  void aTermThatStillWaitsForAZoneIsAmendedOnlyOnceItsPatienceHasEnded() {
+    Roster two = roster.withZone(3, 1, "y", List.of(member("u")));
+    LiveTerm ofOne = Fixtures.termOf(registry, "max(load{id=~\"s|t\"}) within 1");
+    ScriptedRelay first = new ScriptedRelay(two, 0);
+    int wide = first.add(sum, Slack.NONE);
+    first.add(ofOne, Slack.NONE);
+    LocalAggregator both = aggregatorOf(two);
+    both.await(1, 0, 0);
+    both.add(first.session.apply(waiting(first)), 0);
+    both.amend(registry.terms(), 0, 900_000);
+
+    Digest late = first.digest(BEAT_US, false, first.everyone(), List.of(), update(wide, 100));
+    both.add(first.session.apply(late), 0);
+    both.amend(registry.terms(), 0, 900_000);
+
+    assertThat(both.summaryOf(ofOne).reporting()).isEqualTo(2);
+    assertThat(both.summaryOf(sum).reporting()).isZero();
+    assertThat(both.dueAtUs()).isEqualTo(900_000);
+
+    both.amend(registry.terms(), 900_000, 900_000);
+
+    assertThat(both.summaryOf(sum).reporting()).isEqualTo(2);
+    assertThat(both.dueAtUs()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aTermThatWasPutOffIsAmendedAsSoonAsItsLastTallyHasCome() {
+    Roster two = roster.withZone(3, 1, "y", List.of(member("u")));
+    List<ScriptedRelay> relays = List.of(new ScriptedRelay(two, 0), new ScriptedRelay(two, 1));
+    LocalAggregator both = aggregatorOf(two);
+    for (ScriptedRelay one : relays) {
+      one.add(sum, Slack.NONE);
+      both.add(one.session.apply(waiting(one)), 0);
+    }
+    both.amend(registry.terms(), 0, 900_000);
+    List<Integer> reporting = new ArrayList<>();
+
+    for (ScriptedRelay one : relays) {
+      both.add(one.say(BEAT_US, false, update(one.numberOf(sum), 100)), 0);
+      both.amend(registry.terms(), 0, 900_000);
+      reporting.add(both.summaryOf(sum).reporting());
+    }
+
+    assertThat(reporting).containsExactly(0, 3);
+    assertThat(both.dueAtUs()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void evidenceThatHasMovedToAnotherRosterTakesALaterDigest() {
     own.add(relay.say(BEAT_US, true, update(number, 100)), 0);
     own.amend(registry.terms(), 0);
@@ -240,6 +289,22 @@ class LocalAggregatorTest {
   private static Digest coveringNothing(Digest digest) {
     digest.covered().clear();
     return digest;
+  }
+
+  /** Returns a first digest that has nobody yet. */
+  private static Digest waiting(ScriptedRelay from) {
+    Digest whole = from.digest(BEAT_US, true, new BitSet(), List.of());
+    Presence nobody = new Presence(new BitSet(), new BitSet(), new BitSet(), new BitSet(), false);
+    return new Digest(
+        whole.session(), 0, BEAT_US, true, nobody, List.of(), whole.changes(), new BitSet());
+  }
+
+  private LocalAggregator aggregatorOf(Roster other) {
+    return new LocalAggregator(
+        new LocalEvidence(BEAT_US, other, registry.index(), new Summariser()),
+        new OutlierRegistry(),
+        FailureListener.RETHROW,
+        Progress.IGNORED);
   }
 
   private static BitSet onlyTheFirst() {
