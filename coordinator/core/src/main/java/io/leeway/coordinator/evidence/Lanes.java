@@ -50,11 +50,10 @@ final class Lanes {
   /**
    * Summarises what it can, if there is enough work to share.
    *
-   * @param cells about how many the rows will have
    * @param mostExtraKeys how many keys beyond the ordinary the lanes may list together
    */
   static Lanes run(
-      List<Request> requests, Summariser summariser, int cells, int mostExtraKeys, Work work) {
+      List<Request> requests, Summariser summariser, int mostExtraKeys, Work work) {
     Workers workers = summariser.workers();
     int helpers =
         workers.helpersFor(
@@ -69,7 +68,7 @@ final class Lanes {
     for (int index = 0; index <= helpers; index++) {
       int lane = index;
       Summariser sum = summariser.ofLane(lane);
-      tasks.add(() -> lanes.run(lane, sum, cells, mostExtraKeys / (helpers + 1), work));
+      tasks.add(() -> lanes.run(lane, sum, mostExtraKeys / (helpers + 1), work));
     }
     keys.setFrozen(true);
     try {
@@ -91,14 +90,18 @@ final class Lanes {
     return true;
   }
 
+  /** Returns how many cells the lanes have made. */
+  int cells() {
+    return Arrays.stream(tables).mapToInt(table -> table.values().cells()).sum();
+  }
+
   boolean isEmpty() {
     return tables.length == 0;
   }
 
-  private void run(int lane, Summariser sum, int cells, int mostExtraKeys, Work work) {
+  private void run(int lane, Summariser sum, int mostExtraKeys, Work work) {
     int count = tables.length;
-    Summaries table =
-        new Summaries(sum.keys(), requests.size() / count + TERMS_PER_BLOCK, cells / count * 5 / 4);
+    Summaries table = sum.emptyTable();
     tables[lane] = table;
     int extraKeys = 0;
     for (int from = lane * TERMS_PER_BLOCK;

@@ -292,14 +292,17 @@ public final class LocalEvidence {
   /** Returns those of the new summaries that differ from the published ones. */
   private Summaries summariseAll(
       List<Request> requests, FailureListener failures, Progress progress) {
-    int cells = requests.stream().mapToInt(request -> request.term().lastCells).sum();
-    Summaries fresh = new Summaries(summariser.keys(), requests.size(), cells + cells / 8);
     extraKeys = 0;
     summaries.expect(requests.size());
     Lanes lanes =
         mayShareWork()
-            ? Lanes.run(requests, summariser, cells, MAX_EXTRA_KEYS, new LaneWork())
+            ? Lanes.run(requests, summariser, MAX_EXTRA_KEYS, new LaneWork())
             : Lanes.none();
+    int cells =
+        lanes.isEmpty()
+            ? requests.stream().mapToInt(request -> request.term().lastCells).sum()
+            : lanes.cells();
+    Summaries fresh = new Summaries(summariser.keys(), requests.size(), cells + cells / 8);
     for (int place = 0; place < requests.size(); place++) {
       if (lanes.isEmpty() && place % TERMS_PER_BLOCK == 0) {
         int until = Math.min(requests.size(), place + TERMS_PER_BLOCK);

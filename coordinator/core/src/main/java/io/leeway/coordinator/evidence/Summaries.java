@@ -219,6 +219,13 @@ public final class Summaries {
     return Math.max(0, values.size(size - 1) - TermSummary.ORDINARY_KEYS);
   }
 
+  /** Empties a table that has never been published, and keeps its arrays. */
+  void clear() {
+    values.clear();
+    Arrays.fill(remarks, 0, size, Remarks.NONE);
+    size = 0;
+  }
+
   void removeLast() {
     size--;
   }

@@ -32,6 +32,7 @@ public final class Summariser {
   private final KeyTable keys;
   private final Workers workers;
   private final List<Summariser> ofLanes = new ArrayList<>(0);
+  private final Summaries scratch;
   private final Combiner combiner = new Combiner();
   private final List<Absence> absences = new ArrayList<>();
   private Combination combination = Combination.SUM;
@@ -62,6 +63,7 @@ public final class Summariser {
   private Summariser(Workers workers, KeyTable keys) {
     this.workers = workers;
     this.keys = keys;
+    this.scratch = new Summaries(keys, 0, 0);
   }
 
   Workers workers() {
@@ -74,6 +76,12 @@ public final class Summariser {
       ofLanes.add(new Summariser(Workers.NONE, keys));
     }
     return ofLanes.get(lane);
+  }
+
+  /** Returns an empty table for a lane's rows, which must be copied out before the next call. */
+  Summaries emptyTable() {
+    scratch.clear();
+    return scratch;
   }
 
   /** Returns this one, or a new one if most of its keys are likely to be dead. */
