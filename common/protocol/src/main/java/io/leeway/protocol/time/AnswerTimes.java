@@ -191,8 +191,8 @@ public record AnswerTimes(
 
   /**
    * Returns until how long after a beat an amendment may leave out the terms that still wait for a
-   * tally. It is no later than the given time if it may not. What has come is published a little before
-   * the evidence is due, and again while there is time to probe it.
+   * tally. It is no later than the given time if it may not. What has come is published a little
+   * before the evidence is due, and again while there is time to probe it.
    *
    * @param costUs how long the beat's first partial took
    */

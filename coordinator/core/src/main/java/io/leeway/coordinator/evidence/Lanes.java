@@ -52,8 +52,7 @@ final class Lanes {
    *
    * @param mostExtraKeys how many keys beyond the ordinary the lanes may list together
    */
-  static Lanes run(
-      List<Request> requests, Summariser summariser, int mostExtraKeys, Work work) {
+  static Lanes run(List<Request> requests, Summariser summariser, int mostExtraKeys, Work work) {
     Workers workers = summariser.workers();
     int helpers =
         workers.helpersFor(

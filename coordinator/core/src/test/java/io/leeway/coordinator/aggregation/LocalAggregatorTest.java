@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
-import io.leeway.link.evidence.Presence;
 import io.leeway.coordinator.Fixtures;
 import io.leeway.coordinator.ScriptedRelay;
 import io.leeway.coordinator.answer.Absence;
@@ -19,6 +18,7 @@ import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.UnknownSources;
 import io.leeway.link.evidence.Update;
