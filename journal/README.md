@@ -80,6 +80,7 @@ These explain today's design.
 | [split-collections](split-collections.md) | An OTLP collection is used once its requests have stopped, and a series that it leaves out is awaited. *Superseded by otlp-without-guesses.* |
 | [flat-programs](flat-programs.md) | While its series stay the same, an agent runs its expressions as a flat program. Those whose metrics it lacks sleep. |
 | [agents-from-the-first-second](agents-from-the-first-second.md) | Programs run while windows fill, an order changes only what it names, and an agent prefetches its state. |
+| [first-scrapes-and-drafts](first-scrapes-and-drafts.md) | An agent sets up a new input's rates over several scrapes, and encodes its report before the beat. |
 | [agents-remember](agents-remember.md) | An agent records its scrapes without loss and plays them to a new window. A checkpoint is that recording, and a restart is a gap in it. |
 | [flat-agent](flat-agent.md) | An agent's results go to the wire as rows, and a window with matchers borrows from the one over its whole metric. What is left is cache misses. |
 | [agent-budgets](agent-budgets.md) | An agent suspends the expression that takes too much memory or work, and not the selector that it shares. |

@@ -40,4 +40,6 @@ and did not grow during the run or in any fault. `Sizing` gave that thread 10,00
 
 The lag was later [traced to compiling](../living-bench.md#why-the-bench-fell-behind).
 
+An agent's first scrapes were later [made cheaper and spread out](../first-scrapes-and-drafts.md).
+
 No short, deterministic test can show the lag, since it is the processor time that a large fleet's JVMs take. It takes a run such as `./leeway bench --series --living --sources 60000 --queries 5000 --seed 44012`.

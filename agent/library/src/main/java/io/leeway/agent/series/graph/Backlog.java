@@ -28,6 +28,9 @@ final class Backlog {
   /** Each of these will be a block, and the shortest windows are first. */
   private final List<List<Root>> groups = new ArrayList<>(0);
 
+  /** Whether the present scrape has already found that they all may wait. */
+  private boolean isJustChecked;
+
   boolean isEmpty() {
     return groups.isEmpty();
   }
@@ -53,13 +56,15 @@ final class Backlog {
       }
     }
     groups.sort(Comparator.comparingLong(group -> group.get(0).strands().get(0).reachUs()));
+    isJustChecked = !groups.isEmpty();
     return due;
   }
 
-  /** Returns the expressions that may wait no longer. */
+  /** Returns the expressions that may wait no longer. Each scrape calls it, unless it is empty. */
   List<Root> takeOverdue(Graph graph) {
     List<Root> due = new ArrayList<>(0);
-    groups.removeIf(group -> !mayWait(group, graph) && due.addAll(group));
+    groups.removeIf(group -> !isJustChecked && !mayWait(group, graph) && due.addAll(group));
+    isJustChecked = false;
     return due;
   }
 

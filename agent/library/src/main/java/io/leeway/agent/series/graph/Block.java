@@ -58,8 +58,23 @@ final class Block {
 
   /** Returns whether any of some blocks may share a leaf or a window with some expressions. */
   static boolean overlap(Block[] blocks, List<Root> roots) {
-    Set<Strand> others = strandsOf(roots);
-    return Arrays.stream(blocks).anyMatch(block -> !Collections.disjoint(block.strands, others));
+    for (Block block : blocks) {
+      for (Root root : roots) {
+        if (block.hasAnyOf(root.strands())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean hasAnyOf(Collection<Strand> some) {
+    for (Strand strand : some) {
+      if (strands.contains(strand)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Wakes the blocks whose strands gain or lose an expression, and divides those anew. */
@@ -69,11 +84,11 @@ final class Block {
     List<Block> blocks = new ArrayList<>();
     List<Root> loose = new ArrayList<>();
     for (Block block : earlier) {
-      if (Collections.disjoint(affected, block.strands)) {
-        blocks.add(block);
-      } else {
+      if (block.hasAnyOf(affected)) {
         block.wake();
         loose.addAll(block.roots);
+      } else {
+        blocks.add(block);
       }
     }
     loose.removeAll(Set.copyOf(dropped));
