@@ -1,13 +1,15 @@
 package io.leeway.agent;
 
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A heap of things by when each is due. Its times are in one array, so ordering fetches no thing.
  */
 final class Timers<T> {
   private long[] duesUs = new long[1];
-  private Object[] things = new Object[1];
+  private @Nullable Object[] things = new Object[1];
   private int size;
 
   boolean isEmpty() {
@@ -38,7 +40,7 @@ final class Timers<T> {
 
   @SuppressWarnings("unchecked") // Only add stores things.
   T removeFirst() {
-    T first = (T) things[0];
+    T first = (T) Objects.requireNonNull(things[0]);
     int last = --size;
     int at = 0;
     for (int child = 1; child < last; child = 2 * at + 1) {
@@ -50,7 +52,7 @@ final class Timers<T> {
       at = child;
     }
     move(last, at);
-    Arrays.fill(things, last, last + 1, null);
+    things[last] = null;
     return first;
   }
 

@@ -62,7 +62,7 @@ record PackedCells(FloatGrid grid, long first) {
    */
   boolean shortens(Rows rows, int row) {
     int wide = 0;
-    for (int cell = rows.start(row); cell < rows.end(row); cell++) {
+    for (int cell = rows.start(row); cell < rows.end(row) && 2 * wide <= rows.size(row); cell++) {
       wide += (pack(rows, cell) & WIDEST) > 1 ? 1 : 0;
     }
     return 2 * wide > rows.size(row);
