@@ -41,6 +41,7 @@ These were found by reading, and their gains were not measured. `time-beats` can
 | From the fifth coordinator on, all had the same turn to settle the roster. So a cluster that read the log late settled everything a dozen times. | Each has its own turn, and settlings are further apart in a large cluster, until their beat is near. |
 | A claim that waited for the log was judged again at each repetition. | It is answered once it has been applied. |
 | A snapshot of a million servers was due about once a minute. | It is due after up to 20,000 entries, where it was 5,000. A start has that many more to read. |
+| Each put had the indexes follow the latest version, and then its members moved back to the rosters in use. | A fleet of 100,000 or more prices a put in the newest roster in use. |
 | Any change of a mark outdated the index of every zone. | It outdates its own zone's, and those of versions that are not the latest. |
 
 **What it costs.** With 16 coordinators, a retirement or a maintenance window is acknowledged a quarter to half a second later, and a busy fleet's new agent is ready up to a second later. Either nearly always counts from the same beat as before.

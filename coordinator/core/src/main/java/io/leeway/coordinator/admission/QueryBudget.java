@@ -47,6 +47,11 @@ public final class QueryBudget implements Budget {
   /** Questions may take one of so many parts of the memory, and must leave as much of it free. */
   private static final int PARTS_FOR_QUESTIONS = 8;
 
+  private static final int LARGE_FLEET = 100_000;
+
+  /** A change of one part in so many hardly moves a size, which is rounded up by an eighth. */
+  private static final int PARTS_OF_A_FLEET = 100;
+
   private final Pricing pricing;
   private final SearchBudget searches;
   private final TimeBudget time = new TimeBudget();
@@ -189,8 +194,15 @@ public final class QueryBudget implements Budget {
     return !suspended.contains(id);
   }
 
+  /**
+   * A large fleet has a new version for nearly every put, and the scanner would have to follow
+   * each. So it is measured in the newest roster in use, if that has nearly the same size.
+   */
   Cost costIn(Roster roster, Query query) {
-    return pricing.costIn(roster, query, capacity);
+    int growth = Math.abs(roster.sources() - newest.sources());
+    boolean isNear =
+        newest.sources() >= LARGE_FLEET && growth <= newest.sources() / PARTS_OF_A_FLEET;
+    return pricing.costIn(isNear ? newest : roster, query, capacity);
   }
 
   /** Null if there is no such query. */
