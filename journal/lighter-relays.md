@@ -32,6 +32,9 @@ For a recording of 4,000 servers of gauges, the changes of code gave 15.2 agains
 | Relays have huge pages. | Nothing in a replay of 2,000 servers. It is meant for large heaps, and was not measured there. |
 | The cipher works from a copy that is used again, and a standby looks only at the agents that owe it an answer. | Not timed. They were 0.6% at full size, and 2% with gauges. |
 
+**More inlining is a trade.** In the first minute of a bench of 1,000 servers on four crowded cores, relays compiled for 0.33 cores against 0.15. In a process that served a sixteenth of the full size, the compiler still took a tenth after two minutes.
+A short run, or a relay with little to do, so gains nothing by it.
+
 `PlainReader` is a second reader of one format. It declines whatever is unusual, and `PlainReaderTest` holds it to the first on random and on damaged reports.
 
 ## Wrong guesses
