@@ -4,7 +4,7 @@ The target: when one of four coordinators is killed in a surge, answers are 99% 
 
 **The limit.** Three survivors must each do 4/3 of the work, and once apply a whole digest of each zone that they gain. Anything beyond that is waste.
 
-**How it was measured.** `leeway replay --costs`, with a `kill_coordinator` line in the workload's `faults.jsonl`. Each figure is one run, on four cores of a crowded machine, so allocation is a steadier guide than time. None of this has been measured at full size.
+**How it was measured.** `leeway replay --costs`, with a `kill_coordinator` line in the workload's `faults.jsonl`. Each figure is one run, on four cores of a crowded machine, so allocation is a steadier guide than time. No change has been measured by itself at full size.
 
 ## A dead peer cost every poll
 
@@ -32,26 +32,34 @@ Only a term that has nothing to lend is planned out of turn, and only a peer tha
 | kB of digests, before | 728 | 1,521 | 649 | 636 | 669 |
 | after | 715 | 1,234 | 669 | 679 | 688 |
 
-The two changes were not measured apart. With gauges, the beat after the kill had 79 kB of digests in place of 112, and the kill's beat 40 kB of feedback in place of 98.
+The two changes were not measured apart. With all of this and other speed-ups of the same day, the series' replay was 99.96% usable and had no offence. With gauges, the beat after the kill had 79 kB of digests in place of 112, and the kill's beat 40 kB of feedback in place of 98.
 
 ## The level
 
 In a cold start at full size, answers were in time from 22 s on, and queries were shed until 49 s. Answers took 0.55 to 0.7 s whether 300 queries were served or 5,900, yet each rise supposed that all work is in proportion to the level.
 
-`ShedLevel` now compares the loads at two levels, and leaps to where their line meets the target. This is a model of it, over 300 seeds that were not used to choose its constants. A burst triples the work, and a query costs more at the beat at which it resumes.
+`ShedLevel` now compares the loads at two levels, and leaps to where their line meets the target. This is a model of it, over 300 seeds that were not used to choose its constants. It has the rule for relapses below too. A burst triples the work, and a query costs more at the beat at which it resumes.
 
 | share of the load that is fixed; calm load; noise | case | before | after |
 | --- | --- | --- | --- |
 | 0.85; 0.78; 10% | beats until all is served after a burst of ten: median, ninth decile | 14, 21 | 7, 11 |
 | 0.85; 0.7; 15% | the same | 8, 12 | 6, 9 |
 | 0.8; 0.55; 12% | the same after a burst of four | 2, 2 | 2, 3 |
-| 0.2; 0.7; 12% | late beats while the work stays doubled | 2.8% | 3.6% |
-| 0.5; 0.6; 12% | the same | 2.6% | 4.9% |
+| 0.2; 0.7; 12% | late beats while the work stays doubled | 2.8% | 4.4% |
+| 0.5; 0.6; 12% | the same | 2.6% | 5.6% |
 
 So it helps only a cluster with little headroom, and **it costs a lasting overload a few late beats** for each leap that fails. Those are 200 beats apart. The model's two shares move together, so it does not show the first version's fault:
 that compared only the greater share, a backlog hid the growth of the other, and `OverloadTest` leapt to everything.
 
 Two kinds of answer no longer count as late. Those that are `warming_up` had a new cluster shed, and so refuse puts, for 10 s before it had any data. And a query that has just been taken on is answered for the beat before too. Neither gain was measured.
+
+### A kill at full size
+
+Coordinators now log the load of every beat that is late or has queries shed. A run of 60,000 servers of series on 17 slow machines had the changes above, and others of the same day. With the old code, much had been shed before the kill, and most after it.
+Now nothing was shed before it. The kill's beat and the next two were late, at 77, 48 and 66% in time on the slowest survivor, so 109 of 6,090 queries were shed.
+
+**That still missed the 4 s, and did not end.** The slowest survivor's answers took 76 to 107% of their time whatever the level. About every fifth beat had 11 to 24% of them late, each such relapse took a step back, and 354 were shed after 35 s.
+So a takeover now excuses two beats, and a relapse needs a quarter of the answers to be late. Those two rules came from this log, and have not been tried at full size. A true overload after a death is shed two beats later.
 
 ## The cold start
 

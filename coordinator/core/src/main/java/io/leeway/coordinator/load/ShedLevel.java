@@ -26,6 +26,9 @@ final class ShedLevel {
   /** These are the beat of the pause itself, and those in which the coordinator catches up. */
   private static final int BEATS_EXCUSED_BY_A_PAUSE = 3;
 
+  /** These are the beat in which a peer's zones are taken over, and their first whole beat. */
+  private static final int BEATS_EXCUSED_BY_A_TAKEOVER = 2;
+
   /** The first beat after a cut may still be paying for the beats before it. */
   private static final int LATE_BEATS_BETWEEN_CUTS = 2;
 
@@ -47,6 +50,9 @@ final class ShedLevel {
   private static final double KEPT_IF_SATURATED = 0.4;
 
   private static final double KEPT_AT_A_RELAPSE = 0.85;
+
+  /** A beat with more of its answers in time than this has lost less than a step back would. */
+  private static final double TIMELY_AT_A_RELAPSE = 0.75;
 
   /** After a relapse a rise aims at this load, going by the worse of the last two beats. */
   private static final double WARY_SHARE = 0.65;
@@ -106,6 +112,13 @@ final class ShedLevel {
     }
   }
 
+  /** Notes that a coordinator has been evicted, which gives the others a burst of work. */
+  void onTakeover() {
+    if (level == NO_SHEDDING) {
+      excusedBeats = Math.max(excusedBeats, BEATS_EXCUSED_BY_A_TAKEOVER);
+    }
+  }
+
   /** Says whether to leave time for handing zones over. */
   void setMakingRoom(boolean isNow) {
     isMakingRoom = isNow;
@@ -136,7 +149,8 @@ final class ShedLevel {
     }
     if (lateBeats == 0 && served != NO_SHEDDING && isMakingRoom) {
       double wanted = served * Math.min(MOST_GROWTH, ROOMY_SHARE / load.share());
-      setLevel(Math.max(wanted, Math.min(served, order.get().criticalWeight())), order.get());
+      double least = Math.min(served, order.get().criticalWeight());
+      setLevel(Math.max(wanted, least), order.get());
     } else if (lateBeats == 0 && served != NO_SHEDDING) {
       raise(load, served, order.get());
     } else if (lateBeats > 0 && lateBeats >= lateBeatsBeforeCutting(inForce, order.get())) {
@@ -144,7 +158,7 @@ final class ShedLevel {
       hasCaughtUp = false;
       earlier = null;
       cut(keptAfter(load), inForce, order.get());
-    } else if (lateBeats == 1 && hasCaughtUp) {
+    } else if (lateBeats == 1 && hasCaughtUp && load.timelyShare() <= TIMELY_AT_A_RELAPSE) {
       relapsedAt = served;
       waryBeats = nextWaryBeats;
       nextWaryBeats = Math.min(MOST_WARY_BEATS, 4 * nextWaryBeats);
@@ -172,7 +186,7 @@ final class ShedLevel {
   private void cut(double kept, long inForce, ShedOrder order) {
     long served = Math.min(inForce, order.weight());
     long least = served > order.criticalWeight() ? order.criticalWeight() : 0;
-    setLevel(Math.max(served * kept, least), order);
+    setLevel(Math.max(served * kept, (double) least), order);
   }
 
   private void setLevel(double wanted, ShedOrder order) {

@@ -3,6 +3,7 @@ package io.leeway.coordinator.load;
 import static io.leeway.coordinator.frame.LoadReport.NO_SHEDDING;
 
 import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.coordinator.admission.PutPacer;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
@@ -67,6 +68,7 @@ public final class Shedding {
   private boolean isAtWork;
   private int warmBeats;
   private long strainedBeats;
+  private long activeCoordinators;
 
   /** The numbers of the queries that were served here when the beat came. */
   private BitSet expected = new BitSet();
@@ -220,6 +222,12 @@ public final class Shedding {
     if (nowUs - meter.measuredAtUs() > timetable.beatUs() + LivenessTimes.LONGEST_TURN_US) {
       level.onPause();
     }
+    long active =
+        catalog.placement().coordinators().stream().filter(CoordinatorEntry::active).count();
+    if (active < activeCoordinators) {
+      level.onTakeover();
+    }
+    activeCoordinators = active;
     BeatLoad load = meter.measure(expected.cardinality(), busiestEvaluatorUs.getAsLong(), nowUs);
     if (warmBeats == WARM_UP_BEATS) {
       level.setMakingRoom(

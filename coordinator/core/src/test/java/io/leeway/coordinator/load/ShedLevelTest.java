@@ -138,6 +138,25 @@ class ShedLevelTest {
   }
 
   @Test
+  void theBeatsOfATakeoverDoNotCount() {
+    level.onTakeover();
+
+    assertThat(after(4, SATURATED)).isEqualTo(NO_SHEDDING);
+    assertThat(after(1, SATURATED)).isEqualTo(600);
+  }
+
+  /** The loads are those of three survivors at full size, which shed more at each such beat. */
+  @Test
+  void beatsWithAFewLateAnswersDoNotWearTheLevelDown() {
+    long cut = after(3, new BeatLoad(0.87, 1.01, 0.66));
+    for (int round = 0; round < 5; round++) {
+      after(1, new BeatLoad(0.57, 0.86, 1));
+
+      assertThat(after(1, new BeatLoad(0.6, 1.05, 0.84))).isGreaterThan(cut);
+    }
+  }
+
+  @Test
   void aLeapThatFailsIsNotSoonRepeated() {
     BeatLoad flat = new BeatLoad(0.8, 0.5, 1);
     after(3, SATURATED);
