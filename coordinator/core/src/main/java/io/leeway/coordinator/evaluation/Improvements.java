@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.coordinator.probe.ProbePlanner.Pacing;
+import java.util.function.BooleanSupplier;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -48,15 +50,15 @@ final class Improvements {
   /**
    * Returns whether a query's next answer is to wait, in which case it will be {@link #takeDue}.
    */
-  boolean putsOff(LiveQuery query, Roster roster, long nowUs, long deadlineAtUs) {
+  boolean putsOff(LiveQuery query, Roster roster, BooleanSupplier lacksAList, Pacing pacing) {
     boolean mayWait =
         answered.get(query.number())
             && (usable.get(query.number())
-                ? members.isAnyAwaited(query, roster) || members.isAnyMissing(query)
+                ? members.isAnyAwaited(query, roster) || members.isAnyMissing(query) || lacksAList.getAsBoolean()
                 : members.areTooManyLacking(query, roster));
     if (mayWait) {
       putOff.set(query.number());
-      dueAtUs = Math.min(dueAtUs, AnswerTimes.improvementAtUs(nowUs, deadlineAtUs));
+      dueAtUs = Math.min(dueAtUs, AnswerTimes.improvementAtUs(pacing.nowUs(), pacing.deadlineAtUs()));
     }
     return mayWait;
   }

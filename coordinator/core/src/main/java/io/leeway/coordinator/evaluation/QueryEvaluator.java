@@ -66,6 +66,9 @@ public final class QueryEvaluator {
   /** The queries whose answers lack nothing but a late zone's list, by their numbers. */
   private final BitSet lackingLists = new BitSet();
 
+  /** Those of them whose drafts need no probe, and would be held back again as they are. */
+  private final BitSet heldForLists = new BitSet();
+
   /** The queries that were not confirmed when they were last looked at, by their numbers. */
   private final BitSet unconfirmed = new BitSet();
 
@@ -266,6 +269,7 @@ public final class QueryEvaluator {
   public void onQueryChanged(LiveQuery query) {
     if (!registry.time().isLong(query.standing().id())) {
       queue.reopen(query.number());
+ heldForLists.clear(query.number());
       improvements.forget(query);
       reconsider(query);
     }
@@ -274,6 +278,7 @@ public final class QueryEvaluator {
   public void reconsiderAll() {
     members.forgetCounts();
     improvements.forgetAll();
+ heldForLists.clear();
     reconsider(context.answered().numbers());
   }
 
@@ -449,10 +454,15 @@ public final class QueryEvaluator {
     if (query.isShed()) {
       giveUp(query, Reason.OVERLOADED);
       return;
-    } else if (improvements.putsOff(query, roster, pacing.nowUs(), pacing.deadlineAtUs())) {
+    } else if (improvements.putsOff(query, roster, () -> lacksAList(query), pacing)) {
+      return;
+    } else if (heldForLists.get(query.number()) && !deadline.isClosed() && lacksAList(query)) {
+      lackingLists.set(query.number());
+      queue.markHeld(query.number());
       return;
     }
     improvements.forget(query);
+    heldForLists.clear(query.number());
     if (!isConfirmed(query)) {
       unconfirmed.set(query.number());
       if (!deadline.isEvidenceDue()) {
@@ -496,7 +506,7 @@ public final class QueryEvaluator {
           draft(standing, groups.get(), builder)
               .lacking(unheard.namesFor(query, context.catalog()));
       if (draft.answer().claimsAllMembers() && unheard.isAnyLateFor(query, context.catalog())) {
-        awaitOrLackAList(query, draft.answer(), unheard);
+        awaitOrLackAList(query, draft, unheard);
         return;
       }
       draft = withLateGroups(query, draft, unheard);
@@ -518,9 +528,7 @@ public final class QueryEvaluator {
             standing, groups.get(), draft.answer(), registry.time().meterFor(standing));
       } else if (mayGive(query, draft)) {
         context.alerts().offer(draft.answer());
-        if (!draft.narrowable() && isConfirmed(query) && mayBeImprovedLater(standing)) {
-          improvements.onAnswered(query, draft.answer());
-        }
+        noteAnswered(query, draft, draft.answer());
       }
       if (draft.narrowable()) {
         queue.markTooWide(query.number());
@@ -534,8 +542,13 @@ public final class QueryEvaluator {
   }
 
   /** A step or a reply is made of the answer that stands at some moment, so neither can wait. */
-  private boolean mayBeImprovedLater(StandingQuery standing) {
-    return queries.isBeat() && !standing.isQuestion() && !standing.query().manner().isOfSteps();
+  private void noteAnswered(LiveQuery query, AnswerBuilder.Draft draft, Answer given) {
+    StandingQuery standing = query.standing();
+    boolean mayWait =
+        queries.isBeat() && !standing.isQuestion() && !standing.query().manner().isOfSteps();
+    if (mayWait && !draft.narrowable() && isConfirmed(query)) {
+      improvements.onAnswered(query, given);
+    }
   }
 
   /** Returns whether an alert reaches beyond a cut, and has some members that are heard here. */
@@ -548,17 +561,22 @@ public final class QueryEvaluator {
   }
 
   /** A late list is awaited until the deadline, and improves the answer if it comes afterwards. */
-  private void awaitOrLackAList(LiveQuery query, Answer answer, UnheardZones unheard) {
+  private void awaitOrLackAList(LiveQuery query, AnswerBuilder.Draft draft, UnheardZones unheard) {
     lackingLists.set(query.number());
     if (!deadline.isClosed()) {
       queue.markHeld(query.number());
-    } else {
-      context
-          .alerts()
-          .offer(
-              answer.withLateZone(
-                  query.standing().query(), unheard.lateGroupsOf(query, context.catalog())));
+      heldForLists.set(query.number(), draft.settled() && isConfirmed(query));
+      return;
     }
+    Answer answer = draft.answer();
+    Answer widened = answer.withLateZone(
+                  query.standing().query(), unheard.lateGroupsOf(query, context.catalog()));
+    context.alerts().offer(widened);
+    noteAnswered(query, draft, widened);
+  }
+
+  private boolean lacksAList(LiveQuery query) {
+    return lists.lackingIn(roster).isAnyLateFor(query, context.catalog());
   }
 
   /** The loss of a member is told at once, so such an answer cannot wait for a list. */

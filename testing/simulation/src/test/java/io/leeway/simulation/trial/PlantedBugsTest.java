@@ -683,7 +683,8 @@ layout.apply(
     AN_UNCONFIRMED_ANSWER_KEEPS_ITS_ENDS(
         "Unconfirmed",
         new Patch(
-            "coordinator.answer.Result", "Status.WIDENED, Range.ALL,", "Status.WIDENED, range,")),
+            "coordinator.answer.Result", "Range.ALL, allowedWidth, coverage, Reason.CATALOG_UNCONFIRMED,",
+"range, allowedWidth, coverage, Reason.CATALOG_UNCONFIRMED,")),
 
     NOTHING_IS_PROBED_WHILE_A_MEMBER_IS_MISSING(
         "LivingWithMissing",
