@@ -137,6 +137,7 @@ These explain today's design.
 | [where-the-time-goes](where-the-time-goes.md) | When each phase of a beat ends at full size, what the threads do meanwhile, and how far that is from the limit. |
 | [late-beats](late-beats.md) | Late zones, postponed rosters and refused replays no longer make a late beat dearer. Two other mends gained nothing. |
 | [cheaper-answers](cheaper-answers.md) | A watcher is its query's home, what follows from missing members is worked out once, and a ranking reads only its contenders. |
+| [less-work-for-an-answer](less-work-for-an-answer.md) | One coordinator records a wait, a write that changes nothing causes no review, and late evidence is gathered before a query is answered again. |
 | [hosting-machines](hosting-machines.md) | A process reads its sockets before it acts on a timeout. |
 
 ## The catalog

@@ -1,13 +1,13 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.coordinator.probe.ProbePlanner.Pacing;
-import java.util.function.BooleanSupplier;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.probe.ProbePlanner.Pacing;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.BitSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides when a query that has been answered at a beat is answered again for late evidence. To do
@@ -54,11 +54,14 @@ final class Improvements {
     boolean mayWait =
         answered.get(query.number())
             && (usable.get(query.number())
-                ? members.isAnyAwaited(query, roster) || members.isAnyMissing(query) || lacksAList.getAsBoolean()
+                ? members.isAnyAwaited(query, roster)
+                    || members.isAnyMissing(query)
+                    || lacksAList.getAsBoolean()
                 : members.areTooManyLacking(query, roster));
     if (mayWait) {
       putOff.set(query.number());
-      dueAtUs = Math.min(dueAtUs, AnswerTimes.improvementAtUs(pacing.nowUs(), pacing.deadlineAtUs()));
+      dueAtUs =
+          Math.min(dueAtUs, AnswerTimes.improvementAtUs(pacing.nowUs(), pacing.deadlineAtUs()));
     }
     return mayWait;
   }

@@ -269,7 +269,7 @@ public final class QueryEvaluator {
   public void onQueryChanged(LiveQuery query) {
     if (!registry.time().isLong(query.standing().id())) {
       queue.reopen(query.number());
- heldForLists.clear(query.number());
+      heldForLists.clear(query.number());
       improvements.forget(query);
       reconsider(query);
     }
@@ -278,7 +278,7 @@ public final class QueryEvaluator {
   public void reconsiderAll() {
     members.forgetCounts();
     improvements.forgetAll();
- heldForLists.clear();
+    heldForLists.clear();
     reconsider(context.answered().numbers());
   }
 
@@ -569,8 +569,9 @@ public final class QueryEvaluator {
       return;
     }
     Answer answer = draft.answer();
-    Answer widened = answer.withLateZone(
-                  query.standing().query(), unheard.lateGroupsOf(query, context.catalog()));
+    Answer widened =
+        answer.withLateZone(
+            query.standing().query(), unheard.lateGroupsOf(query, context.catalog()));
     context.alerts().offer(widened);
     noteAnswered(query, draft, widened);
   }

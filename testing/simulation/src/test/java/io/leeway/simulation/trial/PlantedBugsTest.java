@@ -683,8 +683,9 @@ layout.apply(
     AN_UNCONFIRMED_ANSWER_KEEPS_ITS_ENDS(
         "Unconfirmed",
         new Patch(
-            "coordinator.answer.Result", "Range.ALL, allowedWidth, coverage, Reason.CATALOG_UNCONFIRMED,",
-"range, allowedWidth, coverage, Reason.CATALOG_UNCONFIRMED,")),
+            "coordinator.answer.Result",
+            "Range.ALL, allowedWidth, coverage, Reason.CATALOG_UNCONFIRMED,",
+            "range, allowedWidth, coverage, Reason.CATALOG_UNCONFIRMED,")),
 
     NOTHING_IS_PROBED_WHILE_A_MEMBER_IS_MISSING(
         "LivingWithMissing",
