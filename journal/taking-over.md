@@ -64,7 +64,7 @@ So a takeover now excuses two beats, and a relapse needs a quarter of the answer
 ## The cold start
 
 The 33 puts that were lost were [a fault of the clients](bugs/bug-6950-a-last-retry-hid-the-wait.md). At a million servers, [unpaced puts](bugs/bug-6952-unpaced-puts-stalled-a-million.md) stalled the coordinators, and nearly every zone was adopted once while starved relays' dials timed out.
-A cluster without queries now waits eight beats before it heeds such a complaint. That gain was not measured either.
+We had a cluster without queries wait eight beats before it heeded such a complaint. `ScenariosTest` requires the adoption within four, and no run had shown a gain, so that is only [a patch](patches/patience-before-the-first-query.diff).
 
 **Compiling was a wrong guess.** In the first step's ten seconds, the profile had 5% of the coordinators' working threads in the interpreter and 22% in the first compiler's code. Perfect compiling would save about a fifth, so the JVM's options are unchanged.
 The 0% of headroom before the first query is real: a thousand links' handshakes and the loading of classes fill the thread.

@@ -46,9 +46,6 @@ final class ZoneMover {
   /** A slow coordinator loses about one of its zones in this many at a beat. */
   private static final int STEPS_OF_RELIEF = 8;
 
-  /** A cluster that has no queries takes a relay's complaint seriously after so many beats. */
-  private static final int BEATS_OF_PATIENCE_AT_FIRST = 8;
-
   private final String self;
   private final CatalogReplica replica;
   private final Peers peers;
@@ -194,7 +191,7 @@ final class ZoneMover {
    * long if it may only be busy.
    */
   private boolean cannotReach(Zone zone, String owner, long nowUs) {
-    long longAgoUs = heededIfBy(nowUs) - 2 * replica.catalog().settings().timetable().beatUs();
+    long longAgoUs = nowUs - 2 * replica.catalog().settings().timetable().beatUs();
     return (allFindUnreachable(zone, owner, nowUs) && !peers.mayOnlyBeBusy(owner, nowUs))
         || connections.of(zone.name()).stream()
             .anyMatch(relay -> relay.hasFoundUnreachable(addressOf(owner), longAgoUs));
@@ -204,18 +201,7 @@ final class ZoneMover {
     List<RelayConnection> relays = connections.of(zone.name());
     return !relays.isEmpty()
         && relays.stream()
-            .allMatch(
-                relay -> relay.hasFoundUnreachable(addressOf(coordinator), heededIfBy(nowUs)));
-  }
-
-  /**
-   * Returns by when a complaint must have begun. While a new fleet enrols, dials fail for want of
-   * processors. To move a zone then would add more dials, and could save no answer.
-   */
-  private long heededIfBy(long nowUs) {
-    Catalog catalog = replica.catalog();
-    int beats = catalog.queries().isEmpty() ? BEATS_OF_PATIENCE_AT_FIRST : 0;
-    return nowUs - beats * catalog.settings().timetable().beatUs();
+            .allMatch(relay -> relay.hasFoundUnreachable(addressOf(coordinator), nowUs));
   }
 
   private List<String> candidates(Zone zone, TimeFix now) {

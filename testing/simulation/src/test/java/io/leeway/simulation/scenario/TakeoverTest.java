@@ -3,11 +3,9 @@ package io.leeway.simulation.scenario;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.wire.MessageCodec;
-import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.RelayHost;
@@ -66,28 +64,6 @@ class TakeoverTest {
 
     // Only the sums whose home has died have news.
     assertThat(resultsTold).isBetween(100, 300);
-  }
-
-  @Test
-  void withNoQueriesOnlyALastingCutMovesAZone() {
-    List.copyOf(cluster.catalog().queries().keySet())
-        .forEach(id -> cluster.submit(new Command.DeleteQuery(id)));
-    loaded.run(2);
-    CoordinatorHost owner = cluster.ownerOf("a");
-    List<RelayHost> relays = cluster.world.relaysOf("a");
-    cluster
-        .world
-        .network()
-        .impair(
-            (from, to) ->
-                (from == owner && relays.contains(to)) || (to == owner && relays.contains(from)),
-            Conditions.CUT);
-
-    loaded.run(6);
-    assertThat(cluster.ownerOf("a")).isSameAs(owner);
-
-    loaded.run(6);
-    assertThat(cluster.ownerOf("a")).isNotSameAs(owner);
   }
 
   private void addNoisySites() {
