@@ -20,7 +20,7 @@ Samples by the tenth of a second showed a second cause. The collector's eight th
 | A new narrow window borrows from the start, if its metric has at most 128 series. | It was filled, dropped for the loan at the next waking, and its groups were found again. |
 | A profile is scanned only when a recording's series have changed, and a process makes equal ones once (`Memo`). One is not compared with itself. | That comparison alone allocated 230 KB. |
 | A source drafts its report when it looks at its clock, 120 to 360 ms before the beat. | Reading and encoding were 25 of the 46 us that it spent just after the beat. |
-| Series state their cover as gauges do. | A scrape in the 15 ms before a beat gave both values, even to a report that came in 1 ms. |
+| Series state their cover as gauges do. | A scrape in the 15 ms before a beat gave both values, even to a report that came in 1 ms. No relay checks what an agent remembers, so that is read again with the whole cover (`SeriesCoverTest`). At first it was not, which a review found. |
 | The fleet's collector has half of the cores. | See above. It was not measured apart. |
 
 ## What they gained
@@ -40,6 +40,8 @@ So the peak is under a quarter of what it was, but the first 13 steps together c
 
 The changes were added in stages, and were not measured singly. The plans, a backlog by metric and the profile's shortcuts took the first scrape from 1,076 to 164 us, and its profile from 519 to 197. The `Memo` took the profile to 59.
 Finding groups early took the step at which 30 s windows fill from 375 to 259 us, and blocks by length with early loans took it to 183.
+
+**At full size, in one run on a quiet machine, the worst lag fell from 11.5 to 2.0 s,** with the other changes of that day. So the run still fails.
 
 The draft was not timed at full size. The bench's spread went from 350 to 210 ms by an estimate, and not by a measurement. In a bench of 6,000 servers on four cores, which was still putting its queries, drafts took under half of the reading and encoding out of the burst.
 That run was 0.5 s late at its first step, at which it had few queries yet, and 1.6 s late while they were put. So it failed.

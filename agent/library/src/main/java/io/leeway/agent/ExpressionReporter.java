@@ -349,14 +349,11 @@ final class ExpressionReporter {
 
   /**
    * Returns how long before an instant its readings should begin. That is the longest lag that a
-   * clock can hide, unless a scrape within it would widen them. Nobody checks the lag of what
-   * conditions remember, so theirs always cover it.
+   * clock can hide, unless a scrape within it would widen them.
    */
   long coverUs(long instantUs, long shortestUs) {
     long longestUs = ClockTimes.UNSEEN_LAG_US;
-    return conditions.isEmpty()
-            && store.wasScrapedBetween(
-                instantUs - longestUs - EVALUATION_US, instantUs - shortestUs)
+    return store.wasScrapedBetween(instantUs - longestUs - EVALUATION_US, instantUs - shortestUs)
         ? shortestUs
         : longestUs;
   }

@@ -619,8 +619,9 @@ public final class Source implements StateMachine {
     }
     long seriesCoverUs = expressions.coverUs(beforeUs, coverUs);
     long seriesFromUs = beforeUs - seriesCoverUs;
+    boolean isCutShort = seriesCoverUs < ClockTimes.UNSEEN_LAG_US;
     EncodedReadings ofSeries =
-        isNewBeat
+        isNewBeat && !isCutShort
             ? expressions.readBeat(seriesFromUs, untilUs, instantUs, timetable)
             : expressions.read(seriesFromUs, untilUs);
     long coveredUs = Math.min(coverUs + steadyUs, ofSeries == null ? NEVER : seriesCoverUs);
@@ -647,7 +648,14 @@ public final class Source implements StateMachine {
             expressions.questionIds(),
             expressions.charges());
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
-    pastReports.note(report, isNewBeat);
+    pastReports.note(report, isNewBeat && !isCutShort);
+    if (isNewBeat && isCutShort) {
+      // No relay checks the cover of what is remembered. To a relay, this is a lost report.
+      long wholeFromUs = beforeUs - ClockTimes.UNSEEN_LAG_US;
+      pastReports.note(
+          report.withExpressions(expressions.readBeat(wholeFromUs, untilUs, instantUs, timetable)),
+          /* isNewBeat= */ true);
+    }
     expressions.onReportSent();
   }
 

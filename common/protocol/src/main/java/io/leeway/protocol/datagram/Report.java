@@ -134,6 +134,22 @@ public record Report(
         charges);
   }
 
+  public Report withExpressions(@Nullable EncodedReadings others) {
+    return new Report(
+        source,
+        incarnation,
+        sentAtUs,
+        instantUs,
+        orderId,
+        wantsTime,
+        leaving,
+        readings,
+        others,
+        dating,
+        questions,
+        charges);
+  }
+
   @Override
   public void write(WireWriter out) {
     out.text(source).fixed64(incarnation).signed(sentAtUs).signed(instantUs).unsigned(orderId);
