@@ -2,6 +2,7 @@ package io.leeway.link.evidence;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.link.evidence.Slack.Band;
 import io.leeway.link.evidence.Stretch.Growth;
 import io.leeway.model.keyed.Combination;
@@ -126,6 +127,7 @@ class Filterer {
   final boolean canPack() {
     Band band = others.band();
     return band != null
+        && others.weight() == 0
         && combination == Combination.SUM
         && band.filter().lo() == 0
         && band.filter().hi() <= Ceilings.LARGEST
@@ -149,12 +151,15 @@ class Filterer {
     }
     Ceilings ceilings = into.ceilings();
     double base = requireNonNull(others.band()).filter().hi();
+    HalfWidth rise = others.halfWidth();
     int next = ceilings.open(centres.size(number));
     for (int cell = centres.start(number), end = centres.end(number); cell < end; cell++) {
       double centreLo = centres.lo(cell);
       double centreHi = centres.hi(cell);
       double middle = centreLo / 2 + centreHi / 2;
-      double excess = upperEnd(middle + reachOf(others, middle), centreLo, centreHi) - base;
+      // This is the reach of a slack without a weight, whose parts need not be fetched again.
+      double reach = rise.at(middle) + base;
+      double excess = upperEnd(middle + reach, centreLo, centreHi) - base;
       if (excess <= Ceilings.LARGEST && centreLo >= 0 && centres.possibly(cell) > 0) {
         // Which cells have been reported cannot be predicted, so theirs are only overwritten.
         ceilings.set(next, centres.key(cell), excess);
