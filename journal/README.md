@@ -162,6 +162,7 @@ These explain today's design.
 | [bursts](bursts.md) | At 60,000 servers, bursts of late answers come from a machine that is short of processor time, and from the first beat of a surge. |
 | [the-coordinators-own-thread](the-coordinators-own-thread.md) | Workers take a beat's digests and more of its plans, the evaluators are level, and the collector scans once. What is left is flat. |
 | [threads](threads.md) | Workers apply digests side by side, and evaluators answer the queries of series from copies of their own. |
+| [from-a-digest-to-a-term](from-a-digest-to-a-term.md) | A ranked sum's ceilings are packed, workers renumber keys, and amendments wait for a term's last tally. Decoding is what is left. |
 | [flat-data-path](flat-data-path.md) | Values are numbered keys and rows of primitive arrays, and a number is retired only with its whole table. |
 | [cheaper-zones](cheaper-zones.md) | A digest's cells are passed over fewer times, and sums are planned in turns. The work by zone fell by a factor of 1.6, where 3 was the aim. |
 | [folding](folding.md) | A coordinator folds each zone as it arrives, and plans a term only when there is news of it. Only the second gained much. |
