@@ -28,7 +28,7 @@ All the runs were on a crowded machine, where the same code took up to twice as 
 | The task that applies a digest also renumbers its keys (`Renumbering`) and finds its absent members. The lengths of keys are counted only if they may exceed the limit. | the own thread's part, 346 samples to 216 in a replay of series, and 392 to 240 for gauges |
 | A quantile's outer bins are joined in place. | summarising gauges, 384 samples to 314 |
 | A coordinator keeps the filters of all but sums, a relay copies those that it has just checked, a new stretch makes no new rule, and named keys are remembered (`KeyMemo`). | none that could be measured: gauges, 732 samples to 704 at the coordinator, and 788 to 806 at relays |
-| The retries of one turn share one poll of each relay. | not measured. Polls had taken 48 ms a beat of the own thread in a surge |
+| The retries of one turn share one poll of each relay, as those that open an instant did. | not measured. Polls had taken 48 ms a beat of the own thread in a surge |
 | A term that still waits for a tally is amended when that comes, or at one of two fixed times, if partials are costly. | not measured. When reports trickled in, terms had been summarised two to three times a beat |
 | Lanes use their tables again. | not measured. They were about 5 MB a beat |
 

@@ -2,11 +2,11 @@ package io.leeway.link.evidence;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.link.evidence.Slack.Band;
 import io.leeway.link.evidence.Stretch.Growth;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Listing;
+import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Ceilings;
 import io.leeway.protocol.keyed.RowIndex;
 import io.leeway.protocol.keyed.Rows;

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.link.Poll;
+import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
@@ -21,20 +23,26 @@ class GatheredPollsTest {
   private final List<Host> polled = new ArrayList<>();
 
   @Test
-  void theRetriesOfOneTurnShareOnePollOfEachRelay() {
+  void theRetriesOfOneTurnShareOnePoll() {
     List<String> queries = List.of("sum", "avg", "min");
     queries.forEach(how -> cluster.put(how, how + "(load{site=\"a\"}) within 1"));
     cluster.run(30 * BEAT_US);
     cluster.runPastBeat(BEAT_US - 100);
-    cluster.world.network().tap(new Counter());
 
     // A value that jumps at the beat could have had either value then.
     cluster.set("a1", 1);
     cluster.set("a2", 500);
-    cluster.run(BEAT_US / 3);
+    // Another zone's retry begins the work on the instant, before this zone's are asked for.
+    cluster.set("b1", 500);
+    Runnable mend = cluster.impairUplink("a", Conditions.delayed(ClockTimes.RETRY_INSTANT_US, 0));
+    cluster.run(ClockTimes.RETRY_INSTANT_US / 2);
+    mend.run();
+    cluster.run(ClockTimes.RETRY_INSTANT_US / 2 + 10_000);
+    cluster.world.network().tap(new Counter());
+    cluster.run(BEAT_US / 2);
 
     assertThat(retried).containsAll(queries);
-    assertThat(polled).isNotEmpty().doesNotHaveDuplicates();
+    assertThat(polled).filteredOn(cluster.world.relaysOf("a")::contains).hasSize(1);
   }
 
   private final class Counter implements Wiretap {
