@@ -129,6 +129,7 @@ These explain today's design.
 | [busy-not-dead](busy-not-dead.md) | Long work sends the heartbeats itself, so a busy coordinator is not evicted. |
 | [shedding](shedding.md) | In an overload the cluster sheds whole queries, the least important first, by a level that heartbeats carry. |
 | [pacing-by-time](pacing-by-time.md) | A put costs twenty answers, so puts are admitted only in the time that a beat has left. |
+| [a-round-of-speed](a-round-of-speed.md) | Where the time went at full size before and after the work on each stage, and what stands in the way. |
 | [taking-over](taking-over.md) | A zone that is taken over borrows its filters, a dead peer costs no work at each poll, and the level leaps after a burst. |
 | [load-over-long-links](load-over-long-links.md) | A far coordinator's puts get a steady share of time, and the level of shedding steps back after a late beat. |
 | [sixty-thousand-with-shedding](sixty-thousand-with-shedding.md) | With shedding, 60,000 living servers no longer collapse the cluster, but only 23 to 72% of answers are usable. |

@@ -120,7 +120,7 @@ class DatagramTest {
   void aReportsBytesDoNotChange() {
     Reading spiked = new Reading(2, 2, 3, 1);
     Report report = new Report("s1", 7, -1, 64, 3, true, false, List.of(spiked, Reading.UNKNOWN));
-    String header = "05 0e 02 027331 0000000000000007 01 8001 03 01 00";
+    String header = "05 0f 02 027331 0000000000000007 01 8001 03 01 00";
     String readings = "02 0d 4000000000000000 40400000 3f800000 00";
     String noExpressionsOrDating = "00 00";
 
@@ -154,7 +154,7 @@ class DatagramTest {
             List.of());
 
     assertThat(HexFormat.of().formatHex(Datagram.WIRE.encode(order)))
-        .isEqualTo("05 0e 05 027331 0000000000000007 02020601 80897a 05 01 06 00".replace(" ", ""));
+        .isEqualTo("05 0f 05 027331 0000000000000007 02020601 80897a 05 01 06 00".replace(" ", ""));
   }
 
   @Example

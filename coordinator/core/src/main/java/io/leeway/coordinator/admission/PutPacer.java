@@ -49,6 +49,7 @@ public final class PutPacer {
   private int putsInFlight;
   private int cautiousBeats;
   private int coordinators = 1;
+  private boolean isFleetLarge;
   private int burst = PUTS_IN_A_BURST;
   private int regained = PUTS_AT_EACH_BEAT;
   private long unpacedQueries = FEW_QUERIES;
@@ -63,6 +64,7 @@ public final class PutPacer {
 
   /** Takes the size of the cluster. */
   public void setSize(int coordinators, int servers) {
+    isFleetLarge = servers > 2 * FEW_SERVERS;
     this.coordinators = coordinators;
     int sharers = Math.max(FEW_COORDINATORS, coordinators);
     burst = Math.max(1, PUTS_IN_A_BURST * FEW_COORDINATORS / sharers);
@@ -86,8 +88,8 @@ public final class PutPacer {
           "the coordinators are overloaded, and are shedding queries like this one; delete some, or add coordinators",
           LivenessTimes.OVERLOADED_RETRY_US);
     }
-    // Each of the other coordinators may have as many puts on their way.
-    long queries = budget.registeredQueries() + (long) putsInFlight * coordinators;
+    // Where each put is dear, so are those that may be on their way from any coordinator.
+    long queries = budget.registeredQueries() + (isFleetLarge ? putsInFlight * coordinators : 0);
     if ((queries < unpacedQueries && cautiousBeats == 0)
         || usedByOwner.getOrDefault(owner, 0) < burst) {
       return null;
