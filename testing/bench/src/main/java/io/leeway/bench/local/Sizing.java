@@ -55,9 +55,6 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
 
   private static final double SERIES_US = 1.5;
 
-  /** Only this part of it falls just after the beat, since agents encode their series before. */
-  private static final double SERIES_IN_BURST_US = 0.4;
-
   /** Twice what was found live for each series: windows at its agent, and reports at a relay. */
   private static final int SERIES_BYTES_AT_AGENT = 4_000;
 
@@ -113,8 +110,7 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
    */
   Duration spread() {
     long burstUs =
-        (long) (sources * (REPORT_US + readings() * READING_US + series * SERIES_IN_BURST_US))
-            / cores;
+        (long) (sources * (REPORT_US + readings() * READING_US + series * SERIES_US)) / cores;
     return Duration.of(
         burstUs < 2 * ReportTimes.SPREAD_US
             ? ReportTimes.SPREAD_US
