@@ -8,6 +8,7 @@ import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Firing;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.evidence.LastTallies;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.ReportChanges;
 import io.leeway.coordinator.evidence.Summaries;
@@ -182,9 +183,9 @@ final class Evaluators {
     }
   }
 
-  /** Returns what gives each thread its own copy. Last reports are large, and never change. */
+  /** Returns what gives each thread its own copy. Last values are large, and never change. */
   private static Supplier<Frame> copierOf(Frame frame) {
-    if (frame instanceof ReportChanges) {
+    if (frame instanceof ReportChanges || frame instanceof LastTallies) {
       return () -> frame;
     }
     byte[] bytes = encode(frame);

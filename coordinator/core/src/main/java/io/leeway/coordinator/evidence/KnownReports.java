@@ -266,7 +266,7 @@ final class KnownReports {
         return;
       }
       LastTallies.Asked asked = LastTallies.Asked.of(term.subjectOf(zone, part.sources()));
-      KeyedSummary tally = silent == null ? null : silent.tallies().values().get(asked);
+      KeyedSummary tally = silent == null ? null : silent.tallies().valueOf(asked);
       if (silent == null || tally == null || !term.accepts(tally, zone, part.sources())) {
         part.sources().addTo(withoutReport);
         return;

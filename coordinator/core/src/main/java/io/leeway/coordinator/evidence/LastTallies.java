@@ -9,22 +9,28 @@ import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.Rows;
 import io.leeway.protocol.number.Range;
+import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The last tallies of a zone that has fallen silent, which its owner sends once.
+ * The last tallies of a zone that has fallen silent, which its owner sends once. Most such zones
+ * were only late, and nobody reads theirs. So a tally stays encoded until it is read, and all the
+ * threads of a process share this object, which never changes.
  *
  * @param silentAtUs the beat at which the owner found it silent
- * @param lacked the servers that each tally lacks
+ * @param keys those of all the tallies, whose cells give only their places here
  */
-public record LastTallies(
-    int zone, long silentAtUs, Map<Asked, KeyedSummary> values, Map<Asked, Positions> lacked)
+public record LastTallies(int zone, long silentAtUs, List<Key> keys, Map<Asked, Tally> tallies)
     implements Frame {
 
   /** Names a subject, by the hash of its question and the positions of its sources. */
@@ -40,64 +46,101 @@ public record LastTallies(
     }
   }
 
+  /** The encoded cells of one subject, how many of them are listed, and the servers it lacks. */
+  record Tally(Bytes cells, int size, Positions lacked) {}
+
   /** Takes the evidence of some beats in order, since the last may cover only a few subjects. */
   static LastTallies of(int zone, long silentAtUs, List<ZoneEvidence> beats) {
-    Map<Asked, KeyedSummary> values = new LinkedHashMap<>();
-    Map<Asked, Positions> lacked = new HashMap<>();
-    for (ZoneEvidence beat : beats) {
+    Map<Asked, Tally> all = new LinkedHashMap<>();
+    Object2IntMap<Key> places = new Object2IntLinkedOpenHashMap<>();
+    WireWriter out = new WireWriter();
+    for (int index = beats.size() - 1; index >= 0; index--) {
+      ZoneEvidence beat = beats.get(index);
       Tallies tallies = beat.tallies();
-      for (int number = 0; number < tallies.size(); number++) {
+      for (int number = tallies.size() - 1; number >= 0; number--) {
         Subject subject = tallies.subject(number);
-        if (subject != null) {
-          values.put(Asked.of(subject), KeyedSummary.of(tallies.unpack(number), 0));
-          lacked.put(Asked.of(subject), beat.lackedBy(number));
+        Asked asked = subject == null ? null : Asked.of(subject);
+        if (asked != null && !all.containsKey(asked)) {
+          Rows row = tallies.unpack(number);
+          writeCells(row, places, out.clear());
+          all.put(asked, new Tally(Bytes.of(out.toBytes()), row.size(0), beat.lackedBy(number)));
         }
       }
     }
-    return new LastTallies(zone, silentAtUs, values, lacked);
+    return new LastTallies(zone, silentAtUs, List.copyOf(places.keySet()), all);
+  }
+
+  /** Returns null if the zone had no tally of a subject. A malformed one counts as none. */
+  @Nullable KeyedSummary valueOf(Asked asked) {
+    Tally tally = tallies.get(asked);
+    try {
+      return tally == null ? null : tally.cells().decode(this::readCells);
+    } catch (MalformedMessageException e) {
+      return null;
+    }
   }
 
   Positions lackedBy(Asked asked) {
-    return lacked.getOrDefault(asked, Positions.NONE);
+    Tally tally = tallies.get(asked);
+    return tally == null ? Positions.NONE : tally.lacked();
   }
 
   int cells() {
-    return values.values().stream().mapToInt(tally -> 1 + tally.size()).sum();
+    return tallies.values().stream().mapToInt(tally -> 1 + tally.size()).sum();
   }
 
+  /** A histogram's cells have edges in their keys, which no server's own values have. */
   @Override
   public void write(WireWriter out) {
-    out.unsigned(zone).signed(silentAtUs).unsigned(values.size());
-    values.forEach(
-        (asked, tally) ->
-            out.fixed64(asked.question)
-                .shared(asked.sources, CompactPositions::write)
-                .list(tally.listed(), LastTallies::writeCell)
-                .optional(tally.unlisted(), LastTallies::writeCell)
-                .shared(lackedBy(asked), CompactPositions::write));
+    out.unsigned(zone).signed(silentAtUs).list(keys, Key::writeFrontCoded).unsigned(tallies.size());
+    tallies.forEach(
+        (asked, tally) -> {
+          out.fixed64(asked.question).shared(asked.sources, CompactPositions::write);
+          tally.cells().write(out);
+          out.unsigned(tally.size()).shared(tally.lacked(), CompactPositions::write);
+        });
   }
 
   public static LastTallies read(WireReader in) {
     LastTallies read =
-        new LastTallies(in.index(), in.signed(), new LinkedHashMap<>(), new HashMap<>());
+        new LastTallies(
+            in.index(), in.signed(), in.list(Key::readFrontCoded), new LinkedHashMap<>());
     for (int left = in.length(); left > 0; left--) {
-      Asked asked = new Asked(in.fixed64(), in.shared(Positions.class, CompactPositions::read));
-      read.values.put(
-          asked,
-          new KeyedSummary(in.list(LastTallies::readCell), in.optional(LastTallies::readCell)));
-      read.lacked.put(asked, in.shared(Positions.class, CompactPositions::read));
+      read.tallies.put(
+          new Asked(in.fixed64(), readPositions(in)),
+          new Tally(Bytes.read(in), in.index(), readPositions(in)));
     }
     return read;
   }
 
-  /** A histogram's cells have edges in their keys, which no server's own values have. */
-  private static void writeCell(KeyedValue cell, WireWriter out) {
-    cell.key().writeFrontCoded(out);
-    out.range(cell.range()).unsigned(cell.surely()).unsigned(cell.possibly());
+  private static Positions readPositions(WireReader in) {
+    return in.shared(Positions.class, CompactPositions::read);
   }
 
-  private static KeyedValue readCell(WireReader in) {
-    Key key = Key.readFrontCoded(in);
+  private static void writeCells(Rows row, Object2IntMap<Key> places, WireWriter out) {
+    out.unsigned(row.size(0));
+    for (int cell = row.start(0); cell < row.start(0) + row.size(0); cell++) {
+      out.unsigned(places.computeIfAbsent(row.keyOf(cell), first -> places.size()));
+      writeCell(row, cell, row.surely(cell), out);
+    }
+    boolean hasRest = row.possibly(row.rest(0)) > 0;
+    out.flag(hasRest);
+    if (hasRest) {
+      writeCell(row, row.rest(0), 0, out);
+    }
+  }
+
+  private static void writeCell(Rows row, int cell, int surely, WireWriter out) {
+    out.float64(row.lo(cell)).float64(row.hi(cell)).unsigned(surely).unsigned(row.possibly(cell));
+  }
+
+  private KeyedSummary readCells(WireReader cells) {
+    return new KeyedSummary(
+        cells.list(in -> readCell(in.oneOf(keys), in)),
+        cells.optional(in -> readCell(Key.NONE, in)));
+  }
+
+  private static KeyedValue readCell(Key key, WireReader in) {
     Range range = in.range();
     return new KeyedValue(key, range.lo(), range.hi(), in.index(), in.index());
   }

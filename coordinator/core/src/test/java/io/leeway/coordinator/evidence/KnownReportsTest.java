@@ -16,6 +16,7 @@ import io.leeway.link.evidence.LastReport;
 import io.leeway.link.evidence.LastReports;
 import io.leeway.link.evidence.LastValue;
 import io.leeway.link.evidence.Slack;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
@@ -25,6 +26,7 @@ import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -125,6 +127,44 @@ class KnownReportsTest {
     assertThat(last.pending() + countWithoutReport(last)).isZero();
     assertThat(last.byServer().valueOf(zone, "s0")).isNull();
     assertThat(countWithoutReport(uncovered(NOW_US).of(neverAsked, all))).isEqualTo(4);
+  }
+
+  @Test
+  void lastTalliesAreThoseOfTheLatestBeatThatHadThem() {
+    int first = relay.add(byApp, Slack.NONE);
+    int second = relay.add(neverAsked, Slack.NONE);
+    List<KeyedValue> older =
+        List.of(KeyedValue.of(Key.of("db"), 1, 1), KeyedValue.of(Key.of("web"), 2, 2));
+    List<KeyedValue> newer = List.of(KeyedValue.of(Key.of("web"), 3, 3));
+    LocalEvidence before = new LocalEvidence(0, roster);
+    before.add(relay.say(0, true, update(first, older), update(second, older)));
+    LocalEvidence after = new LocalEvidence(BEAT_US, roster);
+    after.add(relay.say(BEAT_US, true, update(first, newer)));
+    ZoneEvidence latest = requireNonNull(after.zone(0));
+
+    deliver(LastTallies.of(0, NOW_US, List.of(requireNonNull(before.zone(0)), latest)));
+
+    LastTallies told = requireNonNull(peer.silentZones().get(0)).tallies();
+    assertThat(told.keys()).containsExactlyInAnyOrder(Key.of("db"), Key.of("web"));
+    assertThat(told.valueOf(LastTallies.Asked.of(latest.subject(first))))
+        .isEqualTo(KeyedSummary.of(latest.tallies().unpack(first), 0));
+    assertThat(told.valueOf(askedOf(neverAsked)))
+        .isEqualTo(KeyedSummary.of(requireNonNull(before.zone(0)).tallies().unpack(second), 0));
+  }
+
+  @Test
+  void aMalformedTallyIsNoTally() {
+    LastTallies.Tally ofNoKey =
+        new LastTallies.Tally(Bytes.of(new byte[] {1, 0}), 1, Positions.NONE);
+
+    deliver(new LastTallies(0, BEAT_US, List.of(), Map.of(askedOf(byApp), ofNoKey)));
+
+    MissingMembers all = missing(Reason.ZONE_SILENT, false, 0, 1, 2, 3);
+    assertThat(countWithoutReport(uncovered(NOW_US).of(byApp, all))).isEqualTo(4);
+  }
+
+  private LastTallies.Asked askedOf(ResolvedTerm term) {
+    return LastTallies.Asked.of(term.subjectOf(zone, Positions.of(zone.occupied())));
   }
 
   @Test
