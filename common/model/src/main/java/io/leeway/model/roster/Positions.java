@@ -159,9 +159,20 @@ public final class Positions implements Comparable<Positions> {
     return count == positions.length ? this : new Positions(Arrays.copyOf(passed, count));
   }
 
+  /** Begins with the last, so that the set grows once, and adds a silent zone's runs whole. */
   public void addTo(BitSet set) {
-    for (int position : positions) {
-      set.set(position);
+    int last = positions.length - 1;
+    while (last >= 0) {
+      int first = last;
+      while (first > 0 && positions[first - 1] == positions[first] - 1) {
+        first--;
+      }
+      if (first == last) {
+        set.set(positions[last]);
+      } else {
+        set.set(positions[first], positions[last] + 1);
+      }
+      last = first - 1;
     }
   }
 

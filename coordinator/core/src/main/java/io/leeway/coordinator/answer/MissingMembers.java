@@ -469,7 +469,7 @@ public final class MissingMembers {
   public Set<String> sources() {
     Set<String> known = sources;
     if (known == null) {
-      Set<String> ids = new HashSet<>();
+      Set<String> ids = new HashSet<>(2 * count);
       for (Part part : parts()) {
         for (int member = 0; member < part.sources().size(); member++) {
           ids.add(part.id(member));
