@@ -31,6 +31,8 @@ record JvmOptions(int cores, boolean hasSeries) {
           "-XX:-G1UseAdaptiveConcRefinement",
           "-XX:G1ConcRefinementGreenZone=100000000",
           "-XX:G1ConcRefinementThreads=0",
+          "-XX:-ResizePLAB",
+          "-XX:OldPLABSize=512",
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:GCLockerRetryAllocationCount=100");
 
@@ -122,7 +124,7 @@ record JvmOptions(int cores, boolean hasSeries) {
   private static List<String> ofTheScript(ProcessRole duty) {
     List<String> options = new ArrayList<>(OF_EVERY_SERVER);
     if (duty == ProcessRole.COORDINATORS) {
-      options.add("-XX:+UseG1GC");
+      options.addAll(List.of("-XX:+UseG1GC", "-XX:GCTimeRatio=99"));
       options.addAll(Runtime.version().feature() == 17 ? OF_A_COORDINATOR_ON_JAVA_17 : List.of());
       options.addAll(hugePages());
     } else if (duty == ProcessRole.RELAYS || duty == ProcessRole.LONE_RELAYS) {
