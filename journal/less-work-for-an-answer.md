@@ -50,7 +50,7 @@ Both runs had 99.71% of their answers usable. Neither had an offence. The new on
 - **Early probes pass over a group** whose missing members leave its value open, unless its reported value is too wide. Streams on the path of every group became loops.
 - **Late evidence is gathered** (`Improvements`). A query that has been answered is answered again at once only if it may become usable, or now lacks nobody. Otherwise it waits until 100 ms after the deadline, and from then on for 400 ms.
   An answer that only a late zone's list holds back is not drafted again for each other zone.
-  In `TricklingReportsTest`, three late reports cause one more answer instead of three. The price is that a late report which turns a tolerant alert's verdict counts up to a second later. A replay has few late reports, so the gain in time was not measured.
+  In `TricklingReportsTest`, three late reports cause one more answer instead of three. The price is that a late report which turns a tolerant alert's verdict counts up to a second later, and [at first it could be lost](bugs/bug-7130-a-late-report-never-counted.md). A replay has few late reports, so the gain in time was not measured.
 
 ## Not done
 

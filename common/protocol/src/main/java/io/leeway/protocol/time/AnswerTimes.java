@@ -148,6 +148,13 @@ public record AnswerTimes(
     return nowUs < firstUs ? firstUs : nowUs + IMPROVEMENT_GAP_US;
   }
 
+  /**
+   * Returns when the answers that still wait are given, so that the next beat's come after them.
+   */
+  public static long lastImprovementAtUs(long nextBeatAtUs) {
+    return nextBeatAtUs - DELIVERY_US;
+  }
+
   /** Returns how much longer a first partial that takes so long waits for the last digests. */
   public static long patienceForUs(long costUs) {
     return Math.max(0, Math.min(2 * costUs - DIGEST_GAP_US, PROBE_WORK_US));

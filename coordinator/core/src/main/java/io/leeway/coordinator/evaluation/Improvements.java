@@ -13,6 +13,9 @@ import java.util.function.BooleanSupplier;
  * Decides when a query that has been answered at a beat is answered again for late evidence. To do
  * so for each partial would keep a late cluster late. So it is done at once only if the answer may
  * become usable or whole, and otherwise with all the others, once the deadline's answers are out.
+ *
+ * <p>A later instant's answer ends those of this one, and an alert's verdict may rest on a late
+ * report. So an alert never waits once a later instant is near.
  */
 final class Improvements {
   private final AwaitedMembers members;
@@ -21,9 +24,11 @@ final class Improvements {
   private final BitSet answered = new BitSet();
   private final BitSet usable = new BitSet();
   private final BitSet putOff = new BitSet();
+  private final BitSet wantedLater = new BitSet();
 
-  /** On the monotonic clock. */
+  /* These are on the monotonic clock. */
   private long dueAtUs = Long.MAX_VALUE;
+  private long lastAtUs = Long.MAX_VALUE;
 
   Improvements(AwaitedMembers members) {
     this.members = members;
@@ -42,6 +47,16 @@ final class Improvements {
     putOff.clear(query.number());
   }
 
+  /** Notes that a later instant is for a query, and returns whether it must now be answered. */
+  boolean onWantedLater(LiveQuery query) {
+    wantedLater.set(query.number());
+    return isAlert(query) && putOff.get(query.number());
+  }
+
+  void expectNextBeatAt(long atUs) {
+    lastAtUs = AnswerTimes.lastImprovementAtUs(atUs);
+  }
+
   void forgetAll() {
     answered.clear();
     putOff.clear();
@@ -51,8 +66,10 @@ final class Improvements {
    * Returns whether a query's next answer is to wait, in which case it will be {@link #takeDue}.
    */
   boolean putsOff(LiveQuery query, Roster roster, BooleanSupplier lacksAList, Pacing pacing) {
+    boolean isBeatNear = pacing.nowUs() >= lastAtUs;
     boolean mayWait =
         answered.get(query.number())
+            && !(isAlert(query) && (isBeatNear || wantedLater.get(query.number())))
             && (usable.get(query.number())
                 ? members.isAnyAwaited(query, roster)
                     || members.isAnyMissing(query)
@@ -60,8 +77,8 @@ final class Improvements {
                 : members.areTooManyLacking(query, roster));
     if (mayWait) {
       putOff.set(query.number());
-      dueAtUs =
-          Math.min(dueAtUs, AnswerTimes.improvementAtUs(pacing.nowUs(), pacing.deadlineAtUs()));
+      long atUs = AnswerTimes.improvementAtUs(pacing.nowUs(), pacing.deadlineAtUs());
+      dueAtUs = Math.min(dueAtUs, isBeatNear ? atUs : Math.min(atUs, lastAtUs));
     }
     return mayWait;
   }
@@ -80,5 +97,9 @@ final class Improvements {
 
   long dueAtUs() {
     return dueAtUs;
+  }
+
+  private static boolean isAlert(LiveQuery query) {
+    return query.standing().query().alert() != null;
   }
 }

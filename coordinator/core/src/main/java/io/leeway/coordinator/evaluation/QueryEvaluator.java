@@ -275,6 +275,13 @@ public final class QueryEvaluator {
     }
   }
 
+  /** A later instant is for this query, and its answer will end those of this one. */
+  public void onWantedLater(LiveQuery query) {
+    if (improvements.onWantedLater(query)) {
+      reconsider(query);
+    }
+  }
+
   public void reconsiderAll() {
     members.forgetCounts();
     improvements.forgetAll();
@@ -299,6 +306,8 @@ public final class QueryEvaluator {
     }
     boolean hadNewsOfRuns = certifier.hasNewsOfRuns();
     queue.addDue(nowUs);
+    improvements.expectNextBeatAt(
+        now.monotonicBefore(context.catalog().settings().timetable().beatAfter(instantUs)));
     reconsider(improvements.takeDue(nowUs));
 
     long dueUs = instantUs + times.dueUs();

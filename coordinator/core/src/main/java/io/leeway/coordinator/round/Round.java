@@ -196,6 +196,10 @@ final class Round {
     }
   }
 
+  void onWantedLater(LiveQuery query) {
+    evaluator.onWantedLater(query);
+  }
+
   /**
    * A zone has a new session or roster. If no partial covers it yet, its relay may still have the
    * reports.

@@ -393,6 +393,11 @@ public final class Rounds {
     Round round = open(refresh.instantUs(), now);
     if (round != null) {
       round.want(refresh.query());
+      Round beat = rounds.get(timetable().beatAtOrBefore(refresh.instantUs()));
+      LiveQuery query = registry.query(refresh.query());
+      if (beat != null && beat != round && query != null) {
+        beat.onWantedLater(query);
+      }
     }
     return round;
   }

@@ -4,7 +4,9 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
@@ -34,6 +36,33 @@ class TricklingReportsTest {
     List<Told> told = answersWhileReportsTrickle("sum(load) within 1% tolerate 1 missing");
 
     assertThat(answersTo("q", told)).extracting(Answer::missing).containsExactly(4, 1);
+  }
+
+  @Test
+  void aLateReportFiresAnAlertBeforeItsAnswerBetweenBeats() {
+    assertThat(verdictsOfABeat(" every 900ms", 500_000)).endsWith(AlertState.FIRING);
+  }
+
+  @Test
+  void aLateReportFiresAnAlertBeforeItsAnswerOfTheNextBeat() {
+    assertThat(verdictsOfABeat("", 1_680_000)).endsWith(AlertState.FIRING);
+  }
+
+  /** Returns them for the second beat at which the report of the only server at fault is late. */
+  private List<AlertState> verdictsOfABeat(String every, long delayUs) {
+    scene.put("q", "max(load) > 900 tolerate 2 missing" + every);
+    Host source = scene.startRun("hot", "b", 1, 1_000);
+    scene.source("a1").kill();
+    scene.run(5 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 10_000);
+    scene.world.network().impair((from, to) -> from == source, Conditions.delayed(delayUs, 0));
+    long beatUs = Timetable.DEFAULT.beatAfter(scene.nowUs()) + BEAT_US;
+    Host owner = scene.ownerOf("b");
+    return answersTo("q", scene.run(3 * BEAT_US).stream().filter(one -> one.by() == owner).toList())
+        .stream()
+        .filter(answer -> answer.timestampUs() == beatUs)
+        .map(answer -> answer.result().alert())
+        .toList();
   }
 
   private List<Told> answersWhileReportsTrickle(String query) {
