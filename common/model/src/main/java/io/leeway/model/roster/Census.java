@@ -136,13 +136,16 @@ final class Census {
     return trimmed;
   }
 
-  /** Returns the census of a roster in which these of its members have changed. */
-  Census after(List<SlotChange> changes, Roster roster) {
+  /**
+   * Returns the census of a roster in which these of its members have changed.
+   *
+   * @param anyVersion of the roster, which serves only to share equal positions among selectors
+   */
+  Census after(List<SlotChange> changes, Roster anyVersion) {
     if (changes.isEmpty()) {
       return this;
     }
-    Census next =
-        new Census(selector, metric, zones + Math.min(changes.size(), roster.zones().size()));
+    Census next = new Census(selector, metric, zones + countZones(changes));
     next.members = members;
     int copied = 0;
     for (int from = 0, to = 0; from < changes.size(); from = to) {
@@ -157,7 +160,9 @@ final class Census {
       int size = index < 0 ? 0 : sizes[index];
       Positions known = index < 0 ? null : positions[index];
       if (known != null && size + gain > 0) {
-        known = roster.zones().get(number).intern(known.after(changes.subList(from, to)));
+        Zone zone = anyVersion.zone(number);
+        known = known.after(changes.subList(from, to));
+        known = zone == null ? known : zone.intern(known);
       }
       next.members -= size;
       next.append(number, size + gain, known);
@@ -168,6 +173,15 @@ final class Census {
       next.changesSince = changes;
     }
     return next;
+  }
+
+  /** Takes changes that are in the order of their zones. */
+  private static int countZones(List<SlotChange> changes) {
+    int count = 0;
+    for (int at = 0; at < changes.size(); at++) {
+      count += at == 0 || changes.get(at).zone() != changes.get(at - 1).zone() ? 1 : 0;
+    }
+    return count;
   }
 
   /** Returns the census of those members that have a metric, and are not in maintenance. */

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * RosterScanner#retain} is told of the changes that touch it. Any other looks for them when asked.
  */
 public final class MemberSetCache {
-  /** The census from one step on, which is worked out when it is first needed. */
+  /**
+   * The census from one step on, which is worked out when it is first needed. That may be never, so
+   * it must not hold the step's roster.
+   */
   private static final class Edition {
     final long sinceStep;
     @Nullable Edition earlier;
     @Nullable Census census;
-    Roster roster = Roster.EMPTY;
     List<SlotChange> changes = List.of();
 
     Edition(long sinceStep, @Nullable Edition earlier) {
@@ -99,7 +101,7 @@ public final class MemberSetCache {
   }
 
   /** Takes the changes of a step that pass all its matchers but the regular expressions. */
-  void onChanges(long step, Roster roster, List<SlotChange> changes) {
+  void onChanges(long step, List<SlotChange> changes) {
     Edition oldest = requireNonNull(newest);
     for (int kept = 2; kept < EDITIONS_KEPT && oldest != null; kept++) {
       oldest = oldest.earlier;
@@ -110,7 +112,6 @@ public final class MemberSetCache {
     }
     currentSinceStep = Long.MAX_VALUE;
     newest = new Edition(step, newest);
-    newest.roster = roster;
     newest.changes = changes;
   }
 
@@ -125,8 +126,8 @@ public final class MemberSetCache {
   private Census censusOf(Edition edition) {
     if (edition.census == null) {
       List<SlotChange> picked = scanner.passing(patterns, edition.changes);
-      edition.census = censusOf(requireNonNull(edition.earlier)).after(picked, edition.roster);
-      edition.roster = Roster.EMPTY;
+      Census earlier = censusOf(requireNonNull(edition.earlier));
+      edition.census = earlier.after(picked, scanner.standing().newestRoster());
       edition.changes = List.of();
     }
     return edition.census;

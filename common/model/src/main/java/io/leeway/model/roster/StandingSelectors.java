@@ -74,7 +74,7 @@ final class StandingSelectors {
       index.route(
           scanner.differenceBetween(newestRoster(), roster).changes(),
           (cache, changes) -> {
-            cache.onChanges(step.number(), roster, changes);
+            cache.onChanges(step.number(), changes);
             step.touched().add(cache);
             scanner.onStep();
           });

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.model.query.Selector;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -65,6 +66,28 @@ class StandingSelectorsTest {
         }
       }
     }
+  }
+
+  @Test
+  void aSelectorThatNobodyAsksAboutLetsOldRostersGo() {
+    Roster roster = Roster.EMPTY.withZone(1, 0, "z", List.of(member("s", "0", "7")));
+    MemberSetCache idle = scanner.retain(Selector.parse("{site='1'}"));
+    MemberSetCache busy = scanner.retain(Selector.parse("{site='2'}"));
+    idle.resolve(roster);
+    busy.resolve(roster);
+    roster = roster.withZone(2, 1, "y", List.of(member("t", "1", "7")));
+    WeakReference<Roster> old = new WeakReference<>(roster);
+    for (int version = 3; version < 50; version++) {
+      busy.resolve(roster);
+      roster = roster.withZone(version, 2, "x", List.of(member("u" + version, "2", "7")));
+    }
+
+    for (int tries = 0; tries < 5 && old.get() != null; tries++) {
+      System.gc();
+    }
+
+    assertThat(old.get()).isNull();
+    assertThat(idle.resolve(roster).members()).isOne();
   }
 
   @Test

@@ -129,6 +129,25 @@ public record TermResult(
   }
 
   /**
+   * Returns a copy for planning, which only counts the missing members. Their names and last
+   * reports lead to the whole fleet's of that instant, and a plan may keep a result for any length
+   * of time.
+   */
+  public TermResult withMissingUnnamed() {
+    return missing() == 0
+        ? this
+        : new TermResult(
+            instantUs,
+            members,
+            summary,
+            new MissingMembers(missing(), List.of()),
+            isSettled,
+            overAll,
+            overReported,
+            counts);
+  }
+
+  /**
    * Returns a copy for planning, with only the reported values of a summary that has fewer keys.
    */
   public TermResult withOnly(TermSummary fewer) {

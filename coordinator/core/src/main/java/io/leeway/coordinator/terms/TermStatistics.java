@@ -123,6 +123,7 @@ public final class TermStatistics {
     hasUnplannedNews = true;
   }
 
+  /** Returns the latest result, which names no missing member and has no last report. */
   public @Nullable TermResult latest() {
     return latest;
   }
@@ -147,7 +148,7 @@ public final class TermStatistics {
     beatsSinceNews += isOfNewBeat ? 1 : 0;
     hasUnaimedResult = true;
     isOnlyTold = false;
-    latest = result;
+    latest = result.withMissingUnnamed();
   }
 
   private void addPivot(Range pivot) {
