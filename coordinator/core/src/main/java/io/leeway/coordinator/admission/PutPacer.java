@@ -3,6 +3,7 @@ package io.leeway.coordinator.admission;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.protocol.time.LivenessTimes;
+import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,9 @@ public final class PutPacer {
 
   /** But any cluster is paced for so many beats after it has had to shed. */
   private static final int BEATS_OF_CAUTION = 60;
+
+  /** For so many beats after shedding, the headroom still leaves out the queries that resume. */
+  private static final int BEATS_TO_RESUME = 2;
 
   /** Tells whether the coordinators have time for more work. */
   public interface Time {
@@ -78,6 +82,8 @@ public final class PutPacer {
     this.criticalShedOwners = criticalShedOwners;
     cautiousBeats = shedOwners.isEmpty() ? Math.max(0, cautiousBeats - 1) : BEATS_OF_CAUTION;
     usedByOwner.replaceAll((owner, used) -> used - regained);
+    // A token whose puts have piled up must not have saved a burst for them.
+    shedOwners.forEach(owner -> usedByOwner.merge(owner, burst - regained, Math::max));
     usedByOwner.values().removeIf(used -> used <= 0);
   }
 
@@ -94,7 +100,9 @@ public final class PutPacer {
         || usedByOwner.getOrDefault(owner, 0) < burst) {
       return null;
     }
-    long waitUs = time.waitUsFor(putsInFlight + 1);
+    boolean isResuming =
+        shedOwners.isEmpty() && cautiousBeats >= BEATS_OF_CAUTION - BEATS_TO_RESUME;
+    long waitUs = isResuming ? Timetable.DEFAULT.beatUs() : time.waitUsFor(putsInFlight + 1);
     return waitUs == 0
         ? null
         : Outcome.busy(

@@ -32,6 +32,22 @@ class PutPacerTest {
     assertThat(admittedOfAHundred("team")).isEqualTo(100);
   }
 
+  /** Bug 7040. The time that seems to be spare was measured while queries were shed. */
+  @Test
+  void putsThatPiledUpDuringSheddingComeInSlowlyAtFirst() {
+    pacer.setTime(puts -> 0);
+    for (int beat = 0; beat < 20; beat++) {
+      pacer.onBeat(Set.of("team"), Set.of());
+    }
+
+    pacer.onBeat(Set.of(), Set.of());
+    assertThat(admittedOfAHundred("team")).isEqualTo(8);
+    pacer.onBeat(Set.of(), Set.of());
+    assertThat(admittedOfAHundred("team")).isEqualTo(4);
+    pacer.onBeat(Set.of(), Set.of());
+    assertThat(admittedOfAHundred("team")).isEqualTo(100);
+  }
+
   /** Bug 6952. */
   @Test
   void inALargeClusterFewPutsGoUnpaced() {
