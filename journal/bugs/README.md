@@ -982,6 +982,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [6950](bug-6950-a-last-retry-hid-the-wait.md) | A write that waited out the client's timeout could fail without saying when to try again. |
 | [6951](bug-6951-every-poll-went-through-every-zone.md) | While a coordinator was down, every poll of the others went through every zone. |
 | [6952](bug-6952-unpaced-puts-stalled-a-million.md) | The puts that go unpaced stalled the coordinators of a million servers. |
+| [7160](bug-7160-a-moved-coordinator-waits-unseen.md) | The status is healthy while a moved coordinator takes no write. The entry has 7161 too, by which a long name could not be forgotten. |
 | [6360](bug-6360-a-late-write-lacks-its-pages-number.md) | A page that was sent without its row can still get another number with it. |
 | [6800](bug-6800-two-lists-of-values-read-alike.md) | A profile took two lists of a label's values for one if their texts were equal. |
 | [7130](bug-7130-a-late-report-never-counted.md) | A late report that was put off never counted, so a tolerant alert did not page. |

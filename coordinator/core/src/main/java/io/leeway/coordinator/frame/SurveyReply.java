@@ -13,7 +13,7 @@ import java.util.List;
  *
  * @param healthy whether its clock is sound and its catalog current
  * @param failingInputs those of some of the servers of its zones
- * @param deliveryProblems why it cannot deliver pages, for each Alertmanager that it cannot
+ * @param problems why it cannot deliver pages to an Alertmanager, or waits for an operator
  * @param historyTroubles what has lately cost it history
  * @param mayLackCopies whether a lost disk may have left history that has yet to be copied again
  */
@@ -23,7 +23,7 @@ public record SurveyReply(
     List<Expiry> keys,
     List<ZoneRelays> zones,
     List<FailingInputs> failingInputs,
-    List<String> deliveryProblems,
+    List<String> problems,
     List<String> historyTroubles,
     boolean mayLackCopies)
     implements Frame {
@@ -73,7 +73,7 @@ public record SurveyReply(
   @Override
   public void write(WireWriter out) {
     out.unsigned(requestId).flag(healthy).list(keys, Expiry::write).list(zones, ZoneRelays::write);
-    out.list(failingInputs, FailingInputs::write).texts(deliveryProblems).texts(historyTroubles);
+    out.list(failingInputs, FailingInputs::write).texts(problems).texts(historyTroubles);
     out.flag(mayLackCopies);
   }
 

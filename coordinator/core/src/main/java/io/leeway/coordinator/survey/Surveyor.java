@@ -157,9 +157,21 @@ public final class Surveyor {
         keys.get(),
         ownRelays(nowUs),
         failingInputs(),
-        deliveryProblems,
+        Stream.concat(waitsForAnOperator(), deliveryProblems.stream()).toList(),
         historyTroubles,
         mayLackCopies);
+  }
+
+  /** While no coordinator is established, only an operator can dismiss a dead one's process. */
+  private Stream<String> waitsForAnOperator() {
+    Placement placement = replica.catalog().placement();
+    return placement.coordinators().stream().anyMatch(one -> placement.isEstablished(one.id()))
+        ? Stream.empty()
+        : placement.formerProcesses().stream()
+            .map(
+                name ->
+                    "takes no write and enrols no server: once the old process has stopped, run leeway drain %s --forget --force"
+                        .formatted(name));
   }
 
   /** Takes what the replies to surveys are to say of the delivery of pages. */

@@ -70,7 +70,7 @@ public record Redundancy(
         .forEach(one -> problems.add(one.condition()));
     processes.addAll(relays);
     problems.addAll(shortened(lostRelays));
-    problems.addAll(shortened(toldBy(survey, SurveyReply::deliveryProblems)));
+    problems.addAll(shortened(toldBy(survey, SurveyReply::problems)));
     problems.addAll(shortened(expiring(processes, Instant.MIN, now, "expired")));
 
     List<String> warnings = singlePointsOfFailure(catalog, survey);

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What an operator sees of the fleet and the coordinators, and can do to them. */
 public final class ClusterEndpoints {
+  /** A replaced process is forgotten as ID@HOST:PORT, and a host's name may have 253 bytes. */
+  private static final int LONGEST_NAME_OF_PROCESS = Names.MAX_LENGTH + 260;
+
   private static final int DEFAULT_SOURCES = 1_000;
   private static final int MAX_SOURCES = 100_000;
 
@@ -219,7 +222,8 @@ public final class ClusterEndpoints {
   }
 
   private Future<Reply> forget(ApiRequest request) {
-    String id = request.id("coordinator id");
+    String id = request.pathPart("id");
+    Names.checkText("coordinator id", id, LONGEST_NAME_OF_PROCESS);
     // force is off by default, since a coordinator that is only cut off would then answer without
     // writes that are acknowledged. It ends the wait of pending writes, so turn it on once the
     // process has surely stopped. See journal/pending-writes.md.
