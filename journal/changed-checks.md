@@ -895,11 +895,14 @@ The exception for a count of none is the manual's rule.
 
 **Second reading: sound.** The check stays exact, and the heap is that of the service.
 
-## Awaiting a second reader: longer rates are narrower
+## Longer rates are narrower
 
 Two tests in `ReportedSeriesTest` demanded that a healthy rate and slope over 80 s have the exact width of 500 ppm, which was [bug 6701](bugs/bug-6701-a-share-of-good-requests-is-never-clear.md).
 They now demand the narrower widths that round trips prove, to two decimals, since those depend on when the round trips were. Their checks that each report holds the truth are as they were.
-## Awaiting a second reader: intervals beside an unheard zone
+
+**Second reading: sound.** Both ends are still pinned from both sides, so a rate that is too narrow fails as one that is too wide does. A new test holds the truth while a slew begins and ends.
+
+## Intervals beside an unheard zone
 
 [Bug 5352](bugs/bug-5352-clear-beside-a-silent-zone.md#the-interval) opens the end that new servers could move. These checks demanded a finite end there, which was the bug.
 
@@ -911,16 +914,39 @@ They now demand the narrower widths that round trips prove, to two decimals, sin
 
 `OwnRanges` is unchanged, since it tests what is assumed of each member. `WhoCounts` still excuses `members` for an unheard zone, and no invariant yet demands the open end: `LateListTest` does.
 
-## Awaiting a second reader: who tells of a window's missing server
+**Second reading: sound, with one check tightened.** `SeriesOfAGaugeTest` is still exact. Reading what is assumed keeps the other two tests able to fail.
+The audit's check let a sum with no member in the unheard zone be open at either end, which is now **tightened** to both ends, as the manual says. It still cannot tell a late zone from one that is known to have no relay.
+It was run on the first six minutes of `drills`, seed 1, and found no breach in 2,534 sums, of which 199 were beside an unheard zone. That run shared four cores with other tests, and its last drill timed out, so it is no pass of the part.
+
+## Who tells of a window's missing server
 
 The test of [bug 6252](bugs/bug-6252-a-window-overlooks-a-living-server.md), which had never passed, demanded that the alert's own answer be unknown or name the server. The bug was the lack of `LeewayAlertUnknown`, which the simulation does not send.
 `WindowPagesTest.anAlertThatIsClearWithoutALivingServerSaysSo` now demands that the alert stay clear, as a plain one does, and that the sender be given the server's name. `OwnAlertsTest.aClearWindowThatLongLacksOneLivingServerIsAnAlert` demands the page.
 
-## Awaiting a second reader: a restore that begins and finishes
+**Second reading: sound, with a gap.** The old test never passed, and each half is now exact. But `OwnAlertsTest` makes its snapshot by hand, so no test covers the lines of `AlertSnapshot.take` that join the halves.
+
+## A restore that begins and finishes
 
 `PagesWithoutRowsTest.aRestoredPageWaitsForAServerThatWasLastHeardAtFault`, which had never passed, wrote a restore's pages without its beginning and its end. It now writes those too, as `leeway restore` does, since [the mend](bugs/bug-6200-a-restored-page-keeps-old-excuses.md) goes by them.
 It demands the same, and also that the page end once the server is well.
 
-## Awaiting a second reader: the mark of a disk that fails
+**Second reading: stricter.** It writes what the real command does, and an assumption that could have skipped it is now an assertion.
+
+## The mark of a disk that fails
 
 A test in `StepFilesTest` demanded that a failing disk have no mark, which was [bug 6067](bugs/bug-6067-a-full-disk-makes-an-upgrade-a-loss.md). It now demands the exact mark, which is after the step that was not stored, so the disk still vouches for none of those.
+
+**Second reading: sound.** The mark is demanded exactly, and the checks after the restart are as they were.
+
+## The other checks that changed with version 15
+
+A second reader went through every line that the tests, the audit and the simulation lost since 3247eeff8.
+
+| check | change | verdict |
+| --- | --- | --- |
+| `ShortcutsTest` | Packed ceilings are floats, so a sum's upper end may be under 0.0001 too high, and never too low. | Sound for packed rows. But rows that are not packed had lost their exact comparison, which is **restored** beside it. |
+| `StoredDataTest` | The catalog of 3247eeff8 is opened with the wait for witnesses waived. | Sound. Its relays are gone, so that wait is right, and its code has not changed. `WitnessesTest` covers it, and the data is compared as before. |
+| `ShedLevelTest` | The test of bug 3961 lost its mark. | Sound. It passes unchanged, and a new one for a long burst is expected to fail. |
+| `PlantedBugsTest` | Six plants moved with their lines. | Sound by reading. Each makes the same mistake, and the same invariants must catch it. |
+| `PendingWritesTest`, `WithdrawnReportTest` | The tests of bugs 6600 and 4240 lost their marks. | Stricter. One had a branch that checked nothing, and the other passed with no answers. |
+| `DatagramTest` | The exact bytes have version 15. | Sound. The bytes of version 11 must still be read. |

@@ -61,8 +61,13 @@ def the_missing_cost_their_own_range(record):
                 if _misses_an_unheard_zone(r):
                     yield _allows_for_new_servers(record, r), r.evidence
                 else:
-                    is_open = bool(r.selected_unheard_zones) and math.isinf(_width(r.said))
-                    yield is_narrow or is_open, r.evidence
+                    holds = is_narrow or _is_opened_by_a_late_zone(r)
+                    yield holds or _misses_a_forgotten_zone(record, r), r.evidence
+
+
+def _is_opened_by_a_late_zone(r: Result) -> bool:
+    """A late zone in which it has no member opens both ends, and never just one."""
+    return bool(r.selected_unheard_zones) and (r.said["lo"], r.said["hi"]) == (-math.inf, math.inf)
 
 
 def _misses_an_unheard_zone(r: Result) -> bool:

@@ -61,20 +61,25 @@ class ShortcutsTest {
       Listing listing = Listing.of(Integer.MAX_VALUE, Set.of(Key.of("k0")), window);
       Combiner early = new Combiner(Combination.SUM);
       Combiner late = new Combiner(Combination.SUM);
+      Combiner unpacked = new Combiner(Combination.SUM);
       early.expect(listing);
+      unpacked.expect(listing);
       for (int rows = random.nextInt(8); rows >= 0; rows--) {
-        if (random.nextInt(4) == 0) {
-          KeyedSummary row = anyRow();
-          early.add(row);
-          late.add(row);
-        } else {
-          KeyedSummary row = rowOfCeilings();
+        boolean isOfCeilings = random.nextInt(4) != 0;
+        KeyedSummary row = isOfCeilings ? rowOfCeilings() : anyRow();
+        if (isOfCeilings) {
           addPacked(row, early);
-          late.add(row);
+        } else {
+          early.add(row);
         }
+        unpacked.add(row);
+        late.add(row);
       }
 
       KeyedSummary expected = late.summary(listing);
+      KeyedSummary exact = unpacked.summary(listing);
+      assertThat(exact.listed()).containsExactlyInAnyOrderElementsOf(expected.listed());
+      assertThat(exact.unlisted()).isEqualTo(expected.unlisted());
       KeyedSummary actual = early.summary(listing);
       assertThat(actual.listed().stream().map(ShortcutsTest::withWholeCeiling))
           .containsExactlyInAnyOrderElementsOf(expected.listed());
