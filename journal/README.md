@@ -291,6 +291,7 @@ These explain today's design.
 | [a-thousand-small-machines](a-thousand-small-machines.md) | Living series on 66 and 1,000 machines. Late coordinators, and not the small machines, miss the targets. |
 | [behind-is-not-broken](behind-is-not-broken.md) | Why a million did not enrol, and why a quarter never recovered: being behind set off work that was meant for failures. |
 | [following-the-roster](following-the-roster.md) | A million servers collapsed under puts that searched every zone. A version of the roster now shares nearly everything, and a large cluster writes fewer entries. |
+| [the-coordinators-heap](the-coordinators-heap.md) | Results kept for planning and idle selectors held old instants and rosters, and G1 left much of the heap unused. Threads still share no parsed query. |
 | [one-coordinator-of-a-million](one-coordinator-of-a-million.md) | A rig times one coordinator of 16. A beat with most zones silent no longer costs more than a calm one, but both cost too much. |
 | [busy-coordinators](busy-coordinators.md) | What set off the collapses at scale, and what fed them: lazy indexes, far coordinators that shared nothing, and standing down while busy. |
 | [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. *Replaced by one-version.* |
