@@ -4,11 +4,13 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.evidence.LastTallies;
 import io.leeway.coordinator.evidence.Summariser;
 import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.terms.TermStatistics;
 import io.leeway.protocol.keyed.KeyTable;
 import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -237,6 +239,29 @@ class ThreadIsolationTest {
     }
     assertThat(shared).isPositive();
     assertThat(races).isEmpty();
+  }
+
+  /** Bug 1652. Each evaluator decoded its own copy, for a zone that was mostly only late. */
+  @Test
+  void allThreadsShareTheLastTalliesOfASilentZone() {
+    ScenarioCluster cluster = new SeriesCluster(2, Workers.NONE).cluster;
+    cluster.put("tolerant", "sum by (customer) (sessions) within 5% tolerate 50% missing");
+    cluster.world.relaysOf("a").forEach(Host::kill);
+    cluster.run(3 * BEAT_US);
+    List<Object> roots = List.of(cluster.world.coordinators().get(0).coordinatorApi());
+    ObjectGraph process = new ObjectGraph(roots, object -> false);
+    List<Object> tallies = process.all(LastTallies.class::isInstance);
+    ObjectGraph shared = new ObjectGraph(tallies, object -> false);
+
+    cluster.put("later", "max by (customer) (sessions) within 5% tolerate 50% missing");
+    cluster.run(3 * BEAT_US);
+
+    assertThat(tallies).hasSize(1);
+    assertThat(process.all(object -> isNamed(object, "Evaluator")))
+        .hasSize(2)
+        .allMatch(evaluator -> ofOneThread(evaluator).has(tallies.get(0)));
+    assertThat(shared.all(ObjectGraph::hasVariables)).isEmpty();
+    assertThat(shared.changed()).isEmpty();
   }
 
   /** The keeper folds their steps, and hands the same results to every thread. */
