@@ -81,8 +81,8 @@ final class LostServers {
     Int2ObjectMap<InZone> earlier = byZone;
     byZone = new Int2ObjectOpenHashMap<>(missing.size());
     answers++;
-    Map<Zone, Placing> changed = new LinkedHashMap<>(2 * missing.size());
-    Int2ObjectMap<@Nullable Zone> listed = new Int2ObjectOpenHashMap<>(missing.size());
+    Map<Zone, Placing> changed = new LinkedHashMap<>();
+    Int2ObjectMap<@Nullable Zone> listed = new Int2ObjectOpenHashMap<>();
     missing.forEach(
         (zone, positions) -> {
           InZone known = earlier.get(zone.number());
