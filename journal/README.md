@@ -139,6 +139,7 @@ These explain today's design.
 | [late-beats](late-beats.md) | Late zones, postponed rosters and refused replays no longer make a late beat dearer. Two other mends gained nothing. |
 | [cheaper-answers](cheaper-answers.md) | A watcher is its query's home, what follows from missing members is worked out once, and a ranking reads only its contenders. |
 | [less-work-for-an-answer](less-work-for-an-answer.md) | One coordinator records a wait, a write that changes nothing causes no review, and late evidence is gathered before a query is answered again. |
+| [what-a-late-zone-costs](what-a-late-zone-costs.md) | A silent zone's last tallies stay encoded until they are read, and all threads share them. Relapses follow bursts of puts. |
 | [hosting-machines](hosting-machines.md) | A process reads its sockets before it acts on a timeout. |
 
 ## The catalog
