@@ -47,7 +47,7 @@ Both replays had 99.45% of their answers usable, and no offence. One answer in 6
 
 ## What stands in the way
 
-**Each of the three relapses in that run's last 80 s followed a burst of puts.** Puts are refused while their token's queries are shed, so they pile up. When shedding ended, about 110, 170 and 290 were admitted within four seconds, and the answers were late in that beat or within the next three.
+**Each of the three relapses in that run's last 80 s followed a burst of puts.** Puts are refused while their token's queries are shed, so they pile up. When shedding ended, about 110, 175 and 260 were admitted within four seconds, and the answers were late in that beat or within the next three.
 `SpareTime` allows for a put by the headroom of a beat at which queries were still shed, and much of a put's cost comes later, in plans, or on the evaluators. That is read from the logs and the code, and was not tested.
 The first collapse came at the fleet's first steps, and has another cause.
 
