@@ -916,7 +916,7 @@ They now demand the narrower widths that round trips prove, to two decimals, sin
 
 **Second reading: sound, with one check tightened.** `SeriesOfAGaugeTest` is still exact. Reading what is assumed keeps the other two tests able to fail.
 The audit's check let a sum with no member in the unheard zone be open at either end, which is now **tightened** to both ends, as the manual says. It still cannot tell a late zone from one that is known to have no relay.
-It was run on the first six minutes of `drills`, seed 1, and found no breach in 2,534 sums, of which 199 were beside an unheard zone. That run shared four cores with other tests, and its last drill timed out, so it is no pass of the part.
+It was run on the first six minutes of `drills`, seed 1, and found no breach in 2,534 sums, of which about 200 were beside an unheard zone. That run shared four cores with other tests, and its last drill timed out, so it is no pass of the part.
 
 ## Who tells of a window's missing server
 
