@@ -12,6 +12,7 @@ import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One server is dead, and three others' reports come one by one after a beat has been answered. */
 class TricklingReportsTest {
@@ -40,17 +41,26 @@ class TricklingReportsTest {
 
   @Test
   void aLateReportFiresAnAlertBeforeItsAnswerBetweenBeats() {
-    assertThat(verdictsOfABeat(" every 900ms", 500_000)).endsWith(AlertState.FIRING);
+    assertThat(verdictsOfABeat("max(load) > 900 tolerate 2 missing every 900ms", 500_000))
+        .endsWith(AlertState.FIRING);
   }
 
   @Test
   void aLateReportFiresAnAlertBeforeItsAnswerOfTheNextBeat() {
-    assertThat(verdictsOfABeat("", 1_680_000)).endsWith(AlertState.FIRING);
+    assertThat(verdictsOfABeat("max(load) > 900 tolerate 2 missing", 1_680_000))
+        .endsWith(AlertState.FIRING);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 7131: the answer with one more group has more doubts, and is dropped")
+  void aLateReportFiresAnAlertOnEachSeries() {
+    assertThat(verdictsOfABeat("load > 900 tolerate 2 missing", 500_000))
+        .endsWith(AlertState.FIRING);
   }
 
   /** Returns them for the second beat at which the report of the only server at fault is late. */
-  private List<AlertState> verdictsOfABeat(String every, long delayUs) {
-    scene.put("q", "max(load) > 900 tolerate 2 missing" + every);
+  private List<AlertState> verdictsOfABeat(String query, long delayUs) {
+    scene.put("q", query);
     Host source = scene.startRun("hot", "b", 1, 1_000);
     scene.source("a1").kill();
     scene.run(5 * BEAT_US);
