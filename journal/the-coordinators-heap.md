@@ -12,7 +12,7 @@ These were single runs on a shared machine whose load differed, so the rise is n
 | change | evidence | gain |
 | --- | --- | --- |
 | `-XX:GCTimeRatio=99` | Past half of its limit, G1 grows the heap only when pauses take 8% of the time. One coordinator stayed at 3.7 GB of 6, its young generation fell to under 200 MB in the surge, and it paused eight times in six seconds. | not measured |
-| `-XX:-ResizePLAB -XX:OldPLABSize=512`, on Java 17 | Finding the first object of a changed card took 46 to 56 ms a beat, a fifth of the pauses' work. [The fleet](agents-from-the-first-second.md) has the same settings. | not measured |
+| `-XX:-ResizePLAB -XX:OldPLABSize=512`, on Java 17 | Finding the first object of a changed card took 46 to 56 ms a beat, a fifth of the pauses' work. [The fleet](agents-from-the-first-second.md) has the same settings. | The walk fell from 3.5 and 4.3 s to 0.8 and 0.7 s in two pairs of replays on a crowded machine. All the pauses' work fell by 2% in one pair and 29% in the other, so that gain is unproven. |
 | A result that is kept for planning only counts its missing members. | It led to every zone's last reports and tallies of its instant, and to the names of the missing. A term that was shed kept all those until it resumed. | 1,206 last reports held, then 64 |
 | A census that is not yet worked out holds no roster. | Below 10,000 servers, a selector that a thread did not use kept up to four rosters, each of another beat. | 307 rosters held, then 117 |
 
