@@ -121,6 +121,10 @@ final class CoordinatorLink {
     noteArrival(echo, nowUs);
   }
 
+  boolean hasEchoed() {
+    return echoedAtUs != Long.MIN_VALUE;
+  }
+
   /** The recent step of its coordinator's clock, as the last heartbeat told it. */
   @Nullable ClockStep step() {
     return step;

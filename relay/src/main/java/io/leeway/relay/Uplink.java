@@ -301,8 +301,12 @@ final class Uplink {
   private void onHeartbeat(CoordinatorLink link, Heartbeat heartbeat, long nowUs) {
     link.noteStep(heartbeat.step());
     if (heartbeat.echo() != null) {
+      // A link's first request waits for its handshake, so a near one's reply looks like a lag.
+      boolean isNeedless = !link.hasEchoed() && knewTheTime && assignedBy != null;
       link.onEcho(heartbeat.echo(), nowUs);
-      listener.onEcho(heartbeat.echo());
+      if (!isNeedless || link == assignedBy) {
+        listener.onEcho(heartbeat.echo());
+      }
     } else if (heartbeat.sent() != null && listener.onStamp(heartbeat.sent(), link.roundTripUs())) {
       link.wantHeartbeat();
       reviewAtUs = Long.MIN_VALUE;

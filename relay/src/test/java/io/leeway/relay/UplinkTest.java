@@ -16,6 +16,7 @@ import io.leeway.model.roster.Fingerprint;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
@@ -141,6 +142,20 @@ class UplinkTest {
     echo("b", 0);
 
     assertThat(echoes).isOne();
+  }
+
+  /** Bug 7041. */
+  @Test
+  void whileItKnowsTheTimeAnotherLinksFirstReplyTellsNone() {
+    connect();
+    uplink.poll(new TimeFix(nowUs, new TimeInterval(0, 0)), nowUs);
+    Heartbeat reply = new Heartbeat(new Echo(nowUs, 0, new TimeInterval(0, 0)));
+
+    uplink.onFrame(to("b"), reply, nowUs);
+    assertThat(echoes).isZero();
+    uplink.onFrame(to("b"), reply, nowUs);
+    uplink.onFrame(to("a"), reply, nowUs);
+    assertThat(echoes).isEqualTo(2);
   }
 
   @Test
