@@ -311,6 +311,7 @@ These explain today's design.
 | [who-can-excuse-a-beat](who-can-excuse-a-beat.md) | Only a member that was heard when a condition last held can excuse a beat of its wait. |
 | [whole-backups](whole-backups.md) | A restore is one named act, a backup is kept compressed and streamed, and the steps of windows go to a second file. |
 | [full-size-after-the-mends](full-size-after-the-mends.md) | At 60,000 living servers three pairs of runs show no cost of the mends, and a crowded host still brings collapse. |
+| [a-starved-record](a-starved-record.md) | A record of a starved cluster broke eleven checks. No wrong value or verdict was among the breaches. |
 
 ## Bugs
 

@@ -989,3 +989,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [7040](bug-7040-waiting-puts-restart-an-overload.md) | Puts that had waited through an overload came in at once when it ended, and began another. |
 | [7131](bug-7131-a-better-answer-with-more-groups.md) | A better answer is dropped if a late report adds groups to it. *Open.* |
 | [7041](bug-7041-a-first-reply-looked-like-a-lag.md) | Over long links, a relay's first reply from a near coordinator widened its zone's short rates. |
+| [7190](bug-7190-a-mixed-summary-beside-unavailable-answers.md) | The history gives a mixed summary beside the unavailable answers in it. *Open.* |
