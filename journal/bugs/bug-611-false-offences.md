@@ -1,6 +1,6 @@
 # Bug 611: checks that found false offences
 
-**Partly open.** With series, the bench falls up to 11 s behind when all its agents begin a window in one step, and that fails its run, in the warm-up too. Its answers are still judged. Use fewer sources or more cores.
+**Partly open.** With series, the bench falls [up to a few seconds](../a-round-of-speed.md) behind when all its agents begin a window in one step, and that fails its run, in the warm-up too. Its answers are still judged. Use fewer sources or more cores.
 
 Found by the reviews of a failed audit over lossy links and of the limits that the documents admitted that examined bbc28c73.
 
