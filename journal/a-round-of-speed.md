@@ -7,7 +7,7 @@ Each was written before the machines were borrowed. One machine of 32 cores cann
 1. When one of four coordinators is killed in the surge, at 60,000 servers of series, what do the other three spend their time on, and how soon are answers usable again? That takes 17 machines.
 2. With a million living servers of gauges, where does each of 16 real coordinators spend its time? That takes 53 machines.
 3. After each large change, what is the answer to those two, and to the first with 240,000 servers of gauges?
-4. Over `planet`'s links, with its faults, are 60,000 servers of series 99.9% usable? That takes 23 machines.
+4. Over `planet`'s links, with its faults, are 60,000 servers of series 99.9% usable? That takes 25 machines.
 
 ## The main job, on one machine
 
@@ -76,6 +76,17 @@ A replay of 2,000 servers went from 98.85 to 99.90% usable, with a few other cha
 This is one run of `501ffb7f8`, with seed 12022 and `{"step":85,"for_steps":12,"fault":"kill_coordinator"}` added to the workload's faults. Its host was crowded, with 448 s of wait.
 The kill settled in 1.4 s and the surge in 2.3 s. Nothing was shed after the warm-up, 99.38% of the answers were usable and 98.09% in the worst 10 s, and there was no offence. The old code was not run beside it.
 
+### Gauges
+
+`reference-run.py kestrel --seconds 100 --warmup 40` ran in two pairs, with no offence. It is not shown to be cheaper or dearer, and the goal of half is missed.
+
+| | `3247eeff8` | new | central cores | bounded |
+| --- | --- | --- | --- | --- |
+| seed 12021, one after the other | 81 s of wait | `501ffb7f8`, 171 s of wait | 2.13, then 2.32 | 100%, then **97.6%** |
+| seed 12023, side by side on 16 cores each | | `490722a4b` | 1.79 and 1.76 | 100% for both |
+
+The 97.6% is about one beat's answers. Its record was not kept, so only the second pair suggests that the host was the cause.
+
 ## On separate machines
 
 These machines were slower than the one above, and some lost over half of their time to other tenants. Each row is one run.
@@ -89,6 +100,23 @@ These machines were slower than the one above, and some lost over half of their 
 | 240,000 servers of gauges, with a kill | `cbd92925e` | 17 | **Only 5,933 of 20,000 queries were admitted,** and up to 1,009 of those were shed after the kill. The kill did not count as settled. No offence. |
 
 Three starved machines of the fleet were left out of the second million.
+
+### Over long links
+
+This is one run of `490722a4b` on 25 machines, at an MTU of 1,500, with `--series --living --planet --sources 60000 --queries 5000 --seconds 200 --warmup 130 --seed 12206`. Its machines were mostly left their time.
+It is the first such run that **passed the bench:** there was no offence, every put was acknowledged, and the fleet lagged by 0.24 s. [The last rehearsal](a-thousand-small-machines.md#the-same-rehearsal-with-puts-and-relays-mended) had other machines, another seed and two more faults.
+
+| | needed | last rehearsal | now |
+| --- | --- | --- | --- |
+| usable, away from faults | 99.9% | 95.1% | **98.07%** |
+| age, p50 and p99 | 1 s | 0.55, 1.31 s | 0.61, 0.98 s |
+| reports | under 10% | 8.1% | 8.1% |
+| settled: a killed coordinator | 4 s | 2.6 s | 2.2 s |
+| the surge; a paused process of relays; a region's cut | 4 s | 14.9 s; 7.4 s; not by the end | **15.9; 6.9; 9.6 s** |
+| inside the cut, its own queries usable | 99.9% | 82.1% | **82.8%** |
+
+The one coordinator whose log was read shed nothing that we saw after the first half minute, so the slow settling is probably not overload. It was not traced, and nor were 175 answers that said `too_slow`.
+Since the rehearsal did not hold, 1,000 machines were not borrowed.
 
 ## What stands in the way
 
