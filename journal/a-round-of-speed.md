@@ -96,7 +96,7 @@ These machines were slower than the one above, and some lost over half of their 
 | series, with a kill in the surge | `73f25b121`, the old code | 17 | 85.4% usable, and shed from before the kill. Reports trickled in, and each query was answered 2.5 times a beat. No offence. |
 | the same | `8b9d4912e`, about half of the changes | 17 | About 89% usable from 40 s on, by a rough count. Three of the fleet's machines were starved, so some zones were late in most beats. It was not judged. |
 | a million servers of gauges | `349495bb9` | 53 | The fleet's machines were too small, and 983,000 enrolled. With no query a coordinator's thread was 18% busy. 187 puts by hand then stalled all 16, since each searched every zone. It was not judged. |
-| the same | `baa93646b` | 59 | They enrolled in 111 s. **Only 853 of 50,000 queries were admitted,** and most answers were not usable. Two coordinators' machines got about a third of the time that they asked for. It was not judged. |
+| the same | `baa93646b` | 59 | They enrolled in 111 s. **Only 853 of 50,000 queries were admitted,** and a fifth of the last minute's answers were bounded. How many were usable was not measured. Two coordinators' machines got about a third of the time that they asked for. It was not judged. |
 | 240,000 servers of gauges, with a kill | `cbd92925e` | 17 | **Only 5,933 of 20,000 queries were admitted,** and up to 1,009 of those were shed after the kill. The kill did not count as settled. No offence. |
 
 Three starved machines of the fleet were left out of the second million.
