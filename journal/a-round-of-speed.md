@@ -52,6 +52,18 @@ Each cell below is half, 90% and the last of the threads' beats. The two profile
 Each stage has an entry, with each change's own gain as far as that was measured: [agents](first-scrapes-and-drafts.md), [relays](lighter-relays.md), [digests](from-a-digest-to-a-term.md), [answers](less-work-for-an-answer.md),
 [the roster](following-the-roster.md), [takeovers](taking-over.md), [late zones](what-a-late-zone-costs.md) and [the heap](the-coordinators-heap.md). No change was measured by itself at full size.
 
+### Three alternate pairs
+
+The old code is `3247eeff8`, and the new `e1533570e`. Each cell has the old and then the new. No run had an offence, and all six failed for the fleet's lag.
+
+| seed | wait, s | usable, % | worst 10 s | age p50, s | p99 | coordinators' cores | relays' | lag, s | writes never acknowledged |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 12031 | 668, 639 | 80.01, 98.19 | 62.8, 91.7 | 0.79, 0.69 | 2.17, 2.40 | 5.8, 5.0 | 4.8, 3.8 | 9.9, 6.9 | 2,505, 0 |
+| 12032 | 128, 64 | 95.12, 99.80 | 94.3, 99.6 | 0.80, 0.64 | 1.13, 1.06 | 6.1, 4.4 | 4.9, 3.7 | 13.5, 1.9 | 54, 0 |
+| 12033 | 5, 2 | 98.59, 99.90 | 93.9, 99.8 | 0.69, 0.57 | 1.50, 0.80 | 4.6, 3.7 | 4.6, 3.2 | 10.9, 1.4 | 0, 0 |
+
+The new code had a little less wait in each pair. In the first, the old code served only about 1,700 queries until the measured minute, and the new code's status went unanswered at one look in the warm-up.
+
 ### Every run on the way
 
 *Wait* is how long the virtual cores waited for the host's, where that is known.
@@ -126,4 +138,4 @@ Since the rehearsal did not hold, 1,000 machines were not borrowed.
 - **Relays.** Folding and filtering are still done for every subject at every beat. Sums over nested groups are not shared.
 - **Gauges have only the one thread.** At 240,000 servers it took 1,270 ms of a beat with under a third of the queries, of which answers and probes were a quarter, digests a sixth, and relays' frames and heartbeats about as much.
 - **The slowest coordinator sets the pace of puts** for all. At a million, queries were shed while the threads that we read were 30 to 50% busy.
-- **A cold start on a crowded machine** still takes up to two minutes to admit its queries. On a quiet one they are all in before the first step.
+- **A cold start on a crowded machine** still takes up to two minutes to admit its queries. On a quiet one they are all in before the first step, and many are then shed for 40 s or more.
